@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_link::Token;
-use snapdex_mvcc::{Command, Generation, Incarnation, RolledBack, Snapshot};
+use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
@@ -54,7 +54,7 @@ pub enum Call {
     /// Whether all changes so far were passed on: `()`.
     Check,
     /// Makes the writer's changes durable, and leaves its outcome to the WAL: `Option<Commit>`.
-    Prepare(RolledBack),
+    Prepare(RolledBackCommands),
     /// Makes sure that the shards still have a prepared transaction's changes: `()`.
     Resume(Xid),
     /// The response's JSON: `String`.
@@ -101,7 +101,7 @@ pub struct View {
     /// Of its own transaction it sees the commands before this,
     pub command: Command,
     /// except these.
-    pub hidden: RolledBack,
+    pub hidden: RolledBackCommands,
 }
 
 /// Appends `message`, behind its length.

@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use snapdex_mvcc::{Command, RolledBack};
+use snapdex_mvcc::{Command, RolledBackCommands};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::pg::Cid;
@@ -77,13 +77,13 @@ impl Commands {
         Command(range.start)
     }
 
-    pub fn rolled_back(&self) -> RolledBack {
+    pub fn rolled_back(&self) -> RolledBackCommands {
         gather(self.undone_changes.clone())
     }
 
     /// What a snapshot at `cid` sees now: the commands before one, except some. No later change is
     /// given any of those commands.
-    pub fn seen_by(&mut self, cid: Cid) -> (Command, RolledBack) {
+    pub fn seen_by(&mut self, cid: Cid) -> (Command, RolledBackCommands) {
         self.is_open = false;
         let end = self.end_for(cid);
         let all_seen = self.runs[..end].partition_point(|run| run.highest < cid);
@@ -109,7 +109,7 @@ impl Commands {
 }
 
 /// Fails if the list is too long to be sent to the shards.
-pub fn expect_short(undone: &RolledBack) -> Result<()> {
+pub fn expect_short(undone: &RolledBackCommands) -> Result<()> {
     if undone.range_count() > MAX_UNDONE_RANGES {
         return Err(ErrorKind::Overloaded.because(format!(
             "this transaction has rolled back changes to indexed tables in more than \
@@ -119,9 +119,9 @@ pub fn expect_short(undone: &RolledBack) -> Result<()> {
     Ok(())
 }
 
-fn gather(mut ranges: Vec<Range<u32>>) -> RolledBack {
+fn gather(mut ranges: Vec<Range<u32>>) -> RolledBackCommands {
     ranges.sort_by_key(|range| range.start);
-    let mut all = RolledBack::default();
+    let mut all = RolledBackCommands::default();
     ranges.into_iter().for_each(|range| all.add(Command(range.start)..Command(range.end)));
     all
 }

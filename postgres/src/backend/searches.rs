@@ -109,7 +109,7 @@ pub fn import(token: &str) {
     match pg::import_snapshot(|| with_session(find).or_raise()) {
         // This backend's own `xmin` now holds `VACUUM` back, so the relay need not.
         Ok(()) => with_session(|session| session.tell(&Request::Release)),
-        Err(ImportError::ExporterEnded) => raise(Token::refusal()),
+        Err(ImportError::ExporterEnded) => raise(Token::not_open_error()),
         Err(ImportError::RowsAreNotKept) => {
             refuse!(
                 NOT_SUPPORTED,

@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage, Trim};
+use snapdex_link::{Feed, FeedImage, FeedTrim};
 use snapdex_mvcc::{
-    Commit, Event, FeedRecord, Generation, Horizon, Incarnation, Position, Signature, Succession,
+    Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
+    IncarnationStart, Position,
 };
 
 use crate::catalogue::Origin;
@@ -26,7 +27,7 @@ use crate::xid::Xid;
 pub struct Chronicle {
     pub origin: Origin,
     pub standing: Standing,
-    pub succession: Succession,
+    pub incarnation_start: IncarnationStart,
     pub horizon: Horizon,
     pub is_cleanup_off: bool,
     /// The last commit that changed an index.
@@ -80,9 +81,16 @@ impl Chronicle {
         let head = Position(now.as_micros() as u64);
         feed.restore(FeedImage::default());
         feed.append([], head);
-        feed.trim(Trim { through: head, ..Trim::default() });
-        let succession = Succession { incarnation, ..Succession::default() };
-        Chronicle { origin, standing, succession, head, last_change: head, ..Chronicle::default() }
+        feed.trim(FeedTrim { through: head, ..FeedTrim::default() });
+        let incarnation_start = IncarnationStart { incarnation, ..IncarnationStart::default() };
+        Chronicle {
+            origin,
+            standing,
+            incarnation_start,
+            head,
+            last_change: head,
+            ..Chronicle::default()
+        }
     }
 
     /// The last position.
@@ -117,7 +125,7 @@ impl Chronicle {
         }))
     }
 
-    fn note(&mut self, note: Note) -> Result<Option<Event>, String> {
+    fn note(&mut self, note: Note) -> Result<Option<FeedEvent>, String> {
         match note {
             Note::IfCommitted(xid, commit) => {
                 let is_prepared = self.undecided.remove(&xid).is_some_and(|it| it.is_prepared);
@@ -126,16 +134,16 @@ impl Chronicle {
             }
             Note::Incarnation { random } => {
                 self.undecided.retain(|_, undecided| undecided.is_prepared);
-                self.succession = Succession {
-                    incarnation: Incarnation(self.succession.incarnation.0 + 1),
-                    signature: Signature { since: self.next(), random },
-                    follows: self.succession.signature,
+                self.incarnation_start = IncarnationStart {
+                    incarnation: Incarnation(self.incarnation_start.incarnation.0 + 1),
+                    nonce: IncarnationNonce { since: self.next(), random },
+                    follows: self.incarnation_start.nonce,
                 };
-                return Ok(Some(Event::Incarnation(self.succession)));
+                return Ok(Some(FeedEvent::Incarnation(self.incarnation_start)));
             }
             Note::Horizon(horizon) => {
                 self.horizon = horizon.clone();
-                return Ok(Some(Event::Horizon(horizon)));
+                return Ok(Some(FeedEvent::Horizon(horizon)));
             }
             Note::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
             Note::Adopted => self.standing = Standing::Adopted,
@@ -148,13 +156,13 @@ impl Chronicle {
         Ok(None)
     }
 
-    fn commit(&mut self, xid: Xid) -> Result<Option<Event>, String> {
+    fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {
         let Some(Undecided { commit, .. }) = self.undecided.remove(&xid) else { return Ok(None) };
-        if commit.writer.incarnation != self.succession.incarnation {
+        if commit.writer.incarnation != self.incarnation_start.incarnation {
             return Err(format!("transaction {} was committed behind the relay's back", xid.0));
         }
         (self.last_change, self.highest) = (self.next(), self.highest.max(xid));
-        Ok(Some(Event::Commit(commit)))
+        Ok(Some(FeedEvent::Commit(commit)))
     }
 
     fn next(&self) -> Position {
@@ -179,7 +187,7 @@ mod tests {
         let mut chronicle = Chronicle::default();
         let mut writers = Vec::new();
         for record in [restart()].into_iter().chain(records) {
-            if let Some(FeedRecord { event: Event::Commit(commit), .. }) =
+            if let Some(FeedRecord { event: FeedEvent::Commit(commit), .. }) =
                 chronicle.apply(record)?
             {
                 writers.push(commit.writer.to_string());
@@ -197,9 +205,9 @@ mod tests {
         let begin = |used| Chronicle::begin(Origin(1), Standing::New, used, &Feed::default());
         let mut old = begin(Incarnation(0));
         (0..1000).for_each(|_| drop(old.apply(restart()).unwrap()));
-        let mut new = begin(old.succession.incarnation);
+        let mut new = begin(old.incarnation_start.incarnation);
         new.apply(restart()).unwrap();
-        assert!(new.succession.incarnation > old.succession.incarnation);
+        assert!(new.incarnation_start.incarnation > old.incarnation_start.incarnation);
     }
 
     #[test]

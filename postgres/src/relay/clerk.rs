@@ -68,7 +68,7 @@ impl Clerk {
     /// Reads the catalogue, and starts the link if this server may have one.
     pub fn new(relay: Arc<Relay>, log: Log) -> Clerk {
         let history = History::new(
-            log.chronicle.succession,
+            log.chronicle.incarnation_start,
             log.chronicle.highest,
             transaction::has_committed,
         );
@@ -208,7 +208,12 @@ impl Clerk {
             let (relay, _within) = (self.relay.clone(), self.relay.runtime.enter());
             let indexes =
                 self.generations.served().iter().map(|it| (it.generation, it.definition.clone()));
-            Link::start(relay.succession.incarnation, relay.clone(), relay.network.clone(), indexes)
+            Link::start(
+                relay.incarnation_start.incarnation,
+                relay.clone(),
+                relay.network.clone(),
+                indexes,
+            )
         };
         self.relay.link.get_or_init(start).clone()
     }
@@ -261,7 +266,7 @@ impl Clerk {
         self.log.read(|record, xid| {
             self.history.push(record.position, xid);
             if let Some(writer) = self.relay.committing.lock().remove(&xid) {
-                writer.hand_over();
+                writer.disarm_abort();
             }
         })
     }

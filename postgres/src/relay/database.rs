@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use snapdex_link::{Database, Feed, Token, Trim};
+use snapdex_link::{Database, Feed, FeedTrim, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -93,13 +93,13 @@ impl Database for Relay {
     }
 
     /// The next checkpoint makes it durable.
-    async fn trim_feed(&self, trim: Trim) {
+    async fn trim_feed(&self, trim: FeedTrim) {
         self.feed.trim(trim);
     }
 
     async fn describe(&self) -> StoreReport {
         let group = GroupReport {
-            term: self.succession.incarnation.0.into(),
+            term: self.incarnation_start.incarnation.0.into(),
             leading: true,
             voting: true,
             all_in_sync: true,

@@ -18,7 +18,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use snapdex_mvcc::{Position, Running, Snapshot, Succession, Writer};
+use snapdex_mvcc::{IncarnationStart, Position, RunningWriters, Snapshot, Writer};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::xid::{PgSnapshot, Xid};
@@ -28,7 +28,7 @@ const MAX_COMMITS: usize = 8 << 20;
 
 /// This incarnation's commits.
 pub struct History {
-    succession: Succession,
+    incarnation_start: IncarnationStart,
     commits: VecDeque<Committed>,
     positions: BTreeMap<Xid, Position>,
     /// The position of the last commit that is not here, or of the incarnation's start.
@@ -49,12 +49,16 @@ struct Committed {
 
 impl History {
     /// Begins after commits whose ids go up to `highest`.
-    pub fn new(succession: Succession, highest: Xid, has_committed: fn(Xid) -> bool) -> History {
+    pub fn new(
+        incarnation_start: IncarnationStart,
+        highest: Xid,
+        has_committed: fn(Xid) -> bool,
+    ) -> History {
         History {
-            succession,
+            incarnation_start,
             commits: VecDeque::new(),
             positions: BTreeMap::new(),
-            start: succession.signature.since,
+            start: incarnation_start.nonce.since,
             highest_forgotten: highest,
             survivors: BTreeSet::new(),
             has_committed,
@@ -88,12 +92,12 @@ impl History {
         let position = self.before(last_included.map_or(0, |last| last + 1));
         let since = self.settled(seen);
         let matters = |xid: &&Xid| self.positions.get(xid).is_some_and(|at| *at <= position);
-        let running = (since < position).then(|| Running {
+        let running = (since < position).then(|| RunningWriters {
             since,
             from: self.writer(seen.xmax),
             writers: seen.running.iter().filter(matters).map(|&xid| self.writer(xid)).collect(),
         });
-        Ok(Snapshot { position, running, own: None, signature: self.succession.signature })
+        Ok(Snapshot { position, running, own: None, nonce: self.incarnation_start.nonce })
     }
 
     /// The same for a build's base. It lists even those running writers that have yet to commit,
@@ -138,7 +142,7 @@ impl History {
     }
 
     fn writer(&self, xid: Xid) -> Writer {
-        Writer { incarnation: self.succession.incarnation, id: xid.0 }
+        Writer { incarnation: self.incarnation_start.incarnation, id: xid.0 }
     }
 
     /// The position of the commit before the one at this place in `commits`.
@@ -161,7 +165,7 @@ mod tests {
         fn a_placed_snapshot_includes_the_commits_that_postgresql_shows_it(
             steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
         ) {
-            let mut history = History::new(Succession::default(), Xid(0), |_| true);
+            let mut history = History::new(IncarnationStart::default(), Xid(0), |_| true);
             let mut next = 1;
             let mut xmax = Xid(1);
             let mut head = Position(0);
@@ -208,7 +212,7 @@ mod tests {
 
     #[test]
     fn a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused() {
-        let mut history = History::new(Succession::default(), Xid(10), |xid| xid != Xid(9));
+        let mut history = History::new(IncarnationStart::default(), Xid(10), |xid| xid != Xid(9));
         let at = |xmax, running: &[u64]| PgSnapshot {
             xmin: Xid(1),
             xmax: Xid(xmax),

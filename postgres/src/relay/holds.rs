@@ -9,7 +9,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use snapdex_link::{Deadlines, Token};
+use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::CatalogueEntry;
@@ -25,7 +25,7 @@ const BYTES_PER_HOLD: usize = 1024;
 #[derive(Default)]
 pub struct Holds {
     holds: HashMap<Token, Hold>,
-    deadlines: Deadlines,
+    deadlines: PinDeadlines,
     last_pin: u64,
     /// No hold that needs the slot has an `xmin` before this.
     xmin: Option<Xid>,
@@ -90,10 +90,10 @@ impl Holds {
     /// What an open token stands for. A pin is kept for at least `keep_alive` longer.
     pub fn find(&self, token: &str, keep_alive: Duration) -> Result<&Hold> {
         let found = Token::parse(token).and_then(|token| self.holds.get_key_value(&token));
-        let (token, hold) = found.ok_or_else(Token::refusal)?;
+        let (token, hold) = found.ok_or_else(Token::not_open_error)?;
         let is_open = !matches!(hold.holder, Holder::Pin { .. })
             || self.deadlines.extend(*token, keep_alive)?;
-        if is_open { Ok(hold) } else { Err(Token::refusal()) }
+        if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
 
     pub fn close(&mut self, token: Token) {

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use snapdex_link::Feed;
-use snapdex_mvcc::{Event, FeedRecord, Incarnation};
+use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
 use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
@@ -109,7 +109,7 @@ impl Log {
 /// checkpoint there is only the clock, which must first leave the second in which that feed began.
 fn last_incarnation() -> Incarnation {
     if let Ok(Some(checkpoint)) = state_file::read::<Checkpoint>(Path::new(FILE)) {
-        return checkpoint.chronicle.succession.incarnation;
+        return checkpoint.chronicle.incarnation_start.incarnation;
     }
     std::thread::sleep(Duration::from_secs(1));
     Incarnation(0)
@@ -146,7 +146,7 @@ fn read(
     let mut records = Vec::new();
     reader.read(|record| chronicle.apply(record).map(|record| records.extend(record)))?;
     for record in &records {
-        if let Event::Commit(commit) = &record.event {
+        if let FeedEvent::Commit(commit) = &record.event {
             committed(record, Xid(commit.writer.id));
         }
     }

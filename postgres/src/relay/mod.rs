@@ -32,8 +32,8 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
-use snapdex_link::{Feed, Leases, Link, Transaction};
-use snapdex_mvcc::Succession;
+use snapdex_link::{Feed, HorizonLeases, Link, Transaction};
+use snapdex_mvcc::IncarnationStart;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
@@ -57,14 +57,14 @@ const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
 pub struct Relay {
-    succession: Succession,
+    incarnation_start: IncarnationStart,
     shared: &'static Shared,
     runtime: Handle,
     /// Backends decide how large the answers to their searches are, so those have threads of their own.
     search_runtime: Handle,
     network: Network,
     feed: Arc<Feed>,
-    leases: Leases,
+    leases: HorizonLeases,
     link: OnceLock<Link>,
     /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
     committing: Mutex<BTreeMap<Xid, Transaction>>,
@@ -167,12 +167,16 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         (Network::with_search_runtime(cluster, search_runtime.handle().clone()), mpsc::channel());
     let directory = NodeDiscovery::open(Path::new("snapdex"), network.clone());
     let relay = Arc::new(Relay {
-        succession: log.chronicle.succession,
+        incarnation_start: log.chronicle.incarnation_start,
         shared,
         runtime: runtime.handle().clone(),
         search_runtime: search_runtime.handle().clone(),
         feed: log.feed.clone(),
-        leases: Leases::inherit(&network.nodes(), log.chronicle.horizon.position(), Instant::now()),
+        leases: HorizonLeases::inherit(
+            &network.nodes(),
+            log.chronicle.horizon.position(),
+            Instant::now(),
+        ),
         network,
         link: OnceLock::new(),
         committing: Mutex::default(),
@@ -187,8 +191,8 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     runtime.spawn(router.request(async |VouchForSurvivors| ()).serve(peers, cluster));
     runtime.spawn(directory.run());
     runtime.spawn(accept(relay.clone(), backends));
-    shared.set_incarnation(Some(relay.succession.incarnation));
-    pgrx::log!("the Snapdex relay serves as incarnation {}", relay.succession.incarnation);
+    shared.set_incarnation(Some(relay.incarnation_start.incarnation));
+    pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
     clerk.run(&queue)
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{BaseSender, Index, Link, Token};
-use snapdex_mvcc::{Command, Commit, Generation, RolledBack, Snapshot};
+use snapdex_link::{BackfillSender, Index, Link, Token};
+use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -41,7 +41,7 @@ struct Session {
     /// Its writer, once that has changed something; or why a change could not be passed on.
     writer: Result<Option<Writer>>,
     /// The build whose base it is sending, or why that failed.
-    base: Result<Option<(Index, BaseSender)>>,
+    base: Result<Option<(Index, BackfillSender)>>,
 }
 
 pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
@@ -49,7 +49,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let mut requests = Frames::new(requests);
     let pid = match requests.next().await {
         Ok(Some(Request::Hello { incarnation, pid }))
-            if incarnation == relay.succession.incarnation =>
+            if incarnation == relay.incarnation_start.incarnation =>
         {
             pid
         }
@@ -153,7 +153,7 @@ impl Session {
             Call::Create { table, definition, shape, is_superuser } => {
                 frame(number, self.create(table, definition, shape, is_superuser).await)
             }
-            Call::CompleteBase(scanned) => frame(number, self.complete_base(scanned).await),
+            Call::CompleteBase(scanned) => frame(number, self.complete_backfill(scanned).await),
         }
     }
 
@@ -161,7 +161,7 @@ impl Session {
         self.writer.as_ref().and(self.base.as_ref()).map(|_| ()).map_err(Error::clone)
     }
 
-    async fn prepare(&mut self, rolled_back: RolledBack) -> Result<Option<Commit>> {
+    async fn prepare(&mut self, rolled_back: RolledBackCommands) -> Result<Option<Commit>> {
         match std::mem::replace(&mut self.writer, Ok(None))? {
             Some(writer) => writer.prepare(&self.relay, rolled_back).await,
             None => Ok(None),
@@ -296,7 +296,7 @@ impl Session {
         let name = definition.name.clone();
         let index = link.create_generation(definition).await?;
         let generation = index.generation();
-        self.base = Ok(Some((index.clone(), index.base())));
+        self.base = Ok(Some((index.clone(), index.backfill_sender())));
         let builder = self.xid;
         let capture = Capture { generation, shape };
         let begin = move |clerk: &mut Clerk| {
@@ -310,7 +310,7 @@ impl Session {
         self.relay.ask(begin).await
     }
 
-    async fn complete_base(&mut self, scanned: PgSnapshot) -> Result<Snapshot> {
+    async fn complete_backfill(&mut self, scanned: PgSnapshot) -> Result<Snapshot> {
         let Some((index, base)) = std::mem::replace(&mut self.base, Ok(None))? else {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
@@ -321,7 +321,7 @@ impl Session {
             placed.inspect(|placed| clerk.generations.place_base(generation, placed.span()))
         };
         let snapshot = self.relay.ask(place).await?;
-        index.complete_base(&snapshot).await.map(|()| snapshot)
+        index.complete_backfill(&snapshot).await.map(|()| snapshot)
     }
 
     fn link(&self) -> Result<&Link> {

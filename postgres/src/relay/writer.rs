@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use snapdex_link::{Index, Link, Transaction};
-use snapdex_mvcc::{Command, Commit, Generation, Own, RolledBack};
+use snapdex_mvcc::{Command, Commit, Generation, OwnChanges, RolledBackCommands};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::fs::File;
 use tokio::io::AsyncReadExt;
@@ -52,13 +52,17 @@ impl Writer {
     }
 
     /// Its view of itself.
-    pub fn own(&self, command: Command, hidden: RolledBack) -> Option<Own> {
-        self.transaction.own(command).map(|own| Own { rolled_back: hidden, ..own })
+    pub fn own(&self, command: Command, hidden: RolledBackCommands) -> Option<OwnChanges> {
+        self.transaction.own(command).map(|own| OwnChanges { rolled_back: hidden, ..own })
     }
 
     /// Waits until its changes are durable, and returns what the feed is to say of it. From then on
     /// it is the clerk's, until the WAL or a snapshot shows that it has ended.
-    pub async fn prepare(self, relay: &Relay, rolled_back: RolledBack) -> Result<Option<Commit>> {
+    pub async fn prepare(
+        self,
+        relay: &Relay,
+        rolled_back: RolledBackCommands,
+    ) -> Result<Option<Commit>> {
         let Some(commit) = self.transaction.prepare().await? else { return Ok(None) };
         relay.committing.lock().insert(self.xid, self.transaction);
         Ok(Some(Commit { rolled_back, ..commit }))
@@ -74,7 +78,8 @@ pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
 
 async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     let noted = || relay.ask(move |clerk| clerk.log.chronicle.undecided(xid).cloned());
-    let is_forgotten = |commit: &Commit| commit.writer.incarnation < relay.succession.incarnation;
+    let is_forgotten =
+        |commit: &Commit| commit.writer.incarnation < relay.incarnation_start.incarnation;
     if !noted().await.as_ref().is_some_and(is_forgotten) {
         return Ok(());
     }

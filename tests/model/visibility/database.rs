@@ -4,7 +4,8 @@
 //! by the places before it.
 
 use snapdex_mvcc::{
-    Command, Incarnation, Own, Position, RolledBack, Running, Snapshot, Stamp, Writer,
+    Command, Incarnation, OwnChanges, Position, RolledBackCommands, RunningWriters, Snapshot,
+    Stamp, Writer,
 };
 
 use super::{Guard, Scope};
@@ -216,9 +217,9 @@ impl Database {
         let running = view.hidden.and_then(|hidden| {
             let writers = vec![self.name(scope, self.committer(hidden)?)];
             let from = Writer { incarnation: Incarnation(u32::MAX), id: 0 };
-            Some(Running { since: Position((hidden - 1).into()), from, writers })
+            Some(RunningWriters { since: Position((hidden - 1).into()), from, writers })
         });
-        let own = view.caller.map(|writer| Own {
+        let own = view.caller.map(|writer| OwnChanges {
             writer: self.name(scope, writer),
             command: Command(self.stream.len() as u32),
             rolled_back: self.rolled_back(writer),
@@ -241,8 +242,8 @@ impl Database {
         Stamp { writer, command: Command(change as u32) }
     }
 
-    pub fn rolled_back(&self, writer: u8) -> RolledBack {
-        let mut all = RolledBack::default();
+    pub fn rolled_back(&self, writer: u8) -> RolledBackCommands {
+        let mut all = RolledBackCommands::default();
         let undone = self.writers[usize::from(writer)].undone;
         (0..u16::BITS)
             .filter(|at| undone >> at & 1 == 1)

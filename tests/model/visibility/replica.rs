@@ -1,6 +1,6 @@
 //! The replica of the model. It reads of the database only the changes and records that it has had.
 
-use snapdex_mvcc::{Horizon, Outcome, Position, RolledBack, Stamp, Writer};
+use snapdex_mvcc::{Horizon, Position, RolledBackCommands, Stamp, Writer, WriterOutcome};
 
 use super::database::{BASE, Database, Record, View};
 use super::{Guard, Scope};
@@ -45,7 +45,7 @@ struct Knowledge<'a> {
     scope: &'a Scope,
     database: &'a Database,
     state: State,
-    commits: Vec<(Writer, Position, RolledBack)>,
+    commits: Vec<(Writer, Position, RolledBackCommands)>,
     horizon: Horizon,
     incarnation: u8,
 }
@@ -112,7 +112,7 @@ impl Replica {
 
 impl<'a> Knowledge<'a> {
     fn of(scope: &'a Scope, database: &'a Database, state: State) -> Self {
-        let commits = vec![(BASE, Position(0), RolledBack::default())];
+        let commits = vec![(BASE, Position(0), RolledBackCommands::default())];
         let horizon = Horizon::default();
         let mut known = Knowledge { scope, database, state, commits, horizon, incarnation: 0 };
         for (position, record) in
@@ -165,12 +165,12 @@ impl<'a> Knowledge<'a> {
     fn is_removable(&self, version: usize) -> bool {
         let created = self.database.stamp(self.scope, version);
         match (self.outcome(created.writer), self.took_effect(created)) {
-            (Outcome::Uncommitted, _) => {
+            (WriterOutcome::Uncommitted, _) => {
                 created.writer.incarnation.0 < self.incarnation.into()
                     || !self.scope.has(Guard::SilenceIsNoAbort)
             }
-            (Outcome::Committed(..), None) => true,
-            (Outcome::Committed(..), Some(began)) => {
+            (WriterOutcome::Committed(..), None) => true,
+            (WriterOutcome::Committed(..), Some(began)) => {
                 let mut ends =
                     self.side_records(version).filter_map(|stamp| self.took_effect(stamp));
                 ends.any(|ended| !self.horizon.needs(began, ended))
@@ -202,19 +202,19 @@ impl<'a> Knowledge<'a> {
         self.arrived().filter(ends).map(|at| self.database.stamp(self.scope, at))
     }
 
-    fn outcome(&self, writer: Writer) -> Outcome<'_> {
+    fn outcome(&self, writer: Writer) -> WriterOutcome<'_> {
         let commit = self.commits.iter().find(|commit| commit.0 == writer);
-        commit.map_or(Outcome::Uncommitted, |(_, position, undone)| {
-            Outcome::Committed(*position, undone)
+        commit.map_or(WriterOutcome::Uncommitted, |(_, position, undone)| {
+            WriterOutcome::Committed(*position, undone)
         })
     }
 
     fn took_effect(&self, stamp: Stamp) -> Option<Position> {
         match self.outcome(stamp.writer) {
-            Outcome::Committed(position, undone) if !undone.contains(stamp.command) => {
+            WriterOutcome::Committed(position, undone) if !undone.contains(stamp.command) => {
                 Some(position)
             }
-            Outcome::Committed(..) | Outcome::Uncommitted => None,
+            WriterOutcome::Committed(..) | WriterOutcome::Uncommitted => None,
         }
     }
 }

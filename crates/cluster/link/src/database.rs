@@ -16,7 +16,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
-use crate::{Feed, Trim};
+use crate::{Feed, FeedTrim};
 
 /// One process of a database, leader or not. One that does not lead answers
 /// [`DatabaseError::NotLeading`].
@@ -53,7 +53,7 @@ pub trait Database: Send + Sync + 'static {
     /// Durably releases the pin with this id, if it is open.
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError>;
 
-    /// Notes a node's lease, in its [`Leases`](crate::Leases).
+    /// Notes a node's lease, in its [`HorizonLeases`](crate::HorizonLeases).
     async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError>;
 
     /// Moves the horizon as far as it can go, and returns a position by which the feed has it.
@@ -66,7 +66,7 @@ pub trait Database: Send + Sync + 'static {
     async fn clean_up(&self, through: Position) -> CleanupProgress;
 
     /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
-    async fn trim_feed(&self, trim: Trim);
+    async fn trim_feed(&self, trim: FeedTrim);
 
     /// How this process is.
     async fn describe(&self) -> StoreReport;
@@ -99,7 +99,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
             if !db.is_leading() {
                 return Err(DatabaseError::NotLeading);
             }
-            let _ = tokio::time::timeout(LONG_POLL, db.feed().passes(after)).await;
+            let _ = tokio::time::timeout(LONG_POLL, db.feed().wait_past(after)).await;
             Ok(db.feed().read(after, shards))
         })
 }

@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Commit, Event, FeedBatch, FeedRecord, Position, ShardId};
+use snapdex_mvcc::{Commit, FeedBatch, FeedEvent, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
-use crate::records::Records;
+use crate::chunked_records::ChunkedRecords;
 
 const MAX_BATCH_RECORDS: usize = 8192;
 /// A batch ends once its commits have this many marks and rolled-back ranges between them. A reply
@@ -33,9 +33,9 @@ pub struct Feed {
 /// A [`Feed`] at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FeedImage {
-    trimmed: Trim,
+    trimmed: FeedTrim,
     head: Position,
-    records: Records,
+    records: ChunkedRecords,
     /// Where the horizon is, if one has come since this was read from a checkpoint.
     #[serde(skip)]
     horizon_at: Option<Position>,
@@ -43,38 +43,41 @@ pub struct FeedImage {
 
 /// Which records are not needed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trim {
+pub struct FeedTrim {
     /// Those up to here.
     pub through: Position,
     /// Except what concerns these shards, after these earlier positions.
-    pub spared: BTreeMap<ShardId, Position>,
+    pub retained: BTreeMap<ShardId, Position>,
 }
 
-impl Trim {
+impl FeedTrim {
     /// The position after which a reader for `shard`, or for all shards, misses nothing.
     fn floor(&self, shard: Option<ShardId>) -> Position {
-        shard.and_then(|shard| self.spared.get(&shard).copied()).unwrap_or(self.through)
+        shard.and_then(|shard| self.retained.get(&shard).copied()).unwrap_or(self.through)
     }
 
     /// What is gone once both have been done.
-    fn and(&self, other: &Trim) -> Trim {
+    fn and(&self, other: &FeedTrim) -> FeedTrim {
         let through = self.through.max(other.through);
         let floor = |&shard| (shard, self.floor(Some(shard)).max(other.floor(Some(shard))));
-        let floors = self.spared.keys().chain(other.spared.keys()).map(floor);
-        Trim { through, spared: floors.filter(|(_, floor)| *floor < through).collect() }
+        let floors = self.retained.keys().chain(other.retained.keys()).map(floor);
+        FeedTrim { through, retained: floors.filter(|(_, floor)| *floor < through).collect() }
     }
 
-    fn spares(&self, record: &FeedRecord) -> bool {
+    fn retains(&self, record: &FeedRecord) -> bool {
         // Then the record need not even be fetched from memory.
-        if self.spared.is_empty() {
+        if self.retained.is_empty() {
             return false;
         }
         let is_earlier = |floor: &Position| *floor < record.position;
         match &record.event {
-            Event::Commit(commit) => {
-                commit.marks.iter().any(|mark| self.spared.get(&mark.shard).is_some_and(is_earlier))
+            FeedEvent::Commit(commit) => commit
+                .marks
+                .iter()
+                .any(|mark| self.retained.get(&mark.shard).is_some_and(is_earlier)),
+            FeedEvent::Incarnation(_) | FeedEvent::Horizon(_) => {
+                self.retained.values().any(is_earlier)
             }
-            Event::Incarnation(_) | Event::Horizon(_) => self.spared.values().any(is_earlier),
         }
     }
 }
@@ -100,19 +103,20 @@ impl Feed {
     }
 
     /// Forgets the records that are not needed.
-    pub fn trim(&self, trim: Trim) {
+    pub fn trim(&self, trim: FeedTrim) {
         let image = &mut *self.image.lock();
-        let trimmed = image.trimmed.and(&Trim { through: trim.through.min(image.head), ..trim });
+        let trimmed =
+            image.trimmed.and(&FeedTrim { through: trim.through.min(image.head), ..trim });
         let before = std::mem::replace(&mut image.trimmed, trimmed);
         // Commits wait for this, so what was spared is not gone through again for nothing.
         let stays =
-            before.spared.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
+            before.retained.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
         let after = if stays { before.through } else { Position(0) };
         let FeedImage { records, trimmed, .. } = image;
-        let needless = records.retain_between(after, trimmed.through, |it| trimmed.spares(it));
-        if needless.len() > MAX_CHUNKS_FREED_INLINE {
+        let unneeded = records.retain_between(after, trimmed.through, |it| trimmed.retains(it));
+        if unneeded.len() > MAX_CHUNKS_FREED_INLINE {
             // If there is no thread to be had, they are freed here after all.
-            let _ = std::thread::Builder::new().spawn(move || drop(needless));
+            let _ = std::thread::Builder::new().spawn(move || drop(unneeded));
         }
     }
 
@@ -139,7 +143,7 @@ impl Feed {
     }
 
     /// Waits until there is something after `position`.
-    pub(crate) async fn passes(&self, position: Position) {
+    pub(crate) async fn wait_past(&self, position: Position) {
         let _ = self.head.subscribe().wait_for(|head| *head > position).await;
     }
 
@@ -164,7 +168,7 @@ impl Feed {
                 return FeedReply::Batch(batch);
             }
             batch.through = record.position;
-            if let Event::Commit(commit) = &record.event {
+            if let FeedEvent::Commit(commit) = &record.event {
                 items += commit.marks.iter().count() + commit.rolled_back.range_count();
                 if !is_wanted(commit) {
                     continue;
@@ -184,14 +188,14 @@ impl FeedImage {
 }
 
 fn is_horizon(record: &FeedRecord) -> bool {
-    matches!(record.event, Event::Horizon(_))
+    matches!(record.event, FeedEvent::Horizon(_))
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
     use snapdex_mvcc::{
-        Command, Generation, Horizon, Incarnation, Marks, Serial, Succession, Writer,
+        Command, Generation, HighWaterMarks, Horizon, Incarnation, IncarnationStart, Serial, Writer,
     };
 
     use super::*;
@@ -199,7 +203,7 @@ mod tests {
     fn record(position: u64) -> FeedRecord {
         FeedRecord {
             position: Position(position),
-            event: Event::Incarnation(Succession::default()),
+            event: FeedEvent::Incarnation(IncarnationStart::default()),
         }
     }
 
@@ -224,7 +228,7 @@ mod tests {
     fn a_batch_ends_after_a_very_long_commit() {
         let long = |position| {
             let mut record = commit(position, 0);
-            let Event::Commit(commit) = &mut record.event else { unreachable!() };
+            let FeedEvent::Commit(commit) = &mut record.event else { unreachable!() };
             for n in 0..MAX_BATCH_ITEMS as u32 {
                 commit.rolled_back.add(Command(2 * n)..Command(2 * n + 1));
             }
@@ -241,7 +245,8 @@ mod tests {
 
     #[test]
     fn only_the_last_horizon_is_kept() {
-        let horizon = |at| FeedRecord { event: Event::Horizon(Horizon::default()), ..record(at) };
+        let horizon =
+            |at| FeedRecord { event: FeedEvent::Horizon(Horizon::default()), ..record(at) };
         let feed = Feed::default();
         feed.append([record(1), horizon(2), record(3), horizon(4), record(5)], Position(5));
         let FeedReply::Batch(batch) = feed.read(Position(0), None) else {
@@ -254,7 +259,7 @@ mod tests {
     fn a_reader_from_before_the_trim_is_told_so() {
         let feed = Feed::default();
         feed.append([record(1), record(2), record(3)], Position(3));
-        feed.trim(Trim { through: Position(2), ..Trim::default() });
+        feed.trim(FeedTrim { through: Position(2), ..FeedTrim::default() });
         let restored = Feed::default();
         restored.restore(feed.image());
         assert!(matches!(restored.read(Position(1), None), FeedReply::Trimmed(Position(2))));
@@ -268,11 +273,11 @@ mod tests {
     }
 
     fn commit(position: u64, to: u16) -> FeedRecord {
-        let mut marks = Marks::default();
+        let mut marks = HighWaterMarks::default();
         let writer = Writer { incarnation: Incarnation(1), id: 1 };
         marks.advance(shard(to), Serial(position));
         let commit = Commit { writer, rolled_back: Default::default(), marks };
-        FeedRecord { position: Position(position), event: Event::Commit(commit) }
+        FeedRecord { position: Position(position), event: FeedEvent::Commit(commit) }
     }
 
     #[test]
@@ -291,7 +296,7 @@ mod tests {
         let expected = (1..=20_000).filter(|at| *at == 1 || [7, 70].contains(&(at % 100)));
         assert!(positions.into_iter().eq(expected));
 
-        feed.trim(Trim { through: Position(500), spared: [(shard(7), Position(0))].into() });
+        feed.trim(FeedTrim { through: Position(500), retained: [(shard(7), Position(0))].into() });
         assert!(matches!(read(Position(0)), FeedReply::Trimmed(Position(500))));
     }
 
@@ -309,14 +314,14 @@ mod tests {
             let numbered = || (1..).zip(targets.iter().copied());
             feed.append(numbered().map(|(at, to)| to.map_or(record(at), |to| commit(at, to))), Position(40));
             let mut furthest = 0;
-            for (through, mut spared) in trims {
-                spared.retain(|_, floor| *floor < through);
+            for (through, mut retained) in trims {
+                retained.retain(|_, floor| *floor < through);
                 for (number, floor) in (0..).zip(&mut floors) {
-                    *floor = spared.get(&number).copied().unwrap_or(through).max(*floor);
+                    *floor = retained.get(&number).copied().unwrap_or(through).max(*floor);
                 }
                 furthest = through.max(furthest);
-                let spared = spared.into_iter().map(|(to, at)| (shard(to), Position(at))).collect();
-                feed.trim(Trim { through: Position(through), spared });
+                let retained = retained.into_iter().map(|(to, at)| (shard(to), Position(at))).collect();
+                feed.trim(FeedTrim { through: Position(through), retained });
             }
             let mut kept: std::collections::BTreeSet<u64> = (furthest + 1..=40).collect();
             for (number, floor) in (0..).zip(floors) {

@@ -6,8 +6,8 @@ use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 
-use crate::BaseSender;
-use crate::stream::Stream;
+use crate::BackfillSender;
+use crate::stream::ChangeStream;
 
 /// The most that the mapped columns of one row may hold.
 pub const MAX_ROW_BYTES: usize = 4 << 20;
@@ -20,7 +20,7 @@ const WINDOW_BYTES: usize = 64 << 20;
 pub struct Index {
     generation: Generation,
     definition: Arc<IndexDefinition>,
-    streams: Arc<[Arc<Stream>]>,
+    streams: Arc<[Arc<ChangeStream>]>,
 }
 
 impl Index {
@@ -28,7 +28,11 @@ impl Index {
         let capacity_bytes =
             (WINDOW_BYTES / usize::from(definition.shards)).clamp(256 << 10, 4 << 20);
         let stream = |number| {
-            Arc::new(Stream::new(ShardId { generation, number }, &definition.name, capacity_bytes))
+            Arc::new(ChangeStream::new(
+                ShardId { generation, number },
+                &definition.name,
+                capacity_bytes,
+            ))
         };
         Index { generation, streams: (0..definition.shards).map(stream).collect(), definition }
     }
@@ -44,17 +48,17 @@ impl Index {
     }
 
     /// A sender of rows of the base, for one task.
-    pub fn base(&self) -> BaseSender {
-        BaseSender::new(self.clone())
+    pub fn backfill_sender(&self) -> BackfillSender {
+        BackfillSender::new(self.clone())
     }
 
     /// Says that the base was every row that `snapshot` sees, and waits until that is durable.
     /// Every commit that the snapshot does not include must have gone through a transaction of
     /// this link.
-    pub async fn complete_base(&self, snapshot: &Snapshot) -> Result<()> {
-        let complete = |stream: &Arc<Stream>| {
-            let serial = stream.push(Change::BaseComplete(snapshot.clone()));
-            stream.hurry(serial);
+    pub async fn complete_backfill(&self, snapshot: &Snapshot) -> Result<()> {
+        let complete = |stream: &Arc<ChangeStream>| {
+            let serial = stream.push(Change::BackfillComplete(snapshot.clone()));
+            stream.flush(serial);
             serial
         };
         let serials: Vec<_> = self.streams.iter().map(complete).collect();
@@ -64,7 +68,7 @@ impl Index {
         Ok(())
     }
 
-    pub(crate) fn streams(&self) -> &[Arc<Stream>] {
+    pub(crate) fn streams(&self) -> &[Arc<ChangeStream>] {
         &self.streams
     }
 
@@ -82,7 +86,7 @@ impl Index {
     }
 
     /// The stream of the shard that rows with this routing value live on.
-    pub(crate) fn route(&self, routing: &Value) -> &Arc<Stream> {
+    pub(crate) fn route(&self, routing: &Value) -> &Arc<ChangeStream> {
         &self.streams[usize::from(shard_of(routing, self.definition.shards))]
     }
 }

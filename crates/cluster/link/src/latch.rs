@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-type Action = Box<dyn FnOnce() + Send>;
+type LatchAction = Box<dyn FnOnce() + Send>;
 
 /// If it is dropped before it reaches zero, the action never runs.
-pub struct Latch(Mutex<(usize, Option<Action>)>);
+pub struct CountdownLatch(Mutex<(usize, Option<LatchAction>)>);
 
-impl Latch {
-    pub fn new(count: usize, action: impl FnOnce() + Send + 'static) -> Arc<Latch> {
-        Arc::new(Latch(Mutex::new((count, Some(Box::new(action))))))
+impl CountdownLatch {
+    pub fn new(count: usize, action: impl FnOnce() + Send + 'static) -> Arc<CountdownLatch> {
+        Arc::new(CountdownLatch(Mutex::new((count, Some(Box::new(action))))))
     }
 
     pub fn count_down(&self) {

@@ -19,15 +19,15 @@ use snapdex_protocol::{Member, MemberId, Network};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One incarnation's record of the leases, and of when each was renewed.
-pub struct Leases(Mutex<HashMap<MemberId, (HorizonLease, Instant)>>);
+pub struct HorizonLeases(Mutex<HashMap<MemberId, (HorizonLease, Instant)>>);
 
-impl Leases {
+impl HorizonLeases {
     /// Waits out the leases of the last incarnation, which left the horizon at `horizon`: every
     /// node is taken to hold it there until the node says otherwise.
-    pub fn inherit(nodes: &[Member], horizon: Position, now: Instant) -> Leases {
+    pub fn inherit(nodes: &[Member], horizon: Position, now: Instant) -> HorizonLeases {
         let inherited =
             |node| (node, (HorizonLease { node, oldest: horizon, searching_for: None }, now));
-        Leases(Mutex::new(nodes.iter().map(|node| inherited(node.id())).collect()))
+        HorizonLeases(Mutex::new(nodes.iter().map(|node| inherited(node.id())).collect()))
     }
 
     /// Replaces a node's lease. One that has run out is forgotten, since its node may have left.
@@ -39,9 +39,9 @@ impl Leases {
 
     /// Gives the nodes the length of a lease to let go of what is before `position`.
     pub async fn reach(&self, position: Position) {
-        let give_up = Instant::now() + LEASE;
+        let deadline = Instant::now() + LEASE;
         let is_held = |now| self.oldest(now).is_some_and(|lease| lease.oldest < position);
-        while Instant::now() < give_up && is_held(Instant::now()) {
+        while Instant::now() < deadline && is_held(Instant::now()) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -73,7 +73,7 @@ mod tests {
         let nodes = vec![member("prompt"), member("silent")];
         let node = nodes[0].id();
         let start = Instant::now();
-        let leases = Leases::inherit(&nodes, Position(5), start);
+        let leases = HorizonLeases::inherit(&nodes, Position(5), start);
         let oldest = |after| leases.oldest(start + after).map(|lease| lease.oldest.0);
 
         leases.renew(

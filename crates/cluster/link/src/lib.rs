@@ -14,38 +14,38 @@
 //! 2. It logs what [`Transaction::prepare`] returns in the same atomic step as the commit, and
 //!    releases the rows only when the commit has its position.
 //! 3. It appends to the [`Feed`] only from its committed log, beginning each incarnation with an
-//!    [`snapdex_mvcc::Event::Incarnation`], and starts one [`Link`] for that incarnation. Every
+//!    [`snapdex_mvcc::FeedEvent::Incarnation`], and starts one [`Link`] for that incarnation. Every
 //!    snapshot that it gives out, a base's too, bears that incarnation's signature.
-//! 4. An [`snapdex_mvcc::Event::Horizon`] that it appends keeps every snapshot that is open or can
-//!    yet be opened, and no more than the one before. It should keep what the [`Leases`] ask too.
+//! 4. An [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open or can
+//!    yet be opened, and no more than the one before. It should keep what the [`HorizonLeases`] ask too.
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
-mod base;
-mod convoy;
+mod backfill;
+mod batcher;
+mod chunked_records;
 mod database;
-mod deadlines;
 mod feed;
-mod gathering;
+mod group_commit;
 mod index;
 mod latch;
 mod leases;
 mod link;
-mod nodes;
-mod records;
+mod node_client;
+mod pin_deadlines;
 mod retention;
 mod stream;
 mod token;
 mod transaction;
 
-pub use base::BaseSender;
+pub use backfill::BackfillSender;
+pub use batcher::{BatchGuard, Batcher};
 pub use database::{Database, routes};
-pub use deadlines::Deadlines;
-pub use feed::{Feed, FeedImage, Trim};
-pub use gathering::{Gathering, Presence};
+pub use feed::{Feed, FeedImage, FeedTrim};
 pub use index::{Index, MAX_ROW_BYTES};
-pub use leases::Leases;
+pub use leases::HorizonLeases;
 pub use link::Link;
-pub use stream::{Due, Queue, Receipt, Run, Verdict, Window};
+pub use pin_deadlines::PinDeadlines;
+pub use stream::{AckOutcome, ChangeQueue, EncodedChanges, FlushUrgency, SendWindow, SentBatch};
 pub use token::Token;
-pub use transaction::{Preparation, Transaction};
+pub use transaction::{PendingCommit, Transaction};

@@ -16,13 +16,13 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::convoy::Convoy;
-use crate::nodes::Nodes;
-use crate::retention::Retention;
-use crate::stream::Replicated;
-use crate::{Database, Index, Transaction, Trim};
+use crate::group_commit::GroupCommit;
+use crate::node_client::NodeClient;
+use crate::retention::FeedRetention;
+use crate::stream::ReplicationProgress;
+use crate::{Database, FeedTrim, Index, Transaction};
 
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// A generation is its incarnation followed by this many bits of counter.
 const GENERATION_BITS: u32 = 20;
 /// Each replica costs a node about 350 KiB even when it is empty. This leaves room to rebuild an
@@ -31,13 +31,13 @@ const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
 #[derive(Clone)]
-pub struct Link(Arc<Shared>);
+pub struct Link(Arc<LinkShared>);
 
-struct Shared {
+struct LinkShared {
     incarnation: Incarnation,
     database: Arc<dyn Database>,
-    nodes: Nodes,
-    convoy: Arc<Convoy>,
+    nodes: NodeClient,
+    group_commit: Arc<GroupCommit>,
     runtime: Handle,
     stopped: CancellationToken,
     /// The generations that the database wants. Upkeep removes all others from the map.
@@ -57,11 +57,11 @@ impl Link {
         network: Network,
         indexes: impl IntoIterator<Item = (Generation, Arc<IndexDefinition>)>,
     ) -> Link {
-        let link = Link(Arc::new(Shared {
+        let link = Link(Arc::new(LinkShared {
             incarnation,
             database,
-            nodes: Nodes::new(network),
-            convoy: Arc::new(Convoy::new()),
+            nodes: NodeClient::new(network),
+            group_commit: Arc::new(GroupCommit::new()),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
@@ -73,17 +73,17 @@ impl Link {
         }
         let shared = link.0.clone();
         link.spawn(async move {
-            tokio::join!(shared.nodes.map.follow(&shared.nodes.network), shared.upkeep());
+            tokio::join!(shared.nodes.map.follow(&shared.nodes.network), shared.maintain());
         });
-        let convoy = link.0.convoy.clone();
-        link.spawn(async move { convoy.run().await });
+        let group_commit = link.0.group_commit.clone();
+        link.spawn(async move { group_commit.run().await });
         link
     }
 
     /// Ends the incarnation: whoever waits for a shard gets an error.
     pub fn stop(&self) {
         self.0.stopped.cancel();
-        self.0.convoy.close();
+        self.0.group_commit.close();
         for index in self.0.indexes.lock().values() {
             index.streams().iter().for_each(|stream| stream.close_fenced());
         }
@@ -91,7 +91,10 @@ impl Link {
 
     /// Opens a writer. No other in this incarnation may have the same `id`.
     pub fn transaction(&self, id: u64) -> Transaction {
-        Transaction::new(Writer { incarnation: self.0.incarnation, id }, self.0.convoy.clone())
+        Transaction::new(
+            Writer { incarnation: self.0.incarnation, id },
+            self.0.group_commit.clone(),
+        )
     }
 
     /// The generation's handle, unless it has been dropped.
@@ -100,7 +103,7 @@ impl Link {
     }
 
     /// Places an empty generation on the nodes. Start capturing changes, send the base, and then
-    /// call [`Index::complete_base`]. If this call fails or is cancelled, upkeep removes what it
+    /// call [`Index::complete_backfill`]. If this call fails or is cancelled, upkeep removes what it
     /// left.
     pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
         let mut last = self.0.last_generation.lock().await;
@@ -174,7 +177,7 @@ impl Link {
     }
 }
 
-impl Shared {
+impl LinkShared {
     /// Whether the generation is this incarnation's or an earlier one's. A later incarnation's are
     /// none of our business: we may have been deposed without knowing it.
     fn may_drop(&self, generation: Generation) -> bool {
@@ -182,29 +185,30 @@ impl Shared {
     }
 
     /// Removes unwanted generations from the map, and needless records from the feed.
-    async fn upkeep(&self) {
-        let mut retention = Retention::default();
-        let mut trimmed = Trim::default();
+    async fn maintain(&self) {
+        let mut retention = FeedRetention::default();
+        let mut trimmed = FeedTrim::default();
         let network = &self.nodes.network;
         let report = GetNodeReport::default();
         loop {
-            let _ = timeout(UPKEEP_INTERVAL, self.dropped_one.notified()).await;
-            let reports =
-                network.call_all(&self.nodes.map.get().nodes(), &report, UPKEEP_INTERVAL).await;
+            let _ = timeout(MAINTENANCE_INTERVAL, self.dropped_one.notified()).await;
+            let reports = network
+                .call_all(&self.nodes.map.get().nodes(), &report, MAINTENANCE_INTERVAL)
+                .await;
 
             // No generation is on its way into the map while we decide.
             let not_adding = self.last_generation.lock().await;
             let (map, unwanted) = self.split_map();
-            self.note_replicated(&map, &reports);
+            self.record_replication(&map, &reports);
             retention.update(&map, reports);
             // An old copy of the map may lack a generation that does need the feed.
             let is_current = self.indexes.lock().keys().all(|wanted| *wanted <= map.latest);
-            let needless = retention.needless(&map, self.database.feed());
+            let unneeded = retention.unneeded(&map, self.database.feed());
             drop(not_adding);
 
-            if is_current && needless != trimmed {
-                self.database.trim_feed(needless.clone()).await;
-                trimmed = needless;
+            if is_current && unneeded != trimmed {
+                self.database.trim_feed(unneeded.clone()).await;
+                trimmed = unneeded;
             }
             if !unwanted.is_empty() {
                 let _ = self.nodes.change_map(&ChangeMap::Drop(unwanted)).await;
@@ -213,7 +217,7 @@ impl Shared {
     }
 
     /// Tells each stream how far its shard's replicas have got.
-    fn note_replicated(&self, map: &ClusterMap, reports: &HashMap<MemberId, NodeReport>) {
+    fn record_replication(&self, map: &ClusterMap, reports: &HashMap<MemberId, NodeReport>) {
         let replicas = reports.iter().flat_map(|(&node, report)| {
             report.replicas.iter().map(move |replica| ((replica.shard, node), replica))
         });
@@ -227,7 +231,7 @@ impl Shared {
             let hosts = map.member_nodes(ReplicaGroup::Shard(stream.shard()));
             let reports = hosts.iter().map(|&node| replicas.get(&(stream.shard(), node)).copied());
             let serials = reports.clone().map(|report| report.map_or(Serial(0), serial));
-            stream.note_replicated(Replicated {
+            stream.record_replication(ReplicationProgress {
                 everywhere: serials.min().unwrap_or_default(),
                 at_leader: reports.flatten().filter(|it| it.group.leading).map(serial).max(),
             });

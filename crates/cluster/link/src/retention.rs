@@ -19,29 +19,29 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::NodeReport;
 
-use crate::{Feed, Trim};
+use crate::{Feed, FeedTrim};
 
 /// A minority that is further behind than this is not waited for.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
 /// Nor is a replica whose node answers, once so many times as much is kept.
-const STRAGGLERS_A_NEWCOMER: usize = 4;
+const RECOVERING_REPLICA_FACTOR: usize = 4;
 
 /// The position that each replica last said it had made durable.
-pub struct Retention {
+pub struct FeedRetention {
     durable: HashMap<(ShardId, MemberId), Position>,
     /// The nodes that answered last time.
     answered: HashSet<MemberId>,
     straggler_records: usize,
 }
 
-impl Default for Retention {
+impl Default for FeedRetention {
     fn default() -> Self {
         let (durable, answered) = Default::default();
-        Retention { durable, answered, straggler_records: MAX_RECORDS_FOR_STRAGGLERS }
+        FeedRetention { durable, answered, straggler_records: MAX_RECORDS_FOR_STRAGGLERS }
     }
 }
 
-impl Retention {
+impl FeedRetention {
     /// Takes in the reports of the nodes that answered.
     pub fn update(&mut self, map: &ClusterMap, reports: HashMap<MemberId, NodeReport>) {
         self.durable.retain(|(shard, node), _| {
@@ -56,12 +56,12 @@ impl Retention {
     }
 
     /// The records that no generation in `map` needs.
-    pub fn needless(&self, map: &ClusterMap, feed: &Feed) -> Trim {
+    pub fn unneeded(&self, map: &ClusterMap, feed: &Feed) -> FeedTrim {
         let is_far_back = |position| feed.records_after(position) > self.straggler_records;
-        let newcomer_records = STRAGGLERS_A_NEWCOMER * self.straggler_records;
+        let newcomer_records = RECOVERING_REPLICA_FACTOR * self.straggler_records;
         let mut all = feed.head();
         let mut majorities = feed.head();
-        let mut spared = BTreeMap::new();
+        let mut retained = BTreeMap::new();
         for layout in map.routings.values() {
             for (shard, nodes) in layout.iter() {
                 let durable = |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start);
@@ -71,7 +71,7 @@ impl Retention {
                 let majority = positions[(positions.len() - 1) / 2];
                 let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
                 if up <= nodes.len() / 2 || is_far_back(majority) {
-                    spared.insert(shard, slowest);
+                    retained.insert(shard, slowest);
                 } else {
                     // One that has nothing will copy a peer in any case, so only its shard waits.
                     let waited_for = positions.iter().find(|&&position| position > layout.start);
@@ -84,15 +84,15 @@ impl Retention {
                         false => nodes.contains(&node) && !is_far_back(durable(node)),
                     };
                     if is_awaited {
-                        let floor = spared.entry(shard).or_insert(durable(node));
+                        let floor = retained.entry(shard).or_insert(durable(node));
                         *floor = durable(node).min(*floor);
                     }
                 }
             }
         }
         let through = if is_far_back(all) { majorities } else { all };
-        spared.retain(|_, slowest| *slowest < through);
-        Trim { through, spared }
+        retained.retain(|_, slowest| *slowest < through);
+        FeedTrim { through, retained }
     }
 }
 
@@ -100,7 +100,7 @@ impl Retention {
 mod tests {
     use std::sync::Arc;
 
-    use snapdex_mvcc::{Event, FeedRecord, Generation, Succession};
+    use snapdex_mvcc::{FeedEvent, FeedRecord, Generation, IncarnationStart};
     use snapdex_protocol::map::{BootId, IndexRouting, MoveStage, ReplicaMove};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
@@ -143,14 +143,18 @@ mod tests {
 
     fn feed(records: u64) -> Feed {
         let feed = Feed::default();
-        let event = Event::Incarnation(Succession::default());
+        let event = FeedEvent::Incarnation(IncarnationStart::default());
         let record = |n| FeedRecord { position: Position(n), event: event.clone() };
         feed.append((1..=records).map(record), Position(records));
         feed
     }
 
     /// What the shard can do without, once each of these nodes has said how far its replica, if any, is durable.
-    fn needless(retention: &mut Retention, feed: &Feed, heard: &[(u64, Option<u64>)]) -> Position {
+    fn unneeded(
+        retention: &mut FeedRetention,
+        feed: &Feed,
+        heard: &[(u64, Option<u64>)],
+    ) -> Position {
         let replica = |durable| ReplicaReport {
             shard: ShardId { generation: GENERATION, number: 0 },
             group: GroupReport { term: 1, voting: true, ..GroupReport::default() },
@@ -185,18 +189,18 @@ mod tests {
             )
         });
         retention.update(&map(), reports.collect());
-        floor(retention.needless(&map(), feed))
+        floor(retention.unneeded(&map(), feed))
     }
 
-    fn floor(Trim { through, spared }: Trim) -> Position {
-        spared.into_values().next().unwrap_or(through)
+    fn floor(FeedTrim { through, retained }: FeedTrim) -> Position {
+        retained.into_values().next().unwrap_or(through)
     }
 
     #[test]
     fn the_feed_is_kept_for_the_slowest_replica() {
-        let mut retention = Retention::default();
+        let mut retention = FeedRetention::default();
         let feed = feed(100);
-        let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
+        let mut after = |heard: &[_]| unneeded(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(50)), (2, Some(60))]), START, "one has never answered");
         assert_eq!(after(&[(3, Some(40))]), Position(40));
         assert_eq!(after(&[(1, Some(90)), (2, Some(90))]), Position(40), "one is away");
@@ -206,7 +210,7 @@ mod tests {
             let all = [(1, Some(90)), (2, Some(90)), (3, third)];
             assert_eq!(after(&all), Position(kept_after), "the same while the others answer");
         }
-        assert_eq!(retention.needless(&ClusterMap::default(), &feed).through, feed.head());
+        assert_eq!(retention.unneeded(&ClusterMap::default(), &feed).through, feed.head());
     }
 
     /// The same map, while the shard is being copied to node 4.
@@ -218,15 +222,16 @@ mod tests {
 
     #[test]
     fn a_copy_that_never_ends_holds_only_its_own_shards_records_and_only_so_many() {
-        let most = 100 * STRAGGLERS_A_NEWCOMER as u64;
+        let most = 100 * RECOVERING_REPLICA_FACTOR as u64;
         for (head, kept_after) in
             [(START.0 + most, START.0), (START.0 + most + 1, START.0 + most + 1)]
         {
-            let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+            let mut retention =
+                FeedRetention { straggler_records: 100, ..FeedRetention::default() };
             let feed = feed(head);
             let at = Some(head);
-            needless(&mut retention, &feed, &[(1, at), (2, at), (3, at), (4, None)]);
-            let trim = retention.needless(&moving(), &feed);
+            unneeded(&mut retention, &feed, &[(1, at), (2, at), (3, at), (4, None)]);
+            let trim = retention.unneeded(&moving(), &feed);
             assert_eq!((trim.through.0, floor(trim).0), (head, kept_after));
         }
     }
@@ -234,12 +239,12 @@ mod tests {
     #[test]
     fn the_feed_is_kept_for_a_replica_that_is_being_made_while_its_node_answers() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
-        let mut retention = Retention::default();
+        let mut retention = FeedRetention::default();
         let feed = feed(head);
         let moving = moving();
         let mut after = |heard: &[_]| {
-            needless(&mut retention, &feed, heard);
-            floor(retention.needless(&moving, &feed))
+            unneeded(&mut retention, &feed, heard);
+            floor(retention.unneeded(&moving, &feed))
         };
         assert_eq!(after(&[(1, Some(head)), (2, Some(head)), (3, Some(head)), (4, None)]), START);
         assert_eq!(after(&[(4, Some(20))]), Position(20));
@@ -248,19 +253,19 @@ mod tests {
 
     #[test]
     fn the_feed_is_kept_for_a_replica_that_is_filled_again_however_busy_the_others_are() {
-        let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+        let mut retention = FeedRetention { straggler_records: 100, ..FeedRetention::default() };
         let feed = feed(300);
         let at = Some(300);
         for (third, kept_after) in [(None, START.0), (Some(START.0), START.0), (Some(50), 50)] {
             let heard = [(1, at), (2, at), (3, third)];
-            assert_eq!(needless(&mut retention, &feed, &heard), Position(kept_after));
-            assert_eq!(retention.needless(&map(), &feed).through, feed.head());
+            assert_eq!(unneeded(&mut retention, &feed, &heard), Position(kept_after));
+            assert_eq!(retention.unneeded(&map(), &feed).through, feed.head());
         }
     }
 
     #[test]
     fn a_replica_that_stands_still_is_left_in_the_end_even_if_its_node_answers() {
-        let most = 100 * STRAGGLERS_A_NEWCOMER as u64;
+        let most = 100 * RECOVERING_REPLICA_FACTOR as u64;
         // How far behind it is, whether its node answers, and whether all shards and its own wait.
         for (behind, answers, all_wait, own_waits) in [
             (100, true, true, true),
@@ -270,14 +275,15 @@ mod tests {
             (100, false, true, true),
             (101, false, false, false),
         ] {
-            let mut retention = Retention { straggler_records: 100, ..Retention::default() };
+            let mut retention =
+                FeedRetention { straggler_records: 100, ..FeedRetention::default() };
             let feed = feed(50 + behind);
             let at = Some(50 + behind);
-            needless(&mut retention, &feed, &[(1, at), (2, at), (3, Some(50))]);
+            unneeded(&mut retention, &feed, &[(1, at), (2, at), (3, Some(50))]);
             if !answers {
-                needless(&mut retention, &feed, &[(1, at), (2, at)]);
+                unneeded(&mut retention, &feed, &[(1, at), (2, at)]);
             }
-            let trim = retention.needless(&map(), &feed);
+            let trim = retention.unneeded(&map(), &feed);
             let kept_after = |waits| if waits { Position(50) } else { feed.head() };
             let expected = (kept_after(all_wait), kept_after(own_waits));
             assert_eq!((trim.through, floor(trim)), expected, "{behind} behind, {answers}");
@@ -287,13 +293,13 @@ mod tests {
     #[test]
     fn a_minority_that_is_far_behind_is_left_but_a_majority_never() {
         let head = MAX_RECORDS_FOR_STRAGGLERS as u64 + 100;
-        let mut retention = Retention::default();
+        let mut retention = FeedRetention::default();
         let feed = feed(head);
-        let mut after = |heard: &[_]| needless(&mut retention, &feed, heard);
+        let mut after = |heard: &[_]| unneeded(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
         assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is spared");
         assert_eq!(after(&[(1, Some(head)), (2, Some(500))]), Position(500));
         assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(20));
-        assert_eq!(retention.needless(&map(), &feed).through, feed.head(), "it holds up no other");
+        assert_eq!(retention.unneeded(&map(), &feed).through, feed.head(), "it holds up no other");
     }
 }

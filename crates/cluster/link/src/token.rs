@@ -26,7 +26,7 @@ impl Token {
     }
 
     /// The one answer for a token that is not open, whatever the reason.
-    pub fn refusal() -> Error {
+    pub fn not_open_error() -> Error {
         token_is_not_open()
     }
 }

@@ -9,51 +9,52 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use snapdex_mvcc::{
-    Change, Command, Commit, Marks, Own, RolledBack, Serial, ShardId, Stamp, Writer,
+    Change, Command, Commit, HighWaterMarks, OwnChanges, RolledBackCommands, Serial, ShardId,
+    Stamp, Writer,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::latency::CommitStage;
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
-use crate::convoy::Convoy;
-use crate::latch::Latch;
-use crate::stream::Stream;
+use crate::group_commit::GroupCommit;
+use crate::latch::CountdownLatch;
+use crate::stream::ChangeStream;
 
 /// An open writer. Dropping it tells the shards that it aborted, so close its tokens first, and
-/// call [`Transaction::hand_over`] if its commit may have been logged.
+/// call [`Transaction::disarm_abort`] if its commit may have been logged.
 ///
 /// Its methods are cancel-safe: a change is queued whole, or not at all.
 pub struct Transaction {
     writer: Writer,
-    rolled_back: RolledBack,
-    touched: BTreeMap<ShardId, (Arc<Stream>, Serial)>,
-    convoy: Arc<Convoy>,
+    rolled_back: RolledBackCommands,
+    touched: BTreeMap<ShardId, (Arc<ChangeStream>, Serial)>,
+    group_commit: Arc<GroupCommit>,
 }
 
 /// A writer's changes up to some moment, to be made durable.
-pub struct Preparation {
+pub struct PendingCommit {
     commit: Option<Commit>,
-    marks: Vec<(Arc<Stream>, Serial)>,
-    convoy: Arc<Convoy>,
+    marks: Vec<(Arc<ChangeStream>, Serial)>,
+    group_commit: Arc<GroupCommit>,
 }
 
-impl Preparation {
+impl PendingCommit {
     /// Calls `then` with what to log, once the changes are durable. That may be at once, or on the
     /// link's thread, so it must not block. If a shard fails or its index is dropped meanwhile, it is
     /// never called. [`Transaction::durable`] then says whether it is worth trying again.
     pub fn start(self, then: impl FnOnce(Option<Commit>) + Send + 'static) {
-        let Preparation { commit, marks, convoy } = self;
+        let PendingCommit { commit, marks, group_commit } = self;
         if marks.is_empty() {
             return then(commit);
         }
         let began = Instant::now();
-        let present = convoy.join(marks.clone());
+        let guard = group_commit.join(marks.clone());
         if Bug::AcknowledgedEarly.is_planted() {
             return then(commit);
         }
-        let latch = Latch::new(marks.len(), move || {
-            drop(present);
+        let latch = CountdownLatch::new(marks.len(), move || {
+            drop(guard);
             CommitStage::Shards.record(began.elapsed());
             then(commit);
         });
@@ -64,8 +65,13 @@ impl Preparation {
 }
 
 impl Transaction {
-    pub(crate) fn new(writer: Writer, convoy: Arc<Convoy>) -> Self {
-        Transaction { writer, rolled_back: RolledBack::default(), touched: BTreeMap::new(), convoy }
+    pub(crate) fn new(writer: Writer, group_commit: Arc<GroupCommit>) -> Self {
+        Transaction {
+            writer,
+            rolled_back: RolledBackCommands::default(),
+            touched: BTreeMap::new(),
+            group_commit,
+        }
     }
 
     /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
@@ -95,7 +101,7 @@ impl Transaction {
         self.send(index.route(routing), Change::SideRecord(stamp, key)).await
     }
 
-    async fn send(&mut self, stream: &Arc<Stream>, change: Change) -> Result<()> {
+    async fn send(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
         let serial = stream.send(change).await?;
         self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial)).1 = serial;
         Ok(())
@@ -108,10 +114,10 @@ impl Transaction {
 
     /// What `command` sees of this writer, if it has changed anything. The changes are sent at
     /// once, and a replica answers only when it has them.
-    pub fn own(&self, command: Command) -> Option<Own> {
+    pub fn own(&self, command: Command) -> Option<OwnChanges> {
         let Commit { writer, rolled_back, marks } = self.commit()?;
-        self.touched.values().for_each(|(stream, serial)| stream.seek(*serial));
-        Some(Own { writer, command, rolled_back, marks })
+        self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
+        Some(OwnChanges { writer, command, rolled_back, marks })
     }
 
     /// Waits until a majority of each affected shard has this writer's changes on disk, and returns
@@ -119,7 +125,7 @@ impl Transaction {
     pub async fn prepare(&self) -> Result<Option<Commit>> {
         let Some(commit) = self.commit() else { return Ok(None) };
         let began = Instant::now();
-        let _present = self.convoy.join(self.touched.values().cloned().collect());
+        let _guard = self.group_commit.join(self.touched.values().cloned().collect());
         if Bug::AcknowledgedEarly.is_planted() {
             return Ok(Some(commit));
         }
@@ -130,9 +136,9 @@ impl Transaction {
 
     /// The same as [`prepare`](Self::prepare), for a database that would rather not wake a task of
     /// its own between the shards and its log.
-    pub fn preparation(&self) -> Preparation {
+    pub fn preparation(&self) -> PendingCommit {
         let marks = self.touched.values().cloned().collect();
-        Preparation { commit: self.commit(), marks, convoy: self.convoy.clone() }
+        PendingCommit { commit: self.commit(), marks, group_commit: self.group_commit.clone() }
     }
 
     /// Waits until the changes are durable, or says why they cannot be. It does not hurry them.
@@ -145,12 +151,12 @@ impl Transaction {
 
     /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it
     /// never gets there, the incarnation must end: that is what tells the shards.
-    pub fn hand_over(mut self) {
+    pub fn disarm_abort(mut self) {
         self.touched.clear();
     }
 
     fn commit(&self) -> Option<Commit> {
-        let mut marks = Marks::default();
+        let mut marks = HighWaterMarks::default();
         for (shard, (_, serial)) in &self.touched {
             marks.advance(*shard, *serial);
         }

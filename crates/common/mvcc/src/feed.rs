@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Horizon, Marks, Position, RolledBack, Succession, Writer};
+use crate::{HighWaterMarks, Horizon, IncarnationStart, Position, RolledBackCommands, Writer};
 
 /// One record of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,17 +16,17 @@ pub struct FeedRecord {
     /// Where it stands.
     pub position: Position,
     /// What happened.
-    pub event: Event,
+    pub event: FeedEvent,
 }
 
 /// What the feed can say.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Event {
+pub enum FeedEvent {
     /// A writer committed. This concerns the shards that it has marks in.
     Commit(Commit),
     /// A new incarnation began, so earlier writers that have not committed never will. This
     /// concerns every shard.
-    Incarnation(Succession),
+    Incarnation(IncarnationStart),
     /// Only these snapshots will be asked about from now on. This concerns every shard.
     Horizon(Horizon),
 }
@@ -37,9 +37,9 @@ pub struct Commit {
     /// Who committed.
     pub writer: Writer,
     /// Its commands that did not.
-    pub rolled_back: RolledBack,
+    pub rolled_back: RolledBackCommands,
     /// How far its changes reach. They were durable before the commit was logged.
-    pub marks: Marks,
+    pub marks: HighWaterMarks,
 }
 
 /// Every record in a stretch of the feed.

@@ -18,13 +18,13 @@
 mod feed;
 mod horizon;
 mod ids;
-mod signature;
+mod incarnation;
 mod snapshot;
 mod stream;
 
-pub use feed::{Commit, Event, FeedBatch, FeedRecord};
+pub use feed::{Commit, FeedBatch, FeedEvent, FeedRecord};
 pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
-pub use signature::{Signature, Succession};
-pub use snapshot::{Outcome, Own, RolledBack, Running, Snapshot};
-pub use stream::{Batch, Change, Mark, Marks};
+pub use incarnation::{IncarnationNonce, IncarnationStart};
+pub use snapshot::{OwnChanges, RolledBackCommands, RunningWriters, Snapshot, WriterOutcome};
+pub use stream::{Change, ChangeBatch, HighWaterMark, HighWaterMarks};

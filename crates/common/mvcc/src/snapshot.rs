@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Marks, Position, Signature, Stamp, Writer};
+use crate::{Command, HighWaterMarks, IncarnationNonce, Position, Stamp, Writer};
 
 /// What a query may see.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,17 +17,17 @@ pub struct Snapshot {
     /// No commit after this position is included.
     pub position: Position,
     /// Writers that are left out although they may have committed by `position`.
-    pub running: Option<Running>,
+    pub running: Option<RunningWriters>,
     /// The caller's own changes, if it has made any.
-    pub own: Option<Own>,
+    pub own: Option<OwnChanges>,
     /// The incarnation that vouches for it now, which for a pin need not be the one that took it.
-    pub signature: Signature,
+    pub nonce: IncarnationNonce,
 }
 
 /// The writers that a snapshot treats as running, for a database such as PostgreSQL whose commits
 /// become visible in another order than they are logged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Running {
+pub struct RunningWriters {
     /// None of these writers committed at or before this position.
     pub since: Position,
     /// This writer and all later ones had not finished: PostgreSQL's `xmax`.
@@ -38,34 +38,34 @@ pub struct Running {
 
 /// A writer's view of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Own {
+pub struct OwnChanges {
     /// The caller.
     pub writer: Writer,
     /// The command that asks. It sees earlier commands, and not itself.
     pub command: Command,
     /// The commands undone so far.
-    pub rolled_back: RolledBack,
+    pub rolled_back: RolledBackCommands,
     /// How much of each shard's stream a replica needs before it may answer.
-    pub marks: Marks,
+    pub marks: HighWaterMarks,
 }
 
 /// The commands that a writer undid by rolling back to savepoints.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RolledBack(Vec<Range<Command>>);
+pub struct RolledBackCommands(Vec<Range<Command>>);
 
 /// What the feed has said of a writer.
 #[derive(Clone, Copy, Debug)]
-pub enum Outcome<'a> {
+pub enum WriterOutcome<'a> {
     /// Nothing. Running, aborted and crashed are all the same to a reader.
     Uncommitted,
     /// It committed at this position, without these commands.
-    Committed(Position, &'a RolledBack),
+    Committed(Position, &'a RolledBackCommands),
 }
 
 impl Snapshot {
     /// The snapshot of every commit up to `position`, and nothing else. It has yet to be signed.
     pub fn at(position: Position) -> Self {
-        Snapshot { position, running: None, own: None, signature: Signature::default() }
+        Snapshot { position, running: None, own: None, nonce: IncarnationNonce::default() }
     }
 
     /// Whether a version is visible, given its stamp, those of its side records, and what became
@@ -74,21 +74,21 @@ impl Snapshot {
         &self,
         created: Stamp,
         side_records: impl IntoIterator<Item = Stamp>,
-        outcome: impl Fn(Writer) -> Outcome<'a>,
+        outcome: impl Fn(Writer) -> WriterOutcome<'a>,
     ) -> bool {
         let counts = |stamp: Stamp| self.counts(stamp, outcome(stamp.writer));
         counts(created) && !side_records.into_iter().any(counts)
     }
 
     /// Whether what was done under `stamp` has happened, as far as this snapshot is concerned.
-    pub fn counts(&self, stamp: Stamp, outcome: Outcome<'_>) -> bool {
+    pub fn counts(&self, stamp: Stamp, outcome: WriterOutcome<'_>) -> bool {
         // The caller comes first: PostgreSQL leaves a transaction out of its own running set.
         match (&self.own, outcome) {
             (Some(own), _) if own.writer == stamp.writer => own.includes(stamp.command),
-            (_, Outcome::Committed(position, rolled_back)) => {
+            (_, WriterOutcome::Committed(position, rolled_back)) => {
                 self.includes(stamp.writer, position) && !rolled_back.contains(stamp.command)
             }
-            (_, Outcome::Uncommitted) => false,
+            (_, WriterOutcome::Uncommitted) => false,
         }
     }
 
@@ -120,13 +120,13 @@ impl Snapshot {
     }
 }
 
-impl Running {
+impl RunningWriters {
     fn contains(&self, writer: Writer) -> bool {
         writer >= self.from || self.writers.contains(&writer)
     }
 }
 
-impl Own {
+impl OwnChanges {
     /// Whether the caller sees what its `command` did.
     pub fn includes(&self, command: Command) -> bool {
         command < self.command && !self.rolled_back.contains(command)
@@ -134,7 +134,7 @@ impl Own {
 
     /// A command before which the two [include](Self::includes) the same commands, unless they
     /// agree on all.
-    pub fn first_difference(&self, other: &Own) -> Option<Command> {
+    pub fn first_difference(&self, other: &OwnChanges) -> Option<Command> {
         // A list of ranges is a list of the commands at which `contains` changes its answer.
         let [mut ours, mut theirs] = [self, other]
             .map(|own| own.rolled_back.0.iter().flat_map(|range| [range.start, range.end]));
@@ -149,7 +149,7 @@ impl Own {
     }
 }
 
-impl RolledBack {
+impl RolledBackCommands {
     /// Undoes `commands`, which reach up to the writer's present.
     pub fn add(&mut self, mut commands: Range<Command>) {
         if commands.is_empty() {

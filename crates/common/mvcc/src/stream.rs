@@ -1,7 +1,7 @@
 //! The stream of changes from the database to one shard.
 //!
 //! Changes are numbered without gaps for each incarnation and shard, and a replica applies each
-//! number once. So a resent batch does no harm, and one number, a [`Mark`], says "all of this
+//! number once. So a resent batch does no harm, and one number, a [`HighWaterMark`], says "all of this
 //! writer's changes" before any of them has been sent.
 
 use serde::{Deserialize, Serialize};
@@ -21,15 +21,15 @@ pub enum Change {
     /// The writer will never commit, and nothing of its follows. This only frees space.
     Abort(Writer),
     /// A row that the table held when the build scanned it.
-    Base(Row),
+    Backfill(Row),
     /// Every base row has been sent, as this snapshot saw them. Commits that it includes are in
     /// the base already, so their changes are discarded; all others apply on top of it.
-    BaseComplete(Snapshot),
+    BackfillComplete(Snapshot),
 }
 
 /// A run of changes: one entry of a shard's Raft log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Batch {
+pub struct ChangeBatch {
     /// Whose stream this is. Once a shard has applied a batch, it ignores older incarnations.
     pub incarnation: Incarnation,
     /// The number of the first change.
@@ -40,7 +40,7 @@ pub struct Batch {
 
 /// The last change that a writer put in one shard's stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct HighWaterMark {
     /// The shard.
     pub shard: ShardId,
     /// The change's number, in the stream of the writer's incarnation.
@@ -49,14 +49,14 @@ pub struct Mark {
 
 /// A writer's mark in each shard that it changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(Vec<Mark>);
+pub struct HighWaterMarks(Vec<HighWaterMark>);
 
-impl Marks {
+impl HighWaterMarks {
     /// Notes a later change to `shard`.
     pub fn advance(&mut self, shard: ShardId, serial: Serial) {
         match self.0.binary_search_by_key(&shard, |mark| mark.shard) {
             Ok(at) => self.0[at].serial = serial,
-            Err(at) => self.0.insert(at, Mark { shard, serial }),
+            Err(at) => self.0.insert(at, HighWaterMark { shard, serial }),
         }
     }
 
@@ -67,7 +67,7 @@ impl Marks {
     }
 
     /// Every mark, in the order of shards.
-    pub fn iter(&self) -> impl Iterator<Item = Mark> {
+    pub fn iter(&self) -> impl Iterator<Item = HighWaterMark> {
         self.0.iter().copied()
     }
 

@@ -29,7 +29,7 @@ requests! {
 pub struct AppendBatch {
     /// The shard.
     pub shard: ShardId,
-    /// A [`snapdex_mvcc::Batch`] in postcard, which goes into the log as it is.
+    /// A [`snapdex_mvcc::ChangeBatch`] in postcard, which goes into the log as it is.
     pub batch: Bytes,
 }
 

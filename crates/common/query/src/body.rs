@@ -12,20 +12,20 @@ use serde_json::{Map, Value, json};
 use snapdex_schema::Result;
 
 use crate::json::read_object;
-use crate::memo::Known;
-use crate::options::{Options, member, text};
+use crate::options::{JsonOptions, member, text};
+use crate::parse_cache::CachedAggregations;
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Body {
     pub(crate) members: Map<String, Value>,
-    /// If a [`Memo`](crate::Memo) has the aggregations, they are here, and `null` among the members.
-    pub(crate) known: Option<Arc<Known>>,
+    /// If a [`AggregationParseCache`](crate::AggregationParseCache) has the aggregations, they are here, and `null` among the members.
+    pub(crate) known: Option<Arc<CachedAggregations>>,
 }
 
 /// The snapshot that a request names.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Pit {
+pub struct PointInTime {
     /// The token.
     pub id: String,
     /// How much longer a pinned snapshot should be kept.
@@ -33,7 +33,7 @@ pub struct Pit {
 }
 
 /// Parameters that steer or loosen a search in OpenSearch, or lay out its response.
-const IDLE_PARAMETERS: &[&str] = &[
+const IGNORED_PARAMETERS: &[&str] = &[
     "allow_no_indices",
     "allow_partial_search_results",
     "batched_reduce_size",
@@ -57,10 +57,10 @@ impl Body {
     }
 
     /// The snapshot that the request names, if it does.
-    pub fn pit(&self) -> Result<Option<Pit>> {
+    pub fn pit(&self) -> Result<Option<PointInTime>> {
         let Some(pit) = self.get("pit") else { return Ok(None) };
-        let options = Options::new("pit", pit, "id keep_alive")?;
-        Ok(Some(Pit {
+        let options = JsonOptions::new("pit", pit, "id keep_alive")?;
+        Ok(Some(PointInTime {
             id: text("pit.id", options.require("id")?)?.to_owned(),
             keep_alive: options.read("keep_alive", text)?.map(parse_duration).transpose()?,
         }))
@@ -89,7 +89,7 @@ impl Body {
             }
             "_source_excludes" => ("_source", self.source_with("excludes", items().collect())),
             "ignore_unavailable" | "rest_total_hits_as_int" if value == "false" => return Ok(()),
-            _ if IDLE_PARAMETERS.contains(&name) => return Ok(()),
+            _ if IGNORED_PARAMETERS.contains(&name) => return Ok(()),
             _ => refuse!("the parameter [{name}] is not supported"),
         };
         self.members.insert(member.to_owned(), value);
@@ -98,7 +98,7 @@ impl Body {
 
     /// Turns the body of a `_count` into the search whose total is that count.
     pub fn into_count(mut self) -> Result<Body> {
-        Options::of("_count", &self.members, "query pit timeout request_cache")?;
+        JsonOptions::of("_count", &self.members, "query pit timeout request_cache")?;
         self.members.insert("size".to_owned(), 0.into());
         Ok(self)
     }
@@ -141,7 +141,7 @@ fn sort_key(text: &str) -> Value {
 
 /// Reads a length of time such as `500ms`, `30s`, `5m`, `2h` or `7d`, of up to a hundred years.
 pub fn parse_duration(text: &str) -> Result<Duration> {
-    const LONGEST: Duration = Duration::from_secs(36_525 * 86_400);
+    const MAX_DURATION: Duration = Duration::from_secs(36_525 * 86_400);
     let (digits, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
     let unit_nanos: Option<u64> = match unit {
         "" if digits == "0" => Some(0),
@@ -158,7 +158,7 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
         refuse!("[{text}] is not a length of time; use a whole number and ms, s, m, h or d");
     };
     match count.checked_mul(unit_nanos).map(Duration::from_nanos) {
-        Some(duration) if duration <= LONGEST => Ok(duration),
+        Some(duration) if duration <= MAX_DURATION => Ok(duration),
         _ => refuse!("[{text}] is longer than the limit of a hundred years"),
     }
 }

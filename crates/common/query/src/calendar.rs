@@ -8,11 +8,11 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
 /// How far from 1970 instants are told apart: some 126,000 years, which leaves room to add steps.
-const REACH_MICROS: i64 = 4_000_000_000_000_000_000;
+const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
 
 /// How a `date_histogram` cuts time into steps.
 #[derive(Clone, Debug)]
-pub struct DateSteps {
+pub struct DateBucketing {
     /// The length of a step.
     pub interval: DateInterval,
     /// Whose clock the steps follow.
@@ -49,10 +49,10 @@ pub enum CalendarUnit {
     Year,
 }
 
-impl DateSteps {
+impl DateBucketing {
     /// The start of the step that holds this instant.
     pub fn floor(&self, micros: i64) -> i64 {
-        let micros = micros.saturating_sub(self.offset_micros).clamp(-REACH_MICROS, REACH_MICROS);
+        let micros = micros.saturating_sub(self.offset_micros).clamp(-MAX_MICROS, MAX_MICROS);
         let start = match self.interval {
             DateInterval::Fixed(step_micros) | DateInterval::Clock(step_micros) => {
                 self.floor_fixed(micros, step_micros)

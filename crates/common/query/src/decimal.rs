@@ -6,7 +6,7 @@
 
 /// A number's place among whole units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Units {
+pub struct FlooredDecimal {
     /// The greatest unit that is not above the number.
     pub floor: i128,
     /// Whether that is the number itself.
@@ -16,13 +16,13 @@ pub struct Units {
 /// Beyond any field's 38 digits, with room to spare for adding one.
 const BEYOND: i128 = 10_i128.pow(38);
 
-impl Units {
-    pub fn exactly(units: impl Into<i128>) -> Units {
-        Units { floor: units.into(), exact: true }
+impl FlooredDecimal {
+    pub fn exactly(units: impl Into<i128>) -> FlooredDecimal {
+        FlooredDecimal { floor: units.into(), exact: true }
     }
 
     /// Reads a number such as `-12.5e3` in units of `10^-scale`.
-    pub fn read(text: &str, scale: u8) -> Option<Units> {
+    pub fn read(text: &str, scale: u8) -> Option<FlooredDecimal> {
         let (mantissa, exponent) = match text.split_once(['e', 'E']) {
             Some((mantissa, exponent)) => (mantissa, exponent.parse::<i32>().ok()?),
             None => (text, 0),
@@ -49,7 +49,7 @@ impl Units {
         size = (0..places.min(39)).fold(size, |size, _| shift(size, 0));
         exact &= size < BEYOND;
         let floor = if mantissa.starts_with('-') { -size - i128::from(!exact) } else { size };
-        Some(Units { floor, exact })
+        Some(FlooredDecimal { floor, exact })
     }
 
     /// The least unit that is not below the number.
@@ -86,10 +86,14 @@ mod tests {
             ("9007199254740993", 0, 9_007_199_254_740_993, true),
             ("1e400", 0, BEYOND, false),
         ] {
-            assert_eq!(Units::read(text, scale), Some(Units { floor, exact }), "{text}");
+            assert_eq!(
+                FlooredDecimal::read(text, scale),
+                Some(FlooredDecimal { floor, exact }),
+                "{text}"
+            );
         }
         for text in ["", "-", ".", "1e", "1.2.3", "--1", "NaN", "1 "] {
-            assert_eq!(Units::read(text, 0), None, "{text}");
+            assert_eq!(FlooredDecimal::read(text, 0), None, "{text}");
         }
     }
 

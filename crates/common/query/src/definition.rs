@@ -8,7 +8,7 @@ use snapdex_schema::{Field, FieldType, IndexDefinition, IndexSort, KeyType, Mapp
 
 use crate::json::read_object;
 use crate::limits::{MAX_FIELDS, MAX_KEYS, MAX_SHARDS};
-use crate::options::{Options, choice, count, descending, finite, fits, flag, object, text};
+use crate::options::{JsonOptions, choice, count, descending, finite, fits, flag, object, text};
 
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ const SETTINGS: &str = "number_of_shards number_of_replicas routing_column sort.
     requests.cache.enable";
 
 /// Settings that tune OpenSearch and change no answer.
-const IDLE_SETTINGS: &[&str] =
+const IGNORED_SETTINGS: &[&str] =
     &["codec", "merge.*", "queries.cache.enabled", "refresh_interval", "translog.*"];
 
 /// Reads OpenSearch's create-index body for a table with these columns.
@@ -62,12 +62,12 @@ pub fn parse_definition(
     body: &str,
 ) -> Result<IndexDefinition> {
     let body = read_object(body)?;
-    let body = Options::of("create_index", &body, "settings mappings")?;
+    let body = JsonOptions::of("create_index", &body, "settings mappings")?;
     let mut flat = Map::new();
     if let Some(settings) = body.read("settings", object)? {
         flatten("", settings, &mut flat)?;
     }
-    let settings = Options::of("settings", &flat, SETTINGS)?;
+    let settings = JsonOptions::of("settings", &flat, SETTINGS)?;
 
     let mut mapping = mapping(key_column, columns, body.get("mappings").unwrap_or(&json!({})))?;
     mapping.sort = index_sort(settings, &mapping)?;
@@ -131,7 +131,7 @@ fn flatten(prefix: &str, nested: &Map<String, Value>, flat: &mut Map<String, Val
             refuse!("[settings] does not support [{name}]");
         } else if let Value::Object(inner) = value {
             flatten(&format!("{path}."), inner, flat)?;
-        } else if !IDLE_SETTINGS.iter().any(|idle| fits(idle, name))
+        } else if !IGNORED_SETTINGS.iter().any(|ignored| fits(ignored, name))
             && flat.insert(name.to_owned(), value.clone()).is_some()
         {
             refuse!("the setting [{name}] is given twice");
@@ -141,7 +141,7 @@ fn flatten(prefix: &str, nested: &Map<String, Value>, flat: &mut Map<String, Val
 }
 
 fn mapping(key_column: &str, columns: &[Column], mappings: &Value) -> Result<Mapping> {
-    let options = Options::new("mappings", mappings, "properties _source _meta dynamic")?;
+    let options = JsonOptions::new("mappings", mappings, "properties _source _meta dynamic")?;
     let key_type = match column(columns, key_column)? {
         ColumnType::BigInt => KeyType::Int,
         ColumnType::Text => KeyType::Text,
@@ -149,7 +149,7 @@ fn mapping(key_column: &str, columns: &[Column], mappings: &Value) -> Result<Map
     };
     options.read("dynamic", |name, value| choice(name, value, &[("strict", ()), ("false", ())]))?;
     let source = match options.get("_source") {
-        Some(source) => Options::new("_source", source, "enabled")?.read("enabled", flag)?,
+        Some(source) => JsonOptions::new("_source", source, "enabled")?.read("enabled", flag)?,
         None => None,
     };
     let properties = options.read("properties", object)?.into_iter().flatten();
@@ -172,7 +172,7 @@ fn field(name: &str, property: &Value, columns: &[Column]) -> Result<Field> {
         refuse!("[{name}] is a reserved name, and cannot be a field");
     }
     let known = "type scaling_factor analyzer index doc_values store eager_global_ordinals";
-    let options = Options::new(name, property, known)?;
+    let options = JsonOptions::new(name, property, known)?;
     options.only("analyzer", "standard")?;
     options.only("index", "true")?;
     options.only("doc_values", "true")?;
@@ -209,7 +209,7 @@ fn field_types(column: &ColumnType, scaling_factor: Option<f64>) -> Vec<FieldTyp
     }
 }
 
-fn index_sort(settings: Options, mapping: &Mapping) -> Result<Vec<IndexSort>> {
+fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>> {
     let names = settings.list("sort.field");
     let orders = settings.list("sort.order");
     if names.len() > MAX_KEYS || (!orders.is_empty() && orders.len() != names.len()) {

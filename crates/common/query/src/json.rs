@@ -29,7 +29,7 @@ pub fn read_object(text: &str) -> Result<Map<String, Value>> {
         return Ok(Map::new());
     }
     let mut input = serde_json::Deserializer::from_str(text);
-    let value = Tree { depth: 1, values: &Cell::new(0) }.deserialize(&mut input);
+    let value = LimitedValueVisitor { depth: 1, values: &Cell::new(0) }.deserialize(&mut input);
     match value.and_then(|value| input.end().map(|()| value)) {
         Ok(Value::Object(members)) => Ok(members),
         Ok(_) => refuse!("the body must be a JSON object"),
@@ -39,31 +39,35 @@ pub fn read_object(text: &str) -> Result<Map<String, Value>> {
 
 /// As [`read_object`], but a member with one of `names` is left unread, and is `null` in the object.
 /// It gives up on anything unusual.
-pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<Around<'a>> {
+pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<PartlyParsedObject<'a>> {
     let mut input = serde_json::Deserializer::from_str(text);
-    let read = (text.len() <= MAX_BODY_BYTES).then(|| input.deserialize_map(Skipping(names)))?;
+    let read =
+        (text.len() <= MAX_BODY_BYTES).then(|| input.deserialize_map(SkipMembersVisitor(names)))?;
     read.ok().filter(|_| input.end().is_ok())
 }
 
 /// The member that was left unread.
 pub fn read_member(text: &str) -> Option<Value> {
-    Tree { depth: MEMBER_DEPTH, values: &Cell::new(0) }
+    LimitedValueVisitor { depth: MEMBER_DEPTH, values: &Cell::new(0) }
         .deserialize(&mut serde_json::Deserializer::from_str(text))
         .ok()
 }
 
-type Around<'a> = (Map<String, Value>, Option<&'a RawValue>);
+type PartlyParsedObject<'a> = (Map<String, Value>, Option<&'a RawValue>);
 
-struct Skipping<'a>(&'a [&'a str]);
+struct SkipMembersVisitor<'a>(&'a [&'a str]);
 
-impl<'de> Visitor<'de> for Skipping<'_> {
-    type Value = Around<'de>;
+impl<'de> Visitor<'de> for SkipMembersVisitor<'_> {
+    type Value = PartlyParsedObject<'de>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Around<'de>, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(
+        self,
+        mut input: A,
+    ) -> Result<PartlyParsedObject<'de>, A::Error> {
         let mut members = Map::with_capacity(USUAL_MEMBERS);
         let mut unread = None;
         let values = &Cell::new(1);
@@ -75,7 +79,7 @@ impl<'de> Visitor<'de> for Skipping<'_> {
                 }
                 Value::Null
             } else {
-                input.next_value_seed(Tree { depth: MEMBER_DEPTH, values })?
+                input.next_value_seed(LimitedValueVisitor { depth: MEMBER_DEPTH, values })?
             };
             members.insert(name, value);
         }
@@ -91,22 +95,22 @@ fn check_key<E: Error>(name: &str, members: &Map<String, Value>) -> Result<(), E
 }
 
 #[derive(Clone, Copy)]
-struct Tree<'a> {
+struct LimitedValueVisitor<'a> {
     depth: usize,
     /// How many values of the body have been read.
     values: &'a Cell<usize>,
 }
 
-impl Tree<'_> {
+impl LimitedValueVisitor<'_> {
     fn inside<E: Error>(self) -> Result<Self, E> {
         if self.depth > MAX_DEPTH {
             return Err(E::custom(format!("it passes the depth limit of {MAX_DEPTH}")));
         }
-        Ok(Tree { depth: self.depth + 1, ..self })
+        Ok(LimitedValueVisitor { depth: self.depth + 1, ..self })
     }
 }
 
-impl<'de> DeserializeSeed<'de> for Tree<'_> {
+impl<'de> DeserializeSeed<'de> for LimitedValueVisitor<'_> {
     type Value = Value;
 
     fn deserialize<D: Deserializer<'de>>(self, input: D) -> Result<Value, D::Error> {
@@ -118,7 +122,7 @@ impl<'de> DeserializeSeed<'de> for Tree<'_> {
     }
 }
 
-impl<'de> Visitor<'de> for Tree<'_> {
+impl<'de> Visitor<'de> for LimitedValueVisitor<'_> {
     type Value = Value;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -22,14 +22,14 @@ mod definition;
 mod format;
 mod json;
 pub mod limits;
-mod memo;
 mod options;
 mod parse;
+mod parse_cache;
 mod request;
 
-pub use body::{Body, Pit, parse_duration};
-pub use calendar::{CalendarUnit, DateInterval, DateSteps};
+pub use body::{Body, PointInTime, parse_duration};
+pub use calendar::{CalendarUnit, DateBucketing, DateInterval};
 pub use definition::{Column, ColumnType, mapping_json, parse_definition};
 pub use format::{Format, iso_8601};
-pub use memo::Memo;
+pub use parse_cache::AggregationParseCache;
 pub use request::*;

@@ -13,23 +13,23 @@ const FEW_MEMBERS: usize = 16;
 
 /// An object whose members are all known.
 #[derive(Clone, Copy)]
-pub struct Options<'a> {
+pub struct JsonOptions<'a> {
     owner: &'a str,
     members: &'a Map<String, Value>,
 }
 
-impl<'a> Options<'a> {
+impl<'a> JsonOptions<'a> {
     /// Opens the options of `owner`. `known` has their names, with spaces in between.
     pub fn new(owner: &'a str, value: &'a Value, known: &str) -> Result<Self> {
         Self::of(owner, object(owner, value)?, known)
     }
 
-    /// As [`Options::new`], for what is known to be an object.
+    /// As [`JsonOptions::new`], for what is known to be an object.
     pub fn of(owner: &'a str, members: &'a Map<String, Value>, known: &str) -> Result<Self> {
         Self::checked(owner, members, &[known])
     }
 
-    /// As [`Options::new`], with several lists of names.
+    /// As [`JsonOptions::new`], with several lists of names.
     pub fn among(owner: &'a str, value: &'a Value, known: &[&str]) -> Result<Self> {
         Self::checked(owner, object(owner, value)?, known)
     }
@@ -40,7 +40,7 @@ impl<'a> Options<'a> {
         if let Some(name) = members.keys().find(|name| !is_known(name)) {
             refuse!("[{owner}] does not support [{name}]");
         }
-        Ok(Options { owner, members })
+        Ok(JsonOptions { owner, members })
     }
 
     pub fn get(self, name: &str) -> Option<&'a Value> {

@@ -6,11 +6,12 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use snapdex_index::{Job, Replica, State};
+use snapdex_index::{BackgroundJob, Replica, ReplicaState};
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Generation, Horizon, Incarnation,
-    Marks, Own, Position, Serial, ShardId, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    HighWaterMarks, Horizon, Incarnation, OwnChanges, Position, Serial, ShardId, Snapshot, Stamp,
+    Writer,
 };
 use snapdex_schema::Key;
 
@@ -22,7 +23,7 @@ const RESERVED: i64 = 20_000;
 struct Bench {
     replica: Replica,
     /// Held as a node holds it, so that every change pays for its copies.
-    published: State,
+    published: ReplicaState,
     catalogue: Catalogue,
     random: Random,
     writers: u64,
@@ -93,13 +94,13 @@ impl Bench {
     fn build(&mut self) {
         let ids = self.catalogue.ids();
         for first in ids.clone().step_by(1000) {
-            let row = |id| Change::Base(self.catalogue.listing(id).to_row());
+            let row = |id| Change::Backfill(self.catalogue.listing(id).to_row());
             self.send((first..ids.end.min(first + 1000)).map(row).collect());
             if self.replica.seal_is_due() {
                 self.checkpoint();
             }
         }
-        self.send(vec![Change::BaseComplete(self.now())]);
+        self.send(vec![Change::BackfillComplete(self.now())]);
         self.checkpoint();
     }
 
@@ -114,7 +115,7 @@ impl Bench {
         let seller = self.begin();
         let mut seller = self.edit(seller, ids.clone(), true);
         self.checkpoint();
-        let search = |bench: &Bench, what: &str, own: &Own| {
+        let search = |bench: &Bench, what: &str, own: &OwnChanges| {
             let snapshot = Snapshot { own: Some(own.clone()), ..bench.now() };
             println!("a seller's views, {what}: {:.1?}", bench.time_views(&snapshot));
         };
@@ -142,7 +143,7 @@ impl Bench {
             self.checkpoint();
             let after = self.replica.received();
             let horizon = Horizon::new(after, pins.iter().map(Snapshot::span));
-            self.record(Event::Horizon(horizon));
+            self.record(FeedEvent::Horizon(horizon));
             println!("views at the first pin: {:.1?}", self.time_views(&pins[0]));
             for pass in ["first", "second", "third"] {
                 let picks: Vec<_> =
@@ -163,24 +164,29 @@ impl Bench {
         }
     }
 
-    fn update(&mut self, ids: impl IntoIterator<Item = i64>) -> Own {
+    fn update(&mut self, ids: impl IntoIterator<Item = i64>) -> OwnChanges {
         let own = self.begin();
         self.edit(own, ids, true)
     }
 
-    fn begin(&mut self) -> Own {
+    fn begin(&mut self) -> OwnChanges {
         self.writers += 1;
         let writer = Writer { incarnation: Incarnation(1), id: self.writers };
-        Own {
+        OwnChanges {
             writer,
             command: Command(0),
             rolled_back: Default::default(),
-            marks: Marks::default(),
+            marks: HighWaterMarks::default(),
         }
     }
 
     /// Runs one statement, which updates the rows if they exist, and otherwise inserts them.
-    fn edit(&mut self, mut own: Own, ids: impl IntoIterator<Item = i64>, exist: bool) -> Own {
+    fn edit(
+        &mut self,
+        mut own: OwnChanges,
+        ids: impl IntoIterator<Item = i64>,
+        exist: bool,
+    ) -> OwnChanges {
         let stamp = Stamp { writer: own.writer, command: own.command };
         let changes = |id| {
             let version = Change::Version(stamp, self.catalogue.listing(id).to_row());
@@ -188,14 +194,14 @@ impl Bench {
         };
         self.send(ids.into_iter().flat_map(changes).collect());
         own.marks.advance(SHARD, self.replica.stream().1);
-        Own { command: Command(own.command.0 + 1), ..own }
+        OwnChanges { command: Command(own.command.0 + 1), ..own }
     }
 
-    fn commit(&mut self, Own { writer, rolled_back, marks, .. }: Own) {
-        self.record(Event::Commit(Commit { writer, rolled_back, marks }));
+    fn commit(&mut self, OwnChanges { writer, rolled_back, marks, .. }: OwnChanges) {
+        self.record(FeedEvent::Commit(Commit { writer, rolled_back, marks }));
     }
 
-    fn record(&mut self, event: Event) {
+    fn record(&mut self, event: FeedEvent) {
         let after = self.replica.received();
         let position = Position(after.0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
@@ -206,7 +212,7 @@ impl Bench {
 
     fn send(&mut self, changes: Vec<Change>) {
         let first = Serial(self.replica.stream().1.0 + 1);
-        let batch = Batch { incarnation: Incarnation(1), first, changes };
+        let batch = ChangeBatch { incarnation: Incarnation(1), first, changes };
         self.timed(|replica| replica.apply(replica.log_index() + 1, Some(batch)));
     }
 
@@ -225,7 +231,7 @@ impl Bench {
         }
     }
 
-    fn run(&mut self, job: Job) {
+    fn run(&mut self, job: BackgroundJob) {
         let started = Instant::now();
         let done = job.run();
         self.in_jobs += started.elapsed();

@@ -11,11 +11,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::time::ClockId;
-use snapdex_index::{Cleanup, Job, Replica};
+use snapdex_index::{BackgroundJob, CleanupMode, Replica};
 use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Generation, Horizon, Incarnation,
-    Marks, Position, Serial, ShardId, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    HighWaterMarks, Horizon, Incarnation, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Key, Mapping};
@@ -30,7 +30,7 @@ const COMMIT_ROWS: u64 = 100;
 #[derive(Clone, Copy)]
 struct Case {
     name: &'static str,
-    cleanup: Cleanup,
+    cleanup: CleanupMode,
     /// How many updates there are for every hundred rows.
     update_percent: u64,
     /// The updates go round this many hundredths of the rows, which are scattered over the table.
@@ -42,7 +42,7 @@ struct Case {
 
 const PLAIN: Case = Case {
     name: "cleaned",
-    cleanup: Cleanup::Automatic,
+    cleanup: CleanupMode::Automatic,
     update_percent: 150,
     round_percent: None,
     pin_ticks: None,
@@ -51,9 +51,9 @@ const PLAIN: Case = Case {
 const CASES: [Case; 8] = [
     Case { name: "clean", update_percent: 0, ..PLAIN },
     PLAIN,
-    Case { name: "off", cleanup: Cleanup::Off, ..PLAIN },
+    Case { name: "off", cleanup: CleanupMode::Off, ..PLAIN },
     // Nearly as many dead as a shard at rest leaves in its live segments.
-    Case { name: "sprinkled", cleanup: Cleanup::Off, update_percent: 3, ..PLAIN },
+    Case { name: "sprinkled", cleanup: CleanupMode::Off, update_percent: 3, ..PLAIN },
     Case { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
     Case { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },
     Case { name: "five-pins", round_percent: Some(30), pin_ticks: Some(30), ..PLAIN },
@@ -94,7 +94,7 @@ fn main() {
 
     for shard in &mut shards[1..] {
         shard.pins.clear();
-        shard.replica.set_cleanup(Cleanup::Automatic);
+        shard.replica.set_cleanup(CleanupMode::Automatic);
         shard.rest();
         shard.describe("released");
     }
@@ -168,10 +168,10 @@ impl Shard {
     fn build(&mut self, catalogue: &Catalogue) {
         let ids = catalogue.ids();
         for first in ids.clone().step_by(1000) {
-            let row = |id| Change::Base(catalogue.listing(id).to_row());
+            let row = |id| Change::Backfill(catalogue.listing(id).to_row());
             self.send((first..ids.end.min(first + 1000)).map(row).collect());
         }
-        self.send(vec![Change::BaseComplete(self.now())]);
+        self.send(vec![Change::BackfillComplete(self.now())]);
     }
 
     fn churn(&mut self, catalogue: &Catalogue) {
@@ -224,21 +224,21 @@ impl Shard {
             [Change::SideRecord(stamp, Key::Int(id)), Change::Version(stamp, row)]
         };
         self.send(ids.flat_map(changes).collect());
-        let mut marks = Marks::default();
+        let mut marks = HighWaterMarks::default();
         marks.advance(SHARD, self.replica.stream().1);
-        self.record(Event::Commit(Commit { writer, rolled_back: Default::default(), marks }));
+        self.record(FeedEvent::Commit(Commit { writer, rolled_back: Default::default(), marks }));
     }
 
     fn send(&mut self, changes: Vec<Change>) {
         let first = Serial(self.replica.stream().1.0 + 1);
-        let batch = Batch { incarnation: Incarnation(1), first, changes };
+        let batch = ChangeBatch { incarnation: Incarnation(1), first, changes };
         self.replica.apply(self.replica.log_index() + 1, Some(batch));
         if self.replica.seal_is_due() {
             self.work();
         }
     }
 
-    fn record(&mut self, event: Event) {
+    fn record(&mut self, event: FeedEvent) {
         let after = self.replica.received();
         let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
@@ -249,7 +249,7 @@ impl Shard {
         // A node has always published a state, so the horizon pays for its copies.
         let (_published, mut time) = (self.replica.state(), Duration::ZERO);
         let horizon = Horizon::new(self.replica.received(), self.pins.iter().map(Snapshot::span));
-        timed(&mut time, || self.record(Event::Horizon(horizon)));
+        timed(&mut time, || self.record(FeedEvent::Horizon(horizon)));
         self.longest_horizon = self.longest_horizon.max(time);
         self.work();
     }
@@ -259,7 +259,7 @@ impl Shard {
     }
 
     fn work(&mut self) {
-        let mut job: Option<Job> = self.replica.start_checkpoint();
+        let mut job: Option<BackgroundJob> = self.replica.start_checkpoint();
         while let Some(next) = job.or_else(|| self.replica.start_merge()) {
             let done = timed(&mut self.in_jobs, || next.run());
             self.replica.finish(done).unwrap();

@@ -13,11 +13,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nix::time::ClockId;
-use snapdex_index::{Job, Replica, State};
+use snapdex_index::{BackgroundJob, Replica, ReplicaState};
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Generation, Horizon, Incarnation,
-    Marks, Position, Serial, ShardId, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    HighWaterMarks, Horizon, Incarnation, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_query::{Body, Request};
 use snapdex_runtime::memory::Allocator;
@@ -38,7 +38,7 @@ const PRICE: usize = 7;
 struct Shard {
     replica: Replica,
     /// Held as a node holds it, so that every change pays for its copies.
-    published: State,
+    published: ReplicaState,
     /// What the next step will send, and then commit.
     changes: Vec<Change>,
     commits: Vec<Commit>,
@@ -178,11 +178,11 @@ impl Shard {
         let mut ids =
             table.catalogue.ids().filter(|&id| id as u64 % table.shards == number).peekable();
         while ids.peek().is_some() {
-            let row = |id| Change::Base(table.catalogue.listing(id).to_row());
+            let row = |id| Change::Backfill(table.catalogue.listing(id).to_row());
             shard.changes.extend(ids.by_ref().take(1000).map(row));
             shard
                 .changes
-                .extend(ids.peek().is_none().then(|| Change::BaseComplete(shard.pin.clone())));
+                .extend(ids.peek().is_none().then(|| Change::BackfillComplete(shard.pin.clone())));
             timed(&mut costs.intake, || shard.send(&mut costs.versions));
             shard.work(false, costs);
         }
@@ -198,7 +198,7 @@ impl Shard {
         if rolls_back {
             return self.changes.push(Change::Abort(writer));
         }
-        let mut marks = Marks::default();
+        let mut marks = HighWaterMarks::default();
         marks.advance(SHARD, Serial(self.replica.stream().1.0 + self.changes.len() as u64));
         self.commits.pop_if(|commit| commit.writer == writer);
         self.commits.push(Commit { writer, rolled_back: Default::default(), marks });
@@ -208,9 +208,10 @@ impl Shard {
         if !self.changes.is_empty() {
             let first = self.replica.stream().1.0 + 1;
             let changes = std::mem::take(&mut self.changes);
-            let is_row = |change: &&Change| matches!(change, Change::Version(..) | Change::Base(_));
+            let is_row =
+                |change: &&Change| matches!(change, Change::Version(..) | Change::Backfill(_));
             *versions += changes.iter().filter(is_row).count() as u64;
-            let batch = Batch { incarnation: Incarnation(1), first: Serial(first), changes };
+            let batch = ChangeBatch { incarnation: Incarnation(1), first: Serial(first), changes };
             self.replica.apply(self.replica.log_index() + 1, Some(batch));
             self.published = self.replica.state();
         }
@@ -219,8 +220,9 @@ impl Shard {
     /// The horizon keeps the report's pin, and the commits since the last step.
     fn commit(&mut self, with_horizon: bool) {
         let after = self.replica.received();
-        let horizon = with_horizon.then(|| Event::Horizon(Horizon::new(after, [self.pin.span()])));
-        let events = self.commits.drain(..).map(Event::Commit).chain(horizon);
+        let horizon =
+            with_horizon.then(|| FeedEvent::Horizon(Horizon::new(after, [self.pin.span()])));
+        let events = self.commits.drain(..).map(FeedEvent::Commit).chain(horizon);
         let record = |(event, at)| Arc::new(FeedRecord { position: Position(at), event });
         let records: Vec<_> = events.zip(after.0 + 1..).map(record).collect();
         if let Some(through) = records.last().map(|record| record.position) {
@@ -239,7 +241,7 @@ impl Shard {
         }
     }
 
-    fn run(&mut self, job: Option<Job>, time: &mut Duration) {
+    fn run(&mut self, job: Option<BackgroundJob>, time: &mut Duration) {
         timed(time, || {
             job.into_iter().for_each(|job| self.replica.finish(job.run()).unwrap());
             self.published = self.replica.state();

@@ -12,11 +12,11 @@ use snapdex_mvcc::{Position, ShardId};
 use snapdex_schema::Mapping;
 
 use crate::error::{IndexError, Result};
-use crate::folder::{FileId, Folder, Name};
-use crate::outcomes::Outcomes;
-use crate::policy::Limits;
-use crate::saved::SavedLedger;
-use crate::state::{Progress, State};
+use crate::folder::{FileId, FileName, ReplicaFolder};
+use crate::merge_policy::ReplicaLimits;
+use crate::outcome_queue::OutcomeQueue;
+use crate::saved_part_state::SavedPartState;
+use crate::state::{ReplicaProgress, ReplicaState};
 
 /// What a replica has made durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,10 +36,10 @@ pub(crate) struct Manifest {
     pub id: FileId,
     pub shard: ShardId,
     pub log_index: u64,
-    pub progress: Progress,
-    pub outcomes: Outcomes,
+    pub progress: ReplicaProgress,
+    pub outcomes: OutcomeQueue,
     /// Oldest first.
-    pub ledgers: Vec<SavedLedger>,
+    pub part_states: Vec<SavedPartState>,
 }
 
 impl Manifest {
@@ -49,17 +49,17 @@ impl Manifest {
             id: FileId(0),
             shard,
             log_index: 0,
-            progress: Progress::default(),
-            outcomes: Outcomes::new(start),
-            ledgers: Vec::new(),
+            progress: ReplicaProgress::default(),
+            outcomes: OutcomeQueue::new(start),
+            part_states: Vec::new(),
         }
     }
 
     /// Reads the manifest in force. There is no falling back on an older one if it is damaged: the
     /// log may have been cut on the strength of this one.
-    pub fn read(folder: &Folder, shard: ShardId) -> Result<Self> {
+    pub fn read(folder: &ReplicaFolder, shard: ShardId) -> Result<Self> {
         let id = folder.newest_manifest()?;
-        let name = Name::Manifest(id);
+        let name = FileName::Manifest(id);
         let manifest: Manifest = folder.read(&name)?;
         if (manifest.id, manifest.shard) != (id, shard) {
             let reason = format!("it is manifest {} of shard {}", manifest.id.0, manifest.shard);
@@ -69,30 +69,33 @@ impl Manifest {
     }
 
     /// Reads and checks every file that it names. The state has no tail yet.
-    pub fn load(&self, folder: &Folder, mapping: &Arc<Mapping>) -> Result<State> {
-        let load = |saved: &SavedLedger| saved.load(folder, mapping, &self.progress.horizon);
-        let ledgers = self.ledgers.iter().map(|saved| load(saved).map(Arc::new));
-        Ok(State {
+    pub fn load(&self, folder: &ReplicaFolder, mapping: &Arc<Mapping>) -> Result<ReplicaState> {
+        let load = |saved: &SavedPartState| saved.load(folder, mapping, &self.progress.horizon);
+        let part_states = self.part_states.iter().map(|saved| load(saved).map(Arc::new));
+        Ok(ReplicaState {
             overlays: Default::default(),
             shard: self.shard,
-            limits: Limits::default(),
+            limits: ReplicaLimits::default(),
             progress: self.progress.clone(),
             position: self.outcomes.applied(),
-            ledgers: ledgers.collect::<Result<_>>()?,
+            part_states: part_states.collect::<Result<_>>()?,
         })
     }
 
     /// Its entry for the part `id`.
-    pub fn ledger(&self, id: FileId) -> Option<&SavedLedger> {
-        self.ledgers.iter().find(|saved| saved.id == id)
+    pub fn part_state(&self, id: FileId) -> Option<&SavedPartState> {
+        self.part_states.iter().find(|saved| saved.id == id)
     }
 
-    pub fn checkpoint(&self, folder: &Folder) -> Checkpoint {
-        let names = self.ledgers.iter().flat_map(SavedLedger::names);
+    pub fn checkpoint(&self, folder: &ReplicaFolder) -> Checkpoint {
+        let names = self.part_states.iter().flat_map(SavedPartState::names);
         Checkpoint {
             log_index: self.log_index,
             position: self.outcomes.received(),
-            files: names.chain([Name::Manifest(self.id)]).map(|name| folder.path(&name)).collect(),
+            files: names
+                .chain([FileName::Manifest(self.id)])
+                .map(|name| folder.path(&name))
+                .collect(),
         }
     }
 }

@@ -9,7 +9,7 @@ use snapdex_segment::SegmentError;
 
 /// Why a replica will not answer at a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unproven {
+pub enum CatchUpError {
     /// It may yet: ask a later state.
     #[error("the replica has not caught up with the snapshot")]
     Behind,
@@ -25,7 +25,7 @@ pub enum Unproven {
 /// A batch of the feed was not taken. Send the feed again from where the replica has got to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the replica needs the feed from after position {received}")]
-pub struct Gap {
+pub struct FeedGap {
     /// How far the replica has the feed.
     pub received: Position,
 }

@@ -37,7 +37,7 @@ const DAMAGED: &str = "damaged";
 pub struct FileId(pub u64);
 
 /// The name of a file within a folder.
-pub enum Name {
+pub enum FileName {
     Segment(FileId),
     Origin(FileId),
     History {
@@ -50,43 +50,43 @@ pub enum Name {
 }
 
 /// A folder with one replica's files.
-pub struct Folder(PathBuf);
+pub struct ReplicaFolder(PathBuf);
 
-impl fmt::Display for Name {
+impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Name::Segment(FileId(id)) => write!(f, "{id}.segment"),
-            Name::Origin(FileId(id)) => write!(f, "{id}.origin"),
-            Name::History { part, manifest } => write!(f, "{}.{}.history", part.0, manifest.0),
-            Name::Manifest(FileId(id)) => write!(f, "{id}.manifest"),
-            Name::Draft(FileId(id)) => write!(f, "{id}.draft"),
+            FileName::Segment(FileId(id)) => write!(f, "{id}.segment"),
+            FileName::Origin(FileId(id)) => write!(f, "{id}.origin"),
+            FileName::History { part, manifest } => write!(f, "{}.{}.history", part.0, manifest.0),
+            FileName::Manifest(FileId(id)) => write!(f, "{id}.manifest"),
+            FileName::Draft(FileId(id)) => write!(f, "{id}.draft"),
         }
     }
 }
 
-impl Folder {
+impl ReplicaFolder {
     /// The folder in use in `dir`, if there is one. Any others are deleted.
-    pub fn current(dir: &Path) -> Result<Option<Folder>> {
+    pub fn current(dir: &Path) -> Result<Option<ReplicaFolder>> {
         create_durably(dir)?;
         let Some(newest) = newest_folder(dir)? else { return Ok(None) };
         // The rename that made it may have been the last thing before a crash.
         sync(dir)?;
         remove_folders_before(dir, newest)?;
         remove_folder(&dir.join(STAGING))?;
-        Ok(Some(Folder(dir.join(newest.to_string()))))
+        Ok(Some(ReplicaFolder(dir.join(newest.to_string()))))
     }
 
     /// An empty folder in `dir`, which counts for nothing until it is promoted.
-    pub fn stage(dir: &Path) -> Result<Folder> {
+    pub fn stage(dir: &Path) -> Result<ReplicaFolder> {
         create_durably(dir)?;
         let path = dir.join(STAGING);
         remove_folder(&path)?;
         fs::create_dir(&path).map_err(IndexError::io(&path))?;
-        Ok(Folder(path))
+        Ok(ReplicaFolder(path))
     }
 
     /// Makes a staged folder the one in use in `dir`.
-    pub fn promote(self, dir: &Path) -> Result<Folder> {
+    pub fn promote(self, dir: &Path) -> Result<ReplicaFolder> {
         self.sync()?;
         let number = newest_folder(dir)?.map_or(1, |newest| newest.saturating_add(1));
         let path = dir.join(number.to_string());
@@ -94,13 +94,14 @@ impl Folder {
         sync(dir)?;
         // A job of the replaced replica may still be writing there. The next start tries again.
         let _ = remove_folders_before(dir, number);
-        Ok(Folder(path))
+        Ok(ReplicaFolder(path))
     }
 
     /// Puts the folder in use in `dir` out of use. Of two that are damaged the first is kept, since
     /// the second began from nothing.
     pub fn set_aside(dir: &Path) -> Result<()> {
-        let (Some(Folder(path)), aside) = (Folder::current(dir)?, dir.join(DAMAGED)) else {
+        let (Some(ReplicaFolder(path)), aside) = (ReplicaFolder::current(dir)?, dir.join(DAMAGED))
+        else {
             return Ok(());
         };
         match aside.exists() {
@@ -127,7 +128,7 @@ impl Folder {
         Ok(())
     }
 
-    pub fn path(&self, name: &Name) -> PathBuf {
+    pub fn path(&self, name: &FileName) -> PathBuf {
         self.0.join(name.to_string())
     }
 
@@ -140,7 +141,7 @@ impl Folder {
 
     /// Writes a file: the format, the value, and a checksum of both. Its contents are durable on
     /// return, and its name after the next [`sync`](Self::sync).
-    pub fn write(&self, name: &Name, value: &impl Serialize) -> Result<()> {
+    pub fn write(&self, name: &FileName, value: &impl Serialize) -> Result<()> {
         let path = self.path(name);
         let write = || {
             let header = FORMAT.to_le_bytes().to_vec();
@@ -154,7 +155,7 @@ impl Folder {
     }
 
     /// Reads what [`write`](Self::write) wrote.
-    pub fn read<T: DeserializeOwned>(&self, name: &Name) -> Result<T> {
+    pub fn read<T: DeserializeOwned>(&self, name: &FileName) -> Result<T> {
         let path = self.path(name);
         let bytes = fs::read(&path).map_err(|error| IndexError::io(&path)(error).or_missing())?;
         let (format, value) = bytes
@@ -172,19 +173,23 @@ impl Folder {
 
     /// Writes a manifest and puts it in force. The files that it names must have been written.
     pub fn publish(&self, id: FileId, manifest: &impl Serialize) -> Result<()> {
-        self.write(&Name::Draft(id), manifest)?;
+        self.write(&FileName::Draft(id), manifest)?;
         self.sync()?;
-        let path = self.path(&Name::Manifest(id));
-        fs::rename(self.path(&Name::Draft(id)), &path).map_err(IndexError::io(&path))?;
+        let path = self.path(&FileName::Manifest(id));
+        fs::rename(self.path(&FileName::Draft(id)), &path).map_err(IndexError::io(&path))?;
         self.sync()
     }
 
-    /// Every file except those `named`, and those whose id is `spared`.
-    pub fn strays(&self, named: &[PathBuf], spared: impl Fn(FileId) -> bool) -> Vec<PathBuf> {
+    /// Every file except those `named`, and those whose id is `is_in_use`.
+    pub fn obsolete_files(
+        &self,
+        named: &[PathBuf],
+        is_in_use: impl Fn(FileId) -> bool,
+    ) -> Vec<PathBuf> {
         let id = |name: &OsString| name.to_str()?.split('.').next()?.parse().ok().map(FileId);
         let names = list(&self.0).unwrap_or_default().into_iter();
         let paths =
-            names.filter(|name| !id(name).is_some_and(&spared)).map(|name| self.0.join(name));
+            names.filter(|name| !id(name).is_some_and(&is_in_use)).map(|name| self.0.join(name));
         paths.filter(|path| !named.contains(path)).collect()
     }
 
@@ -195,8 +200,8 @@ impl Folder {
 }
 
 /// Deletes stray files. One that stays does no harm, and is found again after the next checkpoint.
-pub fn discard(strays: &[PathBuf]) {
-    for path in strays {
+pub fn discard(obsolete_files: &[PathBuf]) {
+    for path in obsolete_files {
         let _ = fs::remove_file(path);
     }
 }

@@ -10,94 +10,100 @@ use std::sync::Arc;
 use std::thread;
 
 use snapdex_mvcc::Position;
-use snapdex_segment::Scribe;
+use snapdex_segment::SegmentWriter;
 
 use crate::checkpoint::Manifest;
 use crate::error::Result;
-use crate::folder::{Folder, discard};
-use crate::ledger::Ledger;
-use crate::rewrite::{Plan, Rewrite};
-use crate::saved::{SavedLedger, Saving};
-use crate::tables::make_tables;
+use crate::folder::{ReplicaFolder, discard};
+use crate::part_state::PartState;
+use crate::rewrite::{RewritePlan, SegmentRewrite};
+use crate::saved_part_state::{SaveContext, SavedPartState};
+use crate::term_tables::make_tables;
 
-/// A checkpoint or a merge. [`run`](Job::run) it, and hand the result to
+/// A checkpoint or a merge. [`run`](BackgroundJob::run) it, and hand the result to
 /// [`Replica::finish`](crate::Replica::finish): until then no other of its kind can start.
 #[must_use]
-pub struct Job {
-    pub(crate) folder: Arc<Folder>,
-    pub(crate) scribe: Arc<Scribe>,
-    pub(crate) task: Task,
+pub struct BackgroundJob {
+    pub(crate) folder: Arc<ReplicaFolder>,
+    pub(crate) segment_writer: Arc<SegmentWriter>,
+    pub(crate) task: JobKind,
 }
 
-pub(crate) enum Task {
-    Checkpoint(Box<Capture>),
-    Merge { plan: Plan, is_ready: bool },
+pub(crate) enum JobKind {
+    Checkpoint(Box<CheckpointInput>),
+    Merge { plan: RewritePlan, is_ready: bool },
     Discard(Vec<PathBuf>),
 }
 
 /// A replica at the instant that a checkpoint began.
-pub(crate) struct Capture {
+pub(crate) struct CheckpointInput {
     /// Complete but for its ledgers.
     pub manifest: Manifest,
-    pub segments: Vec<Arc<Ledger>>,
+    pub segments: Vec<Arc<PartState>>,
     /// What to do with the tails. There are several if they fill faster than one thread seals them.
-    pub seals: Vec<Plan>,
+    pub seals: Vec<RewritePlan>,
     /// What is on disk already.
     pub previous: Arc<Manifest>,
     pub manifest_docs: usize,
 }
 
-/// What came of a [`Job`], whether or not it succeeded.
+/// What came of a [`BackgroundJob`], whether or not it succeeded.
 #[must_use]
-pub struct Done {
-    pub(crate) folder: Arc<Folder>,
-    pub(crate) report: Report,
+pub struct FinishedJob {
+    pub(crate) folder: Arc<ReplicaFolder>,
+    pub(crate) report: JobResult,
 }
 
-pub(crate) enum Report {
-    Checkpoint(Result<(Arc<Manifest>, Vec<Rewrite>)>),
-    Merge(Result<Rewrite>),
+pub(crate) enum JobResult {
+    Checkpoint(Result<(Arc<Manifest>, Vec<SegmentRewrite>)>),
+    Merge(Result<SegmentRewrite>),
     Discarded,
 }
 
-impl Job {
+impl BackgroundJob {
     /// Does the work. This blocks, for minutes if it is a large merge.
-    pub fn run(self) -> Done {
-        let Job { folder, scribe, task } = self;
+    pub fn run(self) -> FinishedJob {
+        let BackgroundJob { folder, segment_writer, task } = self;
         let report = match task {
-            Task::Checkpoint(capture) => Report::Checkpoint(capture.save(&folder, &scribe)),
-            Task::Merge { plan, is_ready } => {
-                let merged = Rewrite::run(&folder, &scribe, &plan);
-                make_tables(merged.iter().filter(|_| is_ready).flat_map(|it| &it.outputs));
-                Report::Merge(merged)
+            JobKind::Checkpoint(input) => {
+                JobResult::Checkpoint(input.save(&folder, &segment_writer))
             }
-            Task::Discard(strays) => {
-                discard(&strays);
-                Report::Discarded
+            JobKind::Merge { plan, is_ready } => {
+                let merged = SegmentRewrite::run(&folder, &segment_writer, &plan);
+                make_tables(merged.iter().filter(|_| is_ready).flat_map(|it| &it.outputs));
+                JobResult::Merge(merged)
+            }
+            JobKind::Discard(obsolete_files) => {
+                discard(&obsolete_files);
+                JobResult::Discarded
             }
         };
-        Done { folder, report }
+        FinishedJob { folder, report }
     }
 }
 
-impl Capture {
-    fn save(self, folder: &Folder, scribe: &Scribe) -> Result<(Arc<Manifest>, Vec<Rewrite>)> {
-        let Capture { mut manifest, segments, seals, previous, manifest_docs } = self;
-        let sealed = seal(folder, scribe, &seals)?;
+impl CheckpointInput {
+    fn save(
+        self,
+        folder: &ReplicaFolder,
+        segment_writer: &SegmentWriter,
+    ) -> Result<(Arc<Manifest>, Vec<SegmentRewrite>)> {
+        let CheckpointInput { mut manifest, segments, seals, previous, manifest_docs } = self;
+        let sealed = seal(folder, segment_writer, &seals)?;
 
         let horizon = &manifest.progress.horizon;
-        let saving = Saving { folder, manifest: manifest.id, horizon, manifest_docs };
+        let context = SaveContext { folder, manifest: manifest.id, horizon, manifest_docs };
         let new = sealed.iter().flat_map(|sealed| &sealed.outputs);
-        let ledgers = segments.iter().map(Arc::as_ref).chain(new);
+        let part_states = segments.iter().map(Arc::as_ref).chain(new);
         if !manifest.progress.is_building() {
-            make_tables(ledgers.clone());
+            make_tables(part_states.clone());
         }
-        for ledger in ledgers {
-            let (saved, through) = match previous.ledger(ledger.id) {
+        for part_state in part_states {
+            let (saved, through) = match previous.part_state(part_state.id) {
                 Some(saved) => (saved.clone(), previous.outcomes.applied()),
-                None => (SavedLedger::new(ledger.id), Position(0)),
+                None => (SavedPartState::new(part_state.id), Position(0)),
             };
-            manifest.ledgers.push(saved.update(&saving, ledger, through)?);
+            manifest.part_states.push(saved.update(&context, part_state, through)?);
         }
         folder.publish(manifest.id, &manifest)?;
         Ok((Arc::new(manifest), sealed))
@@ -105,8 +111,12 @@ impl Capture {
 }
 
 /// Runs the plans side by side. They are few, because the replica bounds what is unsealed.
-fn seal(folder: &Folder, scribe: &Scribe, plans: &[Plan]) -> Result<Vec<Rewrite>> {
-    let run = |plan| Rewrite::run(folder, scribe, plan);
+fn seal(
+    folder: &ReplicaFolder,
+    segment_writer: &SegmentWriter,
+    plans: &[RewritePlan],
+) -> Result<Vec<SegmentRewrite>> {
+    let run = |plan| SegmentRewrite::run(folder, segment_writer, plan);
     let Some((first, others)) = plans.split_first() else { return Ok(Vec::new()) };
     thread::scope(|scope| {
         let others: Vec<_> = others.iter().map(|plan| scope.spawn(move || run(plan))).collect();

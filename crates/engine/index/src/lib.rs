@@ -17,45 +17,45 @@
 //! | to learn | read |
 //! |---|---|
 //! | how changes and commits arrive, once each and in order | `streams`, `outcomes`, `intake` |
-//! | what is known of a part's versions | `ledger`, `unresolved` |
-//! | which dead versions must stay, and how old snapshots see them | `history`, `delta`, `rewind` |
+//! | what is known of a part's versions | `part_state`, `unresolved` |
+//! | which dead versions must stay, and how old snapshots see them | `undo_log`, `delta`, `rewind` |
 //! | what a writer's changes add up to, when it commits and when it searches | `replay`, `overlay` |
 //! | when a replica may answer, and with what | `state` |
 //! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy`, `tables` |
 //! | what is on disk | `checkpoint`, `saved`, `folder` |
 //!
-//! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`State`] to
-//! searches, and runs its [`Job`]s wherever it likes, so a seeded test can drive the real thing.
+//! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`ReplicaState`] to
+//! searches, and runs its [`BackgroundJob`]s wherever it likes, so a seeded test can drive the real thing.
 
+mod apply;
 mod checkpoint;
-mod delta;
-mod doc_set;
-mod docs;
+mod commit_replay;
+mod dense_doc_set;
 mod error;
 mod folder;
-mod history;
-mod intake;
+mod incarnation_chain;
 mod job;
-mod ledger;
-mod lineage;
-mod list;
-mod outcomes;
-mod overlay;
-mod policy;
-mod replay;
+mod merge_policy;
+mod outcome_queue;
+mod own_changes;
+mod part_state;
+mod past_views;
 mod replica;
-mod rewind;
 mod rewrite;
-mod saved;
+mod saved_part_state;
+mod shared_list;
+mod sparse_doc_set;
 mod state;
-mod streams;
-mod tables;
+mod stream_progress;
+mod term_tables;
+mod undo_log;
 mod unresolved;
+mod visibility_delta;
 
 pub use checkpoint::Checkpoint;
-pub use error::{Gap, IndexError, Unproven};
-pub use job::{Done, Job};
-pub use policy::{Cleanup, Limits};
+pub use error::{CatchUpError, FeedGap, IndexError};
+pub use job::{BackgroundJob, FinishedJob};
+pub use merge_policy::{CleanupMode, ReplicaLimits};
 pub use replica::Replica;
-pub use state::{State, Stats};
-pub use streams::Streams;
+pub use state::{ReplicaState, ReplicaStats};
+pub use stream_progress::StreamProgress;

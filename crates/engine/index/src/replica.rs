@@ -15,33 +15,36 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use snapdex_mvcc::{Batch, FeedBatch, Incarnation, Position, Serial, ShardId};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, Incarnation, Position, Serial, ShardId};
 use snapdex_schema::Mapping;
-use snapdex_segment::{Part, Scribe, Tail, View};
+use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
 use crate::checkpoint::{Checkpoint, Manifest};
-use crate::error::{Gap, Result};
-use crate::folder::{FileId, Folder, discard, is_segment};
-use crate::history::History;
-use crate::job::{Capture, Done, Job, Report, Task};
-use crate::ledger::Ledger;
-use crate::outcomes::Outcomes;
-use crate::policy::{Census, Cleanup, Holding, Kind, Limits, Output, Policy};
-use crate::rewrite::Plan;
-use crate::state::State;
-use crate::tables::make_tables;
-use crate::unresolved::Unresolved;
+use crate::error::{FeedGap, Result};
+use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
+use crate::job::{BackgroundJob, CheckpointInput, FinishedJob, JobKind, JobResult};
+use crate::merge_policy::{
+    CleanupMode, MergePolicy, OutputVersionKinds, PartVersionCounts, ReplicaLimits, VersionCounts,
+    VersionKind,
+};
+use crate::outcome_queue::OutcomeQueue;
+use crate::part_state::PartState;
+use crate::rewrite::RewritePlan;
+use crate::state::ReplicaState;
+use crate::term_tables::make_tables;
+use crate::undo_log::UndoLog;
+use crate::unresolved::UnresolvedChanges;
 
 /// One copy of one shard.
 pub struct Replica {
     mapping: Arc<Mapping>,
-    scribe: Arc<Scribe>,
-    policy: Policy,
-    state: State,
+    segment_writer: Arc<SegmentWriter>,
+    policy: MergePolicy,
+    state: ReplicaState,
     log_index: u64,
-    outcomes: Outcomes,
+    outcomes: OutcomeQueue,
 
-    folder: Arc<Folder>,
+    folder: Arc<ReplicaFolder>,
     /// The last checkpoint.
     durable: Arc<Manifest>,
     /// The last id given to a part or a manifest.
@@ -50,7 +53,7 @@ pub struct Replica {
     /// The inputs and outputs of the merge that is running, if one is.
     merging: Vec<FileId>,
     /// Segments that were merged away, and that no checkpoint needs any more.
-    spent: Vec<PathBuf>,
+    obsolete_segments: Vec<PathBuf>,
     room_bytes: u64,
 }
 
@@ -63,10 +66,10 @@ impl Replica {
         mapping: Arc<Mapping>,
         start: Position,
     ) -> Result<Self> {
-        let folder = match Folder::current(dir)? {
+        let folder = match ReplicaFolder::current(dir)? {
             Some(folder) => folder,
             None => {
-                let staged = Folder::stage(dir)?;
+                let staged = ReplicaFolder::stage(dir)?;
                 let manifest = Manifest::empty(shard, start);
                 staged.publish(manifest.id, &manifest)?;
                 staged.promote(dir)?
@@ -88,26 +91,31 @@ impl Replica {
         shard: ShardId,
         mapping: Arc<Mapping>,
     ) -> Result<Self> {
-        let staged = Folder::stage(dir)?;
+        let staged = ReplicaFolder::stage(dir)?;
         staged.import(fetched)?;
         let manifest = Manifest::read(&staged, shard)?;
         let state = manifest.load(&staged, &mapping)?;
         let folder = staged.promote(dir)?;
-        Folder::remove_set_aside(dir)?;
+        ReplicaFolder::remove_set_aside(dir)?;
         Ok(Replica::resume(folder, manifest, state, mapping))
     }
 
     /// Makes way in `dir` for an empty replica. The damaged one's files stay until a peer's
     /// checkpoint has been installed.
     pub fn set_aside(dir: &Path) -> Result<()> {
-        Folder::set_aside(dir)
+        ReplicaFolder::set_aside(dir)
     }
 
-    fn resume(folder: Folder, manifest: Manifest, state: State, mapping: Arc<Mapping>) -> Self {
+    fn resume(
+        folder: ReplicaFolder,
+        manifest: Manifest,
+        state: ReplicaState,
+        mapping: Arc<Mapping>,
+    ) -> Self {
         let mut replica = Replica {
-            scribe: Arc::new(Scribe::new(mapping.clone())),
+            segment_writer: Arc::new(SegmentWriter::new(mapping.clone())),
             mapping,
-            policy: Policy::default(),
+            policy: MergePolicy::default(),
             state,
             log_index: manifest.log_index,
             outcomes: manifest.outcomes.clone(),
@@ -116,19 +124,19 @@ impl Replica {
             durable: Arc::new(manifest),
             checkpointing: false,
             merging: Vec::new(),
-            spent: Vec::new(),
+            obsolete_segments: Vec::new(),
             room_bytes: u64::MAX,
         };
         if replica.state.is_ready() {
-            make_tables(replica.state.ledgers.iter().map(Arc::as_ref));
+            make_tables(replica.state.part_states.iter().map(Arc::as_ref));
         }
-        discard(&replica.strays());
+        discard(&replica.obsolete_files());
         replica.start_tail();
         replica
     }
 
     /// The same replica with other limits than the default.
-    pub fn with_limits(mut self, limits: Limits) -> Self {
+    pub fn with_limits(mut self, limits: ReplicaLimits) -> Self {
         self.state.limits = limits;
         self
     }
@@ -139,7 +147,7 @@ impl Replica {
     }
 
     /// Turns automatic cleanup on or off. The setting is not saved.
-    pub fn set_cleanup(&mut self, cleanup: Cleanup) {
+    pub fn set_cleanup(&mut self, cleanup: CleanupMode) {
         self.policy.cleanup = cleanup;
     }
 
@@ -156,8 +164,9 @@ impl Replica {
 
     /// Whether a part that the last request covers still holds a removable version.
     pub fn is_cleaning(&self) -> bool {
-        let mut requested = self.state.ledgers.iter().filter(|l| self.policy.is_requested(l.id));
-        requested.any(|ledger| ledger.census().removable > 0)
+        let mut requested =
+            self.state.part_states.iter().filter(|l| self.policy.is_requested(l.id));
+        requested.any(|part_state| part_state.version_counts().removable > 0)
     }
 
     /// The last entry of the Raft log that has been applied.
@@ -176,18 +185,18 @@ impl Replica {
     }
 
     /// The replica as it is now, for searches. Later changes do not affect it.
-    pub fn state(&self) -> State {
+    pub fn state(&self) -> ReplicaState {
         self.state.clone()
     }
 
-    /// See [`State::is_sound`].
-    pub fn is_sound(&self) -> bool {
-        self.state.is_sound()
+    /// See [`ReplicaState::is_intact`].
+    pub fn is_intact(&self) -> bool {
+        self.state.is_intact()
     }
 
     /// Applies an entry of the Raft log, which need not hold a batch. Changes that were applied
     /// before, that follow a gap, or that come from a superseded incarnation are skipped.
-    pub fn apply(&mut self, log_index: u64, batch: Option<Batch>) {
+    pub fn apply(&mut self, log_index: u64, batch: Option<ChangeBatch>) {
         if log_index <= self.log_index {
             return;
         }
@@ -205,8 +214,8 @@ impl Replica {
 
     /// Takes a stretch of the feed, which may overlap what came before, and may hold or omit the
     /// commits of other shards. It is refused whole if it leaves a gap, or while
-    /// [`Limits::queued_outcomes`] are waiting for the log.
-    pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), Gap> {
+    /// [`ReplicaLimits::queued_outcomes`] are waiting for the log.
+    pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
         self.outcomes.receive(self.state.shard, batch, self.state.limits.queued_outcomes)?;
         self.state.resolve(&mut self.outcomes);
         Ok(())
@@ -219,7 +228,7 @@ impl Replica {
         let tail = self.tail();
         let is_wanted = match tail.is_empty() {
             true => !self.has_durable_parts(),
-            false => self.policy.is_requested(tail.id) && tail.census().removable > 0,
+            false => self.policy.is_requested(tail.id) && tail.version_counts().removable > 0,
         };
         let is_just_built = self.durable.progress.is_building() && self.state.is_ready();
         let is_full = || self.unsealed_bytes() >= self.state.limits.tail_bytes;
@@ -242,7 +251,7 @@ impl Replica {
     ///
     /// Call it at a regular interval, as well as when a seal is due. How little happens between
     /// two such calls tells the replica that it is at rest.
-    pub fn start_checkpoint(&mut self) -> Option<Job> {
+    pub fn start_checkpoint(&mut self) -> Option<BackgroundJob> {
         if !self.seal_is_due() {
             self.policy.tick();
         }
@@ -254,113 +263,120 @@ impl Replica {
             self.start_tail();
         }
         let (tails, segments): (Vec<_>, _) =
-            self.before_tail().iter().cloned().partition(|ledger| ledger.is_tail());
+            self.before_tail().iter().cloned().partition(|part_state| part_state.is_tail());
         // What a tail has pinned is seldom pinned for long, so it is not yet worth a segment.
         let tail_bytes = self.state.limits.tail_bytes;
         let runs = tails.split_inclusive(|tail| size_bytes(tail) >= tail_bytes);
-        let seals = runs.map(|tails| self.plan(tails.to_vec(), Census::together)).collect();
+        let seals = runs.map(|tails| self.plan(tails.to_vec(), VersionCounts::together)).collect();
         let manifest = Manifest {
             id: self.next_id(),
             shard: self.state.shard,
             log_index: self.log_index,
             progress: self.state.progress.clone(),
             outcomes: self.outcomes.clone(),
-            ledgers: Vec::new(),
+            part_states: Vec::new(),
         };
-        let capture = Capture {
+        let input = CheckpointInput {
             manifest,
             segments,
             seals,
             previous: self.durable.clone(),
             manifest_docs: self.state.limits.manifest_docs,
         };
-        Some(self.job(Task::Checkpoint(Box::new(capture))))
+        Some(self.job(JobKind::Checkpoint(Box::new(input))))
     }
 
     /// Starts a merge or a cleanup, if one is worth doing and none is running, or deletes the
     /// inputs of an earlier one. Ask after every `finish`, and after every `start_checkpoint`.
-    pub fn start_merge(&mut self) -> Option<Job> {
-        if !self.spent.is_empty() {
-            let spent = std::mem::take(&mut self.spent);
-            return Some(self.job(Task::Discard(spent)));
+    pub fn start_merge(&mut self) -> Option<BackgroundJob> {
+        if !self.obsolete_segments.is_empty() {
+            let obsolete_segments = std::mem::take(&mut self.obsolete_segments);
+            return Some(self.job(JobKind::Discard(obsolete_segments)));
         }
         if !self.merging.is_empty() {
             return None;
         }
-        let ledgers = &self.state.ledgers;
-        let parts: Vec<Holding> = ledgers.iter().map(|part| (part.id, part.census())).collect();
+        let part_states = &self.state.part_states;
+        let parts: Vec<PartVersionCounts> =
+            part_states.iter().map(|part| (part.id, part.version_counts())).collect();
         self.policy.review_request(&parts, self.last_id);
-        let segments = &parts[..ledgers.partition_point(|ledger| !ledger.is_tail())];
+        let segments = &parts[..part_states.partition_point(|part_state| !part_state.is_tail())];
         let places = self.policy.choose(
             segments,
             self.state.limits.segment_docs,
             self.state.progress.is_building(),
-            |run| run.iter().map(|&at| needed_bytes(&ledgers[at])).sum::<u64>() <= self.room_bytes,
+            |run| {
+                run.iter().map(|&at| needed_bytes(&part_states[at])).sum::<u64>() <= self.room_bytes
+            },
         )?;
-        let inputs: Vec<_> = places.into_iter().map(|place| ledgers[place].clone()).collect();
-        let passing = self.passing(&inputs);
-        let plan = self.plan(inputs, |census, kept| census.apart(kept, passing));
+        let inputs: Vec<_> = places.into_iter().map(|place| part_states[place].clone()).collect();
+        let soon_removable = self.soon_removable(&inputs);
+        let plan =
+            self.plan(inputs, |version_counts, kept| version_counts.apart(kept, soon_removable));
         self.merging.extend(plan.inputs.iter().map(|input| input.id));
         self.merging.extend(plan.outputs.iter().map(|&(id, _)| id));
-        Some(self.job(Task::Merge { plan, is_ready: self.state.is_ready() }))
+        Some(self.job(JobKind::Merge { plan, is_ready: self.state.is_ready() }))
     }
 
     /// Takes in what a job did. If it failed, nothing is lost and the work can be started again. A
     /// job that another replica started, such as the one that this replaced, is ignored.
-    pub fn finish(&mut self, done: Done) -> Result<()> {
+    pub fn finish(&mut self, done: FinishedJob) -> Result<()> {
         if !Arc::ptr_eq(&done.folder, &self.folder) {
             return Ok(());
         }
         match done.report {
-            Report::Merge(result) => {
+            JobResult::Merge(result) => {
                 self.merging.clear();
-                result?.replace_inputs(&mut self.state.ledgers, &self.state.progress.horizon);
+                result?.replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
             }
-            Report::Checkpoint(result) => {
+            JobResult::Checkpoint(result) => {
                 self.checkpointing = false;
                 let (manifest, sealed) = result?;
                 for sealed in sealed {
-                    sealed.replace_inputs(&mut self.state.ledgers, &self.state.progress.horizon);
+                    sealed
+                        .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
                 }
                 self.durable = manifest;
-                self.forget_saved_news();
+                self.mark_parts_saved();
                 // Deleting a large file can take a tenth of a second, so that is left to a job.
                 let (segments, small): (_, Vec<_>) =
-                    self.strays().into_iter().partition(|path| is_segment(path));
-                self.spent = segments;
+                    self.obsolete_files().into_iter().partition(|path| is_segment(path));
+                self.obsolete_segments = segments;
                 discard(&small);
             }
-            Report::Discarded => {}
+            JobResult::Discarded => {}
         }
-        self.state.overlays.trim(&self.state.ledgers);
+        self.state.overlays.trim(&self.state.part_states);
         Ok(())
     }
 
     /// Plans a rewrite, whose outputs `divide` works out from the kinds of version that are kept.
-    fn plan<I: IntoIterator<Item = Output>>(
+    fn plan<I: IntoIterator<Item = OutputVersionKinds>>(
         &mut self,
-        inputs: Vec<Arc<Ledger>>,
-        divide: impl Fn(&Census, &[Kind]) -> I,
-    ) -> Plan {
+        inputs: Vec<Arc<PartState>>,
+        divide: impl Fn(&VersionCounts, &[VersionKind]) -> I,
+    ) -> RewritePlan {
         let oldest = inputs.iter().map(|input| input.id).min().unwrap_or(self.last_id);
-        let census = inputs.iter().map(|input| input.census()).sum();
-        let outputs = divide(&census, self.policy.kept(oldest)).into_iter();
+        let version_counts = inputs.iter().map(|input| input.version_counts()).sum();
+        let outputs = divide(&version_counts, self.policy.kept(oldest)).into_iter();
         let outputs = outputs.map(|kinds| (self.next_id(), kinds)).collect();
-        Plan { inputs, position: self.state.position, outputs }
+        RewritePlan { inputs, position: self.state.position, outputs }
     }
 
     /// How many versions have ended so lately that they will be removable in a second or two. A lone
     /// input is rewritten only to be rid of its waste, so none may be left in it on that account.
-    fn passing(&self, inputs: &[Arc<Ledger>]) -> u64 {
+    fn soon_removable(&self, inputs: &[Arc<PartState>]) -> u64 {
         let horizon = self.state.progress.horizon.position();
-        let lately = inputs.iter().flat_map(|input| input.history.after(horizon));
-        if inputs.len() > 1 { lately.map(|effect| effect.delta.ended.len()).sum() } else { 0 }
+        let lately = inputs.iter().flat_map(|input| input.undo_log.after(horizon));
+        if inputs.len() > 1 { lately.map(|record| record.delta.ended.len()).sum() } else { 0 }
     }
 
-    fn forget_saved_news(&mut self) {
-        for ledger in &mut self.state.ledgers {
-            if self.durable.ledger(ledger.id).is_some() && !self.merging.contains(&ledger.id) {
-                Arc::make_mut(ledger).forget_news(self.durable.outcomes.applied());
+    fn mark_parts_saved(&mut self) {
+        for part_state in &mut self.state.part_states {
+            if self.durable.part_state(part_state.id).is_some()
+                && !self.merging.contains(&part_state.id)
+            {
+                Arc::make_mut(part_state).mark_saved(self.durable.outcomes.applied());
             }
         }
     }
@@ -374,36 +390,37 @@ impl Replica {
 
     /// Whether the last checkpoint has the same parts as there are now, apart from the tail.
     fn has_durable_parts(&self) -> bool {
-        let saved = self.durable.ledgers.iter().map(|saved| saved.id);
-        self.before_tail().iter().map(|ledger| ledger.id).eq(saved)
+        let saved = self.durable.part_states.iter().map(|saved| saved.id);
+        self.before_tail().iter().map(|part_state| part_state.id).eq(saved)
     }
 
     /// The files that neither the last checkpoint nor a later one needs. None may be running.
-    fn strays(&self) -> Vec<PathBuf> {
-        let in_use = |id| self.state.ledgers.iter().any(|ledger| ledger.id == id);
-        let unsaved =
-            |id| self.merging.contains(&id) || (in_use(id) && self.durable.ledger(id).is_none());
-        self.folder.strays(&self.checkpoint().files, unsaved)
+    fn obsolete_files(&self) -> Vec<PathBuf> {
+        let in_use = |id| self.state.part_states.iter().any(|part_state| part_state.id == id);
+        let unsaved = |id| {
+            self.merging.contains(&id) || (in_use(id) && self.durable.part_state(id).is_none())
+        };
+        self.folder.obsolete_files(&self.checkpoint().files, unsaved)
     }
 
     fn start_tail(&mut self) {
         let tail = Part::Tail(Arc::new(Tail::new(self.mapping.clone())));
-        let history = History::default();
-        let unresolved = Unresolved::default();
-        let ledger = Ledger::new(self.next_id(), View::none(tail), history, unresolved);
-        self.state.ledgers.push(Arc::new(ledger));
+        let undo_log = UndoLog::default();
+        let unresolved = UnresolvedChanges::default();
+        let part_state = PartState::new(self.next_id(), View::none(tail), undo_log, unresolved);
+        self.state.part_states.push(Arc::new(part_state));
     }
 
-    fn tail(&self) -> &Ledger {
-        self.state.ledgers.last().expect("there is always a tail")
+    fn tail(&self) -> &PartState {
+        self.state.part_states.last().expect("there is always a tail")
     }
 
-    fn before_tail(&self) -> &[Arc<Ledger>] {
-        self.state.ledgers.split_last().map_or(&[], |(_, before)| before)
+    fn before_tail(&self) -> &[Arc<PartState>] {
+        self.state.part_states.split_last().map_or(&[], |(_, before)| before)
     }
 
     fn unsealed_bytes(&self) -> usize {
-        self.state.ledgers.iter().map(|ledger| size_bytes(ledger)).sum()
+        self.state.part_states.iter().map(|part_state| size_bytes(part_state)).sum()
     }
 
     fn next_id(&mut self) -> FileId {
@@ -411,22 +428,27 @@ impl Replica {
         self.last_id
     }
 
-    fn job(&self, task: Task) -> Job {
-        Job { folder: self.folder.clone(), scribe: self.scribe.clone(), task }
+    fn job(&self, task: JobKind) -> BackgroundJob {
+        BackgroundJob {
+            folder: self.folder.clone(),
+            segment_writer: self.segment_writer.clone(),
+            task,
+        }
     }
 }
 
 /// The memory that a part takes until it is sealed.
-fn size_bytes(ledger: &Ledger) -> usize {
-    match ledger.part() {
+fn size_bytes(part_state: &PartState) -> usize {
+    match part_state.part() {
         Part::Tail(tail) => tail.size_bytes(),
         Part::Segment(_) => 0,
     }
 }
 
 /// About how much of a segment's file its rewrite would keep.
-fn needed_bytes(ledger: &Ledger) -> u64 {
-    let size_bytes = ledger.part().segment().map_or(0, |segment| segment.size_bytes());
-    let removable = ledger.census().removable as f64 / f64::from(ledger.docs.max(1));
+fn needed_bytes(part_state: &PartState) -> u64 {
+    let size_bytes = part_state.part().segment().map_or(0, |segment| segment.size_bytes());
+    let removable =
+        part_state.version_counts().removable as f64 / f64::from(part_state.docs.max(1));
     (size_bytes as f64 * (1.0 - removable)) as u64
 }

@@ -9,8 +9,8 @@
 //! Every doc in the inputs' ledgers is renumbered. That takes as long as the parts are large, and
 //! the replica must not stop for it. So it happens in two steps:
 //!
-//! 1. [`Rewrite::run`] works on clones of the ledgers, on another thread.
-//! 2. [`Rewrite::replace_inputs`] catches up with what has happened to the originals meanwhile.
+//! 1. [`SegmentRewrite::run`] works on clones of the ledgers, on another thread.
+//! 2. [`SegmentRewrite::replace_inputs`] catches up with what has happened to the originals meanwhile.
 //!
 //! Only three things can happen to a part that is no longer the tail: commits add to its history,
 //! writers leave its unresolved changes, and horizons trim it. The first two concern only the live
@@ -20,129 +20,138 @@
 use std::sync::Arc;
 
 use snapdex_mvcc::{Horizon, Position};
-use snapdex_segment::{Doc, DocMap, Part, Scribe};
+use snapdex_segment::{Doc, DocMap, Part, SegmentWriter};
 
-use crate::doc_set::DocSet;
+use crate::dense_doc_set::DenseDocSet;
 use crate::error::Result;
-use crate::folder::{FileId, Folder, Name};
-use crate::history::Effect;
-use crate::ledger::Ledger;
-use crate::policy::{Kind, Output};
-use crate::saved::write_origin;
-use crate::unresolved::{Pending, Unresolved};
+use crate::folder::{FileId, FileName, ReplicaFolder};
+use crate::merge_policy::{OutputVersionKinds, VersionKind};
+use crate::part_state::PartState;
+use crate::saved_part_state::write_initial_state;
+use crate::undo_log::UndoRecord;
+use crate::unresolved::{PendingChange, UnresolvedChanges};
 
 /// What a rewrite is to do.
-pub struct Plan {
+pub struct RewritePlan {
     /// Parts of one kind that no other of that kind comes between, oldest first.
-    pub inputs: Vec<Arc<Ledger>>,
+    pub inputs: Vec<Arc<PartState>>,
     /// They hold every commit up to here, and none after.
     pub position: Position,
     /// The segments to write. Versions of a kind that none of them takes are removed.
-    pub outputs: Vec<(FileId, Output)>,
+    pub outputs: Vec<(FileId, OutputVersionKinds)>,
 }
 
 /// New segments, and how they relate to the parts that they were made from.
-pub struct Rewrite {
+pub struct SegmentRewrite {
     /// The segments, with what was known of their versions when the work began.
-    pub outputs: Vec<Ledger>,
+    pub outputs: Vec<PartState>,
     inputs: Vec<FileId>,
     position: Position,
     /// Into the first output, if that took the live versions.
-    live: Option<Renumbering>,
+    live: Option<DocRenumbering>,
 }
 
 /// Where the inputs' docs went in one output. Inputs are numbered from 0.
-struct Renumbering(DocMap);
+struct DocRenumbering(DocMap);
 
-impl Rewrite {
+impl SegmentRewrite {
     /// Writes the segments and their origins.
-    pub fn run(folder: &Folder, scribe: &Scribe, plan: &Plan) -> Result<Self> {
-        let Plan { inputs, position, .. } = plan;
+    pub fn run(
+        folder: &ReplicaFolder,
+        segment_writer: &SegmentWriter,
+        plan: &RewritePlan,
+    ) -> Result<Self> {
+        let RewritePlan { inputs, position, .. } = plan;
         let parts: Vec<Part> = inputs.iter().map(|input| input.part().clone()).collect();
         let mut outputs = Vec::new();
         let mut live = None;
         // The live output is written last, since its map is the one that must be kept.
         for (id, kinds) in plan.outputs.iter().rev() {
-            let taken: Vec<DocSet> = inputs.iter().map(|input| docs_of(input, kinds)).collect();
-            let path = folder.path(&Name::Segment(*id));
+            let taken: Vec<DenseDocSet> =
+                inputs.iter().map(|input| docs_of(input, kinds)).collect();
+            let path = folder.path(&FileName::Segment(*id));
             let keep = |input: usize, doc| taken[input].contains(doc);
-            let (segment, map) = scribe.write(&path, &parts, keep)?;
+            let (segment, map) = segment_writer.write(&path, &parts, keep)?;
 
             let segment = Part::Segment(Arc::new(segment));
-            let renumbering = Renumbering(map);
-            let takes_live = kinds.contains(&Kind::Live);
+            let renumbering = DocRenumbering(map);
+            let takes_live = kinds.contains(&VersionKind::Live);
             let unresolved = takes_live.then(|| renumbering.unresolved(inputs));
-            let output = renumbering.ledger(*id, segment, inputs, unresolved.unwrap_or_default());
-            write_origin(folder, &output)?;
+            let output =
+                renumbering.part_state(*id, segment, inputs, unresolved.unwrap_or_default());
+            write_initial_state(folder, &output)?;
             outputs.insert(0, output);
             live = live.or(takes_live.then_some(renumbering));
         }
         let inputs = inputs.iter().map(|input| input.id).collect();
-        Ok(Rewrite { outputs, inputs, position: *position, live })
+        Ok(SegmentRewrite { outputs, inputs, position: *position, live })
     }
 
-    /// Puts the segments in the place of their inputs, as those now stand in `ledgers`.
-    pub fn replace_inputs(self, ledgers: &mut Vec<Arc<Ledger>>, horizon: &Horizon) {
-        let Rewrite { mut outputs, inputs, position, live } = self;
-        let is_input = |ledger: &Arc<Ledger>| inputs.contains(&ledger.id);
-        let first = ledgers.iter().position(is_input).expect("no other job takes the same inputs");
-        let current: Vec<_> = ledgers.extract_if(.., |ledger| is_input(ledger)).collect();
+    /// Puts the segments in the place of their inputs, as those now stand in `part_states`.
+    pub fn replace_inputs(self, part_states: &mut Vec<Arc<PartState>>, horizon: &Horizon) {
+        let SegmentRewrite { mut outputs, inputs, position, live } = self;
+        let is_input = |part_state: &Arc<PartState>| inputs.contains(&part_state.id);
+        let first =
+            part_states.iter().position(is_input).expect("no other job takes the same inputs");
+        let current: Vec<_> =
+            part_states.extract_if(.., |part_state| is_input(part_state)).collect();
 
         if let (Some(renumbering), Some(output)) = (live, outputs.first_mut()) {
-            let missed = renumbering.effects(current.iter().map(|now| now.news_after(position)));
-            missed.for_each(|effect| output.record(effect));
+            let missed = renumbering.records(current.iter().map(|now| now.unsaved_after(position)));
+            missed.for_each(|record| output.record(record));
             output
                 .unresolved
                 .retain(|writer| current.iter().any(|now| now.unresolved.contains(writer)));
         }
         outputs.retain(|output| !output.is_empty());
         outputs.iter_mut().for_each(|output| output.trim(horizon));
-        ledgers.splice(first..first, outputs.into_iter().map(Arc::new));
+        part_states.splice(first..first, outputs.into_iter().map(Arc::new));
     }
 }
 
 /// The versions of a part that belong in segments of these kinds.
-fn docs_of(ledger: &Ledger, kinds: &[Kind]) -> DocSet {
-    let live = || ledger.newest.docs().chain(ledger.unresolved.docs());
-    let mut docs = DocSet::none(ledger.docs);
-    if kinds.contains(&Kind::Removable) {
-        docs.extend((0..ledger.docs).map(Doc));
-        docs.remove(live().chain(ledger.history.pinned()));
+fn docs_of(part_state: &PartState, kinds: &[VersionKind]) -> DenseDocSet {
+    let live = || part_state.newest.docs().chain(part_state.unresolved.docs());
+    let mut docs = DenseDocSet::none(part_state.docs);
+    if kinds.contains(&VersionKind::Removable) {
+        docs.extend((0..part_state.docs).map(Doc));
+        docs.remove(live().chain(part_state.undo_log.pinned()));
     }
-    if kinds.contains(&Kind::Pinned) {
-        docs.extend(ledger.history.pinned());
+    if kinds.contains(&VersionKind::Pinned) {
+        docs.extend(part_state.undo_log.pinned());
     }
-    if kinds.contains(&Kind::Live) {
+    if kinds.contains(&VersionKind::Live) {
         docs.extend(live());
     }
     docs
 }
 
-impl Renumbering {
+impl DocRenumbering {
     /// What the inputs' ledgers say of the versions in `segment`.
-    fn ledger(
+    fn part_state(
         &self,
         id: FileId,
         segment: Part,
-        inputs: &[Arc<Ledger>],
-        unresolved: Unresolved,
-    ) -> Ledger {
-        let mut live = DocSet::none(segment.len());
-        for (input, ledger) in inputs.iter().enumerate() {
-            live.extend(ledger.newest.docs().filter_map(|doc| self.0.get(input, doc)));
+        inputs: &[Arc<PartState>],
+        unresolved: UnresolvedChanges,
+    ) -> PartState {
+        let mut live = DenseDocSet::none(segment.len());
+        for (input, part_state) in inputs.iter().enumerate() {
+            live.extend(part_state.newest.docs().filter_map(|doc| self.0.get(input, doc)));
         }
-        let history = self.effects(inputs.iter().map(|ledger| ledger.history.iter())).collect();
-        Ledger::new(id, live.into_view(segment), history, unresolved)
+        let undo_log =
+            self.records(inputs.iter().map(|part_state| part_state.undo_log.iter())).collect();
+        PartState::new(id, live.into_view(segment), undo_log, unresolved)
     }
 
-    fn unresolved(&self, inputs: &[Arc<Ledger>]) -> Unresolved {
-        let mut unresolved = Unresolved::default();
-        for (input, ledger) in inputs.iter().enumerate() {
+    fn unresolved(&self, inputs: &[Arc<PartState>]) -> UnresolvedChanges {
+        let mut unresolved = UnresolvedChanges::default();
+        for (input, part_state) in inputs.iter().enumerate() {
             let place = |doc| self.0.get(input, doc).expect("an unresolved version was kept");
-            for (stamp, change) in ledger.unresolved.iter() {
+            for (stamp, change) in part_state.unresolved.iter() {
                 let change = match *change {
-                    Pending::Version(doc) => Pending::Version(place(doc)),
-                    Pending::SideRecord { .. } => change.clone(),
+                    PendingChange::Version(doc) => PendingChange::Version(place(doc)),
+                    PendingChange::SideRecord { .. } => change.clone(),
                 };
                 unresolved.push(stamp, change);
             }
@@ -151,26 +160,26 @@ impl Renumbering {
     }
 
     /// Some effects from each input, in the order of the feed, and one for each position.
-    fn effects<'a>(
+    fn records<'a>(
         &self,
-        inputs: impl Iterator<Item = impl Iterator<Item = &'a Arc<Effect>>>,
-    ) -> impl Iterator<Item = Arc<Effect>> {
-        let mut effects = Vec::new();
+        inputs: impl Iterator<Item = impl Iterator<Item = &'a Arc<UndoRecord>>>,
+    ) -> impl Iterator<Item = Arc<UndoRecord>> {
+        let mut records = Vec::new();
         for (input, of_input) in inputs.enumerate() {
-            let renumbered = of_input.map(|effect| {
-                let delta = effect.delta.renumbered(|doc| self.0.get(input, doc));
-                Effect { delta, ..**effect }
+            let renumbered = of_input.map(|record| {
+                let delta = record.delta.renumbered(|doc| self.0.get(input, doc));
+                UndoRecord { delta, ..**record }
             });
-            effects.extend(renumbered.filter(|effect| !effect.delta.is_empty()));
+            records.extend(renumbered.filter(|record| !record.delta.is_empty()));
         }
-        effects.sort_by_key(|effect| effect.position);
-        effects.dedup_by(|later, earlier| {
+        records.sort_by_key(|record| record.position);
+        records.dedup_by(|later, earlier| {
             let same_commit = later.position == earlier.position;
             if same_commit {
                 earlier.delta.add(&later.delta);
             }
             same_commit
         });
-        effects.into_iter().map(Arc::new)
+        records.into_iter().map(Arc::new)
     }
 }

@@ -18,67 +18,67 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    Horizon, Incarnation, Own, Position, Serial, ShardId, Signature, Snapshot, Writer,
+    Horizon, Incarnation, IncarnationNonce, OwnChanges, Position, Serial, ShardId, Snapshot, Writer,
 };
 use snapdex_planted_bugs::Bug;
-use snapdex_segment::{Part, Segment, View, are_sound};
+use snapdex_segment::{Part, Segment, View, are_intact};
 
-use crate::error::Unproven;
-use crate::ledger::Ledger;
-use crate::lineage::Lineage;
-use crate::overlay::Overlays;
-use crate::policy::{Kind, Limits};
-use crate::streams::Streams;
+use crate::error::CatchUpError;
+use crate::incarnation_chain::IncarnationChain;
+use crate::merge_policy::{ReplicaLimits, VersionKind};
+use crate::own_changes::OverlayCache;
+use crate::part_state::PartState;
+use crate::stream_progress::StreamProgress;
 
 /// Why a replica's history is not the database's.
 pub(crate) const RESTORED: &str = "the database has gone back to an older copy of itself";
 
 /// All that a search needs of a replica. A clone costs a reference count for each part.
 #[derive(Clone)]
-pub struct State {
+pub struct ReplicaState {
     pub(crate) shard: ShardId,
-    pub(crate) limits: Limits,
-    pub(crate) progress: Progress,
+    pub(crate) limits: ReplicaLimits,
+    pub(crate) progress: ReplicaProgress,
     /// Every record of the feed up to here has been applied.
     pub(crate) position: Position,
     /// Segments, any tails that are being sealed, and the tail.
-    pub(crate) ledgers: Vec<Arc<Ledger>>,
-    pub(crate) overlays: Overlays,
+    pub(crate) part_states: Vec<Arc<PartState>>,
+    pub(crate) overlays: OverlayCache,
 }
 
 /// What the stream and the feed have said of the shard as a whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    pub phase: Phase,
-    pub streams: Streams,
+pub(crate) struct ReplicaProgress {
+    pub phase: ReplicaPhase,
+    pub streams: StreamProgress,
     /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
     pub incarnation: Incarnation,
-    pub lineage: Lineage,
+    pub incarnations: IncarnationChain,
     /// The snapshots that can still be answered.
     pub horizon: Arc<Horizon>,
 }
 
-impl Progress {
+impl ReplicaProgress {
     pub fn is_building(&self) -> bool {
-        matches!(self.phase, Phase::Building)
+        matches!(self.phase, ReplicaPhase::Building)
     }
 }
 
 /// The stages of a replica's life, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) enum Phase {
+pub(crate) enum ReplicaPhase {
     /// Base rows are arriving. Outcomes wait, since they may end rows that have yet to come.
     #[default]
     Building,
     /// The base is complete, as this snapshot saw it.
-    Ready { base: Arc<Snapshot> },
+    Ready { backfill: Arc<Snapshot> },
     /// The database sent something impossible. Refusing to answer is all that is still safe.
     Failed { reason: Arc<str> },
 }
 
 /// A replica's figures, for operators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
+pub struct ReplicaStats {
     /// How far the feed has been applied.
     pub position: Position,
     /// Whether the base is complete, and the replica has not failed.
@@ -109,39 +109,41 @@ pub struct Stats {
     pub disk_bytes: u64,
 }
 
-impl State {
+impl ReplicaState {
     /// Whether this state holds everything that `snapshot` includes.
-    pub fn proves(&self, snapshot: &Snapshot) -> Result<(), Unproven> {
+    pub fn proves(&self, snapshot: &Snapshot) -> Result<(), CatchUpError> {
         match &self.progress.phase {
-            Phase::Building => return Err(Unproven::Behind),
-            Phase::Failed { reason } => return Err(Unproven::Failed(reason.clone())),
-            Phase::Ready { base } if !snapshot.covers(base) => return Err(Unproven::Closed),
-            Phase::Ready { .. } => {}
+            ReplicaPhase::Building => return Err(CatchUpError::Behind),
+            ReplicaPhase::Failed { reason } => return Err(CatchUpError::Failed(reason.clone())),
+            ReplicaPhase::Ready { backfill } if !snapshot.covers(backfill) => {
+                return Err(CatchUpError::Closed);
+            }
+            ReplicaPhase::Ready { .. } => {}
         }
-        self.proves_history(snapshot.signature)?;
+        self.proves_history(snapshot.nonce)?;
         if !self.progress.horizon.keeps(snapshot) {
-            return Err(Unproven::Closed);
+            return Err(CatchUpError::Closed);
         }
         if let Some((own, mark)) = self.own(snapshot) {
             self.proves_own(own.writer, mark)?;
         }
         if self.position < snapshot.position && !Bug::ProofSkipped.is_planted() {
-            return Err(Unproven::Behind);
+            return Err(CatchUpError::Behind);
         }
         Ok(())
     }
 
     /// Exactly the versions that `snapshot` sees, if that can be proved. Parts in which it sees
     /// none are left out.
-    pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, Unproven> {
+    pub fn views(&self, snapshot: &Snapshot) -> Result<Vec<View>, CatchUpError> {
         self.proves(snapshot)?;
         let mut views: Vec<View> = self
-            .ledgers
+            .part_states
             .iter()
-            .map(|ledger| ledger.view_at(snapshot, &self.progress.horizon, &self.limits))
+            .map(|part_state| part_state.view_at(snapshot, &self.progress.horizon, &self.limits))
             .collect();
         if let Some((own, _)) = self.own(snapshot) {
-            views = self.overlays.views(&self.ledgers, views, own, &self.limits);
+            views = self.overlays.views(&self.part_states, views, own, &self.limits);
         }
         views.retain(|view| view.count() > 0);
         Ok(views)
@@ -149,13 +151,13 @@ impl State {
 
     /// Whether its segments are still as they were written. Ask before reading them, and again
     /// before using what was read.
-    pub fn is_sound(&self) -> bool {
-        are_sound(self.segments())
+    pub fn is_intact(&self) -> bool {
+        are_intact(self.segments())
     }
 
     /// The segments that it reads.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.ledgers.iter().filter_map(|ledger| ledger.part().segment())
+        self.part_states.iter().filter_map(|part_state| part_state.part().segment())
     }
 
     /// How far the feed has been applied.
@@ -163,82 +165,83 @@ impl State {
         self.position
     }
 
-    /// Moves to the end of `lull`, a stretch of the feed with no record for this shard, if all that
+    /// Moves to the end of `empty_range`, a stretch of the feed with no record for this shard, if all that
     /// came before it has been applied.
-    pub fn pass(&mut self, lull: Range<Position>) {
-        if lull.contains(&self.position) {
-            self.position = lull.end;
+    pub fn skip_empty_range(&mut self, empty_range: Range<Position>) {
+        if empty_range.contains(&self.position) {
+            self.position = empty_range.end;
         }
     }
 
     /// Whether the base is complete, and the replica has not failed.
     pub fn is_ready(&self) -> bool {
-        matches!(self.progress.phase, Phase::Ready { .. })
+        matches!(self.progress.phase, ReplicaPhase::Ready { .. })
     }
 
     /// Why the replica has stopped answering, if it has.
     pub fn failure(&self) -> Option<&str> {
         match &self.progress.phase {
-            Phase::Failed { reason } => Some(reason),
-            Phase::Building | Phase::Ready { .. } => None,
+            ReplicaPhase::Failed { reason } => Some(reason),
+            ReplicaPhase::Building | ReplicaPhase::Ready { .. } => None,
         }
     }
 
     /// The replica's figures. This takes time in proportion to its unresolved writers.
-    pub fn stats(&self) -> Stats {
+    pub fn stats(&self) -> ReplicaStats {
         let position = self.position;
         let horizon = self.progress.horizon.position();
-        let mut stats = Stats { position, horizon, ready: self.is_ready(), ..Stats::default() };
+        let mut stats =
+            ReplicaStats { position, horizon, ready: self.is_ready(), ..ReplicaStats::default() };
         let mut writers = BTreeSet::new();
-        for ledger in &self.ledgers {
-            let census = ledger.census();
-            stats.live_versions += ledger.newest.count();
-            stats.unresolved_versions += ledger.unresolved.versions();
-            stats.dead_versions += census.pinned + census.removable;
-            stats.pinned_versions += census.pinned;
-            stats.removable_versions += census.removable;
-            stats.orphaned_side_records +=
-                (census.current + census.pinned).saturating_sub(ledger.docs.into());
-            stats.side_records += ledger.unresolved.side_records();
-            writers.extend(ledger.unresolved.writers());
-            if let Part::Segment(segment) = ledger.part() {
+        for part_state in &self.part_states {
+            let version_counts = part_state.version_counts();
+            stats.live_versions += part_state.newest.count();
+            stats.unresolved_versions += part_state.unresolved.versions();
+            stats.dead_versions += version_counts.pinned + version_counts.removable;
+            stats.pinned_versions += version_counts.pinned;
+            stats.removable_versions += version_counts.removable;
+            stats.orphaned_side_records += (version_counts.current + version_counts.pinned)
+                .saturating_sub(part_state.docs.into());
+            stats.side_records += part_state.unresolved.side_records();
+            writers.extend(part_state.unresolved.writers());
+            if let Part::Segment(segment) = part_state.part() {
                 stats.segments += 1;
-                stats.history_segments += u64::from(census.kind() != Kind::Live);
+                stats.history_segments += u64::from(version_counts.kind() != VersionKind::Live);
                 stats.disk_bytes += segment.size_bytes();
             }
         }
-        Stats { unresolved_writers: writers.len() as u64, ..stats }
+        ReplicaStats { unresolved_writers: writers.len() as u64, ..stats }
     }
 
     pub(crate) fn is_unresolved(&self, writer: Writer) -> bool {
-        self.ledgers.iter().any(|ledger| ledger.unresolved.contains(writer))
+        self.part_states.iter().any(|part_state| part_state.unresolved.contains(writer))
     }
 
     /// The caller and its mark, if it has changed this shard.
-    fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a Own, Serial)> {
+    fn own<'a>(&self, snapshot: &'a Snapshot) -> Option<(&'a OwnChanges, Serial)> {
         let own = snapshot.own.as_ref()?;
         Some((own, own.marks.get(self.shard)?))
     }
 
-    fn proves_history(&self, signature: Signature) -> Result<(), Unproven> {
-        if self.progress.lineage.contains(signature) {
+    fn proves_history(&self, nonce: IncarnationNonce) -> Result<(), CatchUpError> {
+        if self.progress.incarnations.contains(nonce) {
             Ok(())
-        } else if self.position < signature.since {
-            Err(Unproven::Behind)
+        } else if self.position < nonce.since {
+            Err(CatchUpError::Behind)
         } else {
-            Err(Unproven::Failed(RESTORED.into()))
+            Err(CatchUpError::Failed(RESTORED.into()))
         }
     }
 
-    fn proves_own(&self, writer: Writer, mark: Serial) -> Result<(), Unproven> {
-        let Progress { streams, incarnation, .. } = &self.progress;
+    fn proves_own(&self, writer: Writer, mark: Serial) -> Result<(), CatchUpError> {
+        let ReplicaProgress { streams, incarnation, .. } = &self.progress;
         if writer.incarnation < streams.newest().0.max(*incarnation) {
-            Err(Unproven::Closed)
+            Err(CatchUpError::Closed)
         } else if !streams.reached(writer.incarnation, mark) {
-            Err(Unproven::Behind)
+            Err(CatchUpError::Behind)
         } else if !self.is_unresolved(writer) {
             // Its changes came and have gone, and with them the numbers of their commands.
-            Err(Unproven::Closed)
+            Err(CatchUpError::Closed)
         } else {
             Ok(())
         }

@@ -14,22 +14,22 @@ use snapdex_schema::Key;
 use snapdex_segment::Doc;
 
 use crate::folder::FileId;
-use crate::list::List;
+use crate::shared_list::SharedList;
 
 /// The unresolved changes that one part holds, by writer. Clones share their contents.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Unresolved(OrdMap<Writer, Arc<Changes>>);
+pub struct UnresolvedChanges(OrdMap<Writer, Arc<WriterChanges>>);
 
 /// One writer's changes, in the order of the stream.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Changes {
-    list: List<(Command, Pending)>,
+struct WriterChanges {
+    list: SharedList<(Command, PendingChange)>,
     versions: u64,
 }
 
 /// A change that waits for its writer's outcome.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Pending {
+pub enum PendingChange {
     /// A version, in the part that holds this change.
     Version(Doc),
     /// A side record.
@@ -38,18 +38,18 @@ pub enum Pending {
         /// The live version of the key when the side record arrived. It is usually the one meant,
         /// which saves a search of every part each time that the writer reads its own changes.
         #[serde(skip)]
-        guess: Option<Address>,
+        guess: Option<DocAddress>,
     },
 }
 
 /// Where a version is, until its part is next sealed or merged.
 #[derive(Clone, Copy)]
-pub struct Address {
+pub struct DocAddress {
     pub part: FileId,
     pub doc: Doc,
 }
 
-impl Unresolved {
+impl UnresolvedChanges {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -63,12 +63,12 @@ impl Unresolved {
     }
 
     /// The changes of `writer`, newest first.
-    pub fn of(&self, writer: Writer) -> impl Iterator<Item = &(Command, Pending)> {
+    pub fn of(&self, writer: Writer) -> impl Iterator<Item = &(Command, PendingChange)> {
         self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter_back())
     }
 
     /// The same, oldest first.
-    pub fn oldest_first(&self, writer: Writer) -> impl Iterator<Item = &(Command, Pending)> {
+    pub fn oldest_first(&self, writer: Writer) -> impl Iterator<Item = &(Command, PendingChange)> {
         self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter())
     }
 
@@ -78,7 +78,7 @@ impl Unresolved {
     }
 
     /// Every change, each writer's oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = (Stamp, &Pending)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Stamp, &PendingChange)> {
         self.0.iter().flat_map(|(&writer, changes)| {
             let list = changes.list.iter();
             list.map(move |&(command, ref change)| (Stamp { writer, command }, change))
@@ -88,8 +88,8 @@ impl Unresolved {
     /// Every version.
     pub fn docs(&self) -> impl Iterator<Item = Doc> {
         self.iter().filter_map(|(_, change)| match change {
-            Pending::Version(doc) => Some(*doc),
-            Pending::SideRecord { .. } => None,
+            PendingChange::Version(doc) => Some(*doc),
+            PendingChange::SideRecord { .. } => None,
         })
     }
 
@@ -102,9 +102,9 @@ impl Unresolved {
         changes.saturating_sub(self.versions())
     }
 
-    pub fn push(&mut self, stamp: Stamp, change: Pending) {
+    pub fn push(&mut self, stamp: Stamp, change: PendingChange) {
         let changes = Arc::make_mut(self.0.entry(stamp.writer).or_default());
-        changes.versions += u64::from(matches!(change, Pending::Version(_)));
+        changes.versions += u64::from(matches!(change, PendingChange::Version(_)));
         changes.list.push_back((stamp.command, change));
     }
 

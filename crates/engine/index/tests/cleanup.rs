@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{Job, Limits, Replica, Stats, Unproven};
+use snapdex_index::{BackgroundJob, CatchUpError, Replica, ReplicaLimits, ReplicaStats};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Horizon, Incarnation, Position,
-    Serial, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Horizon, Incarnation,
+    Position, Serial, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 use tempfile::TempDir;
@@ -55,10 +55,10 @@ impl Shard {
     fn built(rows: i64) -> Self {
         let dir = TempDir::new().unwrap();
         let heap_bytes_before = HEAP_BYTES.get();
-        let replica = open(dir.path(), Position(0)).unwrap().with_limits(Limits::default());
+        let replica = open(dir.path(), Position(0)).unwrap().with_limits(ReplicaLimits::default());
         let mut shard = Shard { replica, dir, pins: Vec::new(), heap_bytes_before };
-        shard.send((0..rows).map(|key| Change::Base(row(key, &label(key, 0)))));
-        shard.send([Change::BaseComplete(shard.now())]);
+        shard.send((0..rows).map(|key| Change::Backfill(row(key, &label(key, 0)))));
+        shard.send([Change::BackfillComplete(shard.now())]);
         settle(&mut shard.replica);
         shard
     }
@@ -66,11 +66,11 @@ impl Shard {
     fn send(&mut self, changes: impl IntoIterator<Item = Change>) {
         let first = Serial(self.replica.stream().1.0 + 1);
         let changes = Vec::from_iter(changes);
-        let batch = Batch { incarnation: Incarnation(1), first, changes };
+        let batch = ChangeBatch { incarnation: Incarnation(1), first, changes };
         self.replica.apply(self.replica.log_index() + 1, Some(batch));
     }
 
-    fn record(&mut self, event: Event) {
+    fn record(&mut self, event: FeedEvent) {
         let after = self.replica.received();
         let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
@@ -86,7 +86,7 @@ impl Shard {
             [Change::SideRecord(stamp, Key::Int(key)), version]
         }));
         let marks = marks(Some(self.replica.stream().1));
-        self.record(Event::Commit(Commit { writer, rolled_back: Default::default(), marks }));
+        self.record(FeedEvent::Commit(Commit { writer, rolled_back: Default::default(), marks }));
     }
 
     fn now(&self) -> Snapshot {
@@ -95,7 +95,7 @@ impl Shard {
 
     fn move_horizon(&mut self) {
         let horizon = Horizon::new(self.replica.received(), self.pins.iter().map(Snapshot::span));
-        self.record(Event::Horizon(horizon));
+        self.record(FeedEvent::Horizon(horizon));
     }
 
     /// What a node does every few seconds.
@@ -108,11 +108,11 @@ impl Shard {
         }
     }
 
-    fn run(&mut self, job: Job) {
+    fn run(&mut self, job: BackgroundJob) {
         self.replica.finish(job.run()).unwrap();
     }
 
-    fn stats(&self) -> Stats {
+    fn stats(&self) -> ReplicaStats {
         self.replica.state().stats()
     }
 
@@ -161,7 +161,7 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
         shard.assert_sees(&shard.now(), ROWS, |_| round);
     }
     settle(&mut shard.replica);
-    let Stats { live_versions, pinned_versions, removable_versions, .. } = shard.stats();
+    let ReplicaStats { live_versions, pinned_versions, removable_versions, .. } = shard.stats();
     assert_eq!([live_versions, pinned_versions, removable_versions], [ROWS as u64, ROWS as u64, 0]);
     println!("heap while pinned {}", shard.heap_bytes());
     assert!(shard.disk_bytes() <= 2.2 * fresh_disk, "{} of {fresh_disk}", shard.disk_bytes());
@@ -169,9 +169,9 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
     let pin = shard.pins.remove(0);
     shard.move_horizon();
     settle(&mut shard.replica);
-    let Stats { dead_versions, side_records, orphaned_side_records, .. } = shard.stats();
+    let ReplicaStats { dead_versions, side_records, orphaned_side_records, .. } = shard.stats();
     assert_eq!([dead_versions, side_records, orphaned_side_records], [0; 3]);
-    assert_eq!(read(&shard.replica.state(), &pin), Err(Unproven::Closed));
+    assert_eq!(read(&shard.replica.state(), &pin), Err(CatchUpError::Closed));
     let disk = shard.disk_bytes();
     let heap = shard.heap_bytes();
     println!("disk {disk} against {fresh_disk}, heap {heap} against {fresh_heap}");

@@ -8,10 +8,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use snapdex_index::{IndexError, Limits, Replica};
+use snapdex_index::{IndexError, Replica, ReplicaLimits};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Incarnation, Position, Serial,
-    ShardId, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Incarnation, Position,
+    Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 use tempfile::TempDir;
@@ -24,8 +24,8 @@ const ROWS: i64 = 100;
 fn built() -> (Replica, TempDir) {
     let dir = TempDir::new().unwrap();
     let mut replica = open(dir.path(), Position(0)).unwrap();
-    send(&mut replica, (0..ROWS).map(|key| Change::Base(row(key, "base"))));
-    send(&mut replica, [Change::BaseComplete(Snapshot::at(Position(0)))]);
+    send(&mut replica, (0..ROWS).map(|key| Change::Backfill(row(key, "base"))));
+    send(&mut replica, [Change::BackfillComplete(Snapshot::at(Position(0)))]);
     checkpoint(&mut replica);
     (replica, dir)
 }
@@ -33,7 +33,7 @@ fn built() -> (Replica, TempDir) {
 fn send(replica: &mut Replica, changes: impl IntoIterator<Item = Change>) {
     let first = Serial(replica.stream().1.0 + 1);
     let batch =
-        Batch { incarnation: Incarnation(1), first, changes: changes.into_iter().collect() };
+        ChangeBatch { incarnation: Incarnation(1), first, changes: changes.into_iter().collect() };
     replica.apply(replica.log_index() + 1, Some(batch));
 }
 
@@ -49,7 +49,7 @@ fn update(replica: &mut Replica, keys: impl Iterator<Item = i64>) {
 
     let commit =
         Commit { writer, rolled_back: Default::default(), marks: marks(Some(replica.stream().1)) };
-    let records = vec![Arc::new(FeedRecord { position, event: Event::Commit(commit) })];
+    let records = vec![Arc::new(FeedRecord { position, event: FeedEvent::Commit(commit) })];
     replica.feed(&FeedBatch { after, through: position, records }).unwrap();
 }
 
@@ -228,7 +228,8 @@ fn a_checkpoint_writes_only_what_is_new() {
 #[test]
 fn a_long_history_takes_few_files() {
     let (replica, dir) = built();
-    let mut replica = replica.with_limits(Limits { manifest_docs: 0, ..Limits::default() });
+    let mut replica =
+        replica.with_limits(ReplicaLimits { manifest_docs: 0, ..ReplicaLimits::default() });
     let base = files(&replica).into_iter().find(|path| is(path, "segment")).unwrap();
     for key in 0..63 {
         update(&mut replica, key..key + 1);
@@ -262,10 +263,10 @@ fn a_merges_inputs_go_only_after_the_next_checkpoint() {
 #[test]
 fn a_slow_seal_pushes_back() {
     let (replica, _dir) = built();
-    let mut replica = replica.with_limits(Limits {
+    let mut replica = replica.with_limits(ReplicaLimits {
         tail_bytes: 1 << 18,
         unsealed_bytes: 1 << 19,
-        ..Limits::default()
+        ..ReplicaLimits::default()
     });
     while !replica.seal_is_due() {
         update(&mut replica, 0..ROWS);
@@ -284,16 +285,16 @@ fn a_slow_seal_pushes_back() {
 fn a_build_seals_its_full_tails_apart_and_merges_them_as_soon_as_it_ends() {
     const TAILS: i64 = 5;
     let dir = TempDir::new().unwrap();
-    let limits = Limits { tail_bytes: 1 << 12, ..Limits::default() };
+    let limits = ReplicaLimits { tail_bytes: 1 << 12, ..ReplicaLimits::default() };
     let mut replica = open(dir.path(), Position(0)).unwrap().with_limits(limits);
     for first in (0..TAILS).map(|tail| tail * 4000) {
-        send(&mut replica, (first..first + 4000).map(|key| Change::Base(row(key, "base"))));
+        send(&mut replica, (first..first + 4000).map(|key| Change::Backfill(row(key, "base"))));
     }
     checkpoint(&mut replica);
     assert_eq!(replica.state().stats().segments, TAILS as u64);
     assert!(replica.start_merge().is_none() && !replica.seal_is_due());
 
-    send(&mut replica, [Change::BaseComplete(Snapshot::at(Position(0)))]);
+    send(&mut replica, [Change::BackfillComplete(Snapshot::at(Position(0)))]);
     assert!(replica.seal_is_due());
     checkpoint(&mut replica);
     let job = replica.start_merge().unwrap();

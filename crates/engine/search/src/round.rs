@@ -5,7 +5,7 @@
 //! deeply enough to overflow a stack.
 
 use serde::{Deserialize, Serialize};
-use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, OrderBy, Values};
+use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, OrderBy, ValuesSource};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
 use crate::figures::Figures;
@@ -235,7 +235,7 @@ pub(crate) fn groups_that_fit(groups: &[Group], allowance: usize) -> usize {
 }
 
 /// Whether a `cardinality` of these values can be told in [`NumberPage`]s.
-pub(crate) fn are_plain_numbers(values: &Values, mapping: &Mapping) -> bool {
+pub(crate) fn are_plain_numbers(values: &ValuesSource, mapping: &Mapping) -> bool {
     let kind = mapping.field(values.field).kind;
     values.missing.is_none()
         && !matches!(kind, FieldType::Keyword { .. } | FieldType::ScaledFloat { .. })

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use jiff::Timestamp;
-use snapdex_query::{DateSteps, Scalar, Steps};
+use snapdex_query::{DateBucketing, HistogramInterval, Scalar};
 use snapdex_schema::FieldType;
 use snapdex_segment::number_to_double;
 
@@ -14,10 +14,10 @@ use crate::figures::units_in_one;
 use crate::label::{number_of, number_of_double};
 
 /// The step of a number of a field's column, if it is in one.
-pub(crate) fn step_of(steps: &Steps, field: FieldType, number: i128) -> Option<i128> {
+pub(crate) fn step_of(steps: &HistogramInterval, field: FieldType, number: i128) -> Option<i128> {
     match *steps {
-        Steps::Dates(ref dates) => Some(dates.floor(as_micros(number)).into()),
-        Steps::Numbers { interval, offset } => {
+        HistogramInterval::Dates(ref dates) => Some(dates.floor(as_micros(number)).into()),
+        HistogramInterval::Numbers { interval, offset } => {
             let value = match field == FieldType::Double {
                 true => number_to_double(number as i64),
                 false => number as f64 / units_in_one(field),
@@ -30,7 +30,7 @@ pub(crate) fn step_of(steps: &Steps, field: FieldType, number: i128) -> Option<i
 
 /// A stretch around `micros` that is all in its step. It stops where the local clock jumps, since
 /// a clock that goes back may cross into an earlier step.
-pub(crate) fn stretch_around(dates: &DateSteps, micros: i64, step: i64) -> Option<Range<i64>> {
+pub(crate) fn stretch_around(dates: &DateBucketing, micros: i64, step: i64) -> Option<Range<i64>> {
     let shifted = micros.checked_sub(dates.offset_micros)?;
     let instant = Timestamp::from_microsecond(shifted).ok()?;
     let just_after = Timestamp::from_microsecond(shifted + 1).ok()?;
@@ -44,26 +44,28 @@ pub(crate) fn stretch_around(dates: &DateSteps, micros: i64, step: i64) -> Optio
 }
 
 /// The step of one of `extended_bounds`.
-pub(crate) fn step_of_bound(steps: &Steps, bound: &Scalar) -> Option<i128> {
+pub(crate) fn step_of_bound(steps: &HistogramInterval, bound: &Scalar) -> Option<i128> {
     step_of(steps, FieldType::Double, number_of(bound))
 }
 
 /// The key of a step, as a column's number: a date, or a double.
-pub(crate) fn key_of(steps: &Steps, step: i128) -> i128 {
+pub(crate) fn key_of(steps: &HistogramInterval, step: i128) -> i128 {
     match *steps {
-        Steps::Dates(_) => step,
-        Steps::Numbers { interval, offset } => {
+        HistogramInterval::Dates(_) => step,
+        HistogramInterval::Numbers { interval, offset } => {
             number_of_double(number_to_double(step as i64) * interval + offset)
         }
     }
 }
 
 /// The step after this one, unless there is none.
-pub(crate) fn next_step(steps: &Steps, step: i128) -> Option<i128> {
+pub(crate) fn next_step(steps: &HistogramInterval, step: i128) -> Option<i128> {
     let next = match steps {
         // The bound keeps a peer's nonsense from overflowing the calendar's sums.
-        Steps::Dates(dates) => dates.next(as_micros(step).clamp(-1 << 62, 1 << 62)).into(),
-        Steps::Numbers { .. } => {
+        HistogramInterval::Dates(dates) => {
+            dates.next(as_micros(step).clamp(-1 << 62, 1 << 62)).into()
+        }
+        HistogramInterval::Numbers { .. } => {
             let step = number_to_double(step as i64);
             number_of_double((step + 1.0).max(step.next_up()))
         }
@@ -72,8 +74,8 @@ pub(crate) fn next_step(steps: &Steps, step: i128) -> Option<i128> {
 }
 
 /// The type in which a histogram's keys are printed.
-pub(crate) fn key_type(steps: &Steps) -> FieldType {
-    if let Steps::Dates(_) = steps { FieldType::Date } else { FieldType::Double }
+pub(crate) fn key_type(steps: &HistogramInterval) -> FieldType {
+    if let HistogramInterval::Dates(_) = steps { FieldType::Date } else { FieldType::Double }
 }
 
 fn as_micros(number: i128) -> i64 {

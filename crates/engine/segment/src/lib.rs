@@ -48,7 +48,7 @@ pub use lineage::Moment;
 pub use paging::limit_resident_bytes;
 pub use part::{Part, PartId};
 pub use reader::Reader;
-pub use segment::{Segment, are_sound};
+pub use segment::{Segment, are_intact};
 pub use simd::{equal_bits, prefetch_each, vectorised};
 pub use tail::Tail;
 pub use terms::{
@@ -56,4 +56,4 @@ pub use terms::{
 };
 pub use vector::{bits_where, bounds_of, compact, count_where, look_up};
 pub use view::{FieldTotals, View};
-pub use write::{DocMap, Scribe, write};
+pub use write::{DocMap, SegmentWriter, write};

@@ -1,7 +1,9 @@
 //! Which buckets a row belongs in, and which empty ones lie between them.
 
 use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
-use snapdex_query::{AggregationKind, Composite, CompositeSource, Nulls, Scalar, Steps, Values};
+use snapdex_query::{
+    AggregationKind, Composite, CompositeSource, HistogramInterval, Nulls, Scalar, ValuesSource,
+};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result, Row};
 
 use crate::calendar::step_start;
@@ -91,8 +93,8 @@ fn ranked(source: &CompositeSource, value: Option<Scalar>) -> Ranked {
 
 fn steps_of(
     row: &Row,
-    values: &Values,
-    steps: &Steps,
+    values: &ValuesSource,
+    steps: &HistogramInterval,
     mapping: &Mapping,
 ) -> impl Iterator<Item = Scalar> {
     let kind = mapping.field(values.field).kind;
@@ -100,17 +102,19 @@ fn steps_of(
 }
 
 /// The step that holds a value: its start for dates, and its number `n` otherwise.
-pub fn step(steps: &Steps, value: &Scalar, kind: FieldType) -> Option<Scalar> {
+pub fn step(steps: &HistogramInterval, value: &Scalar, kind: FieldType) -> Option<Scalar> {
     let numbered = |value: f64, interval: f64, offset: f64| {
         let n = ((value - offset) / interval).floor();
         (n * interval + offset).is_finite().then(|| Scalar::double(n))
     };
     match (steps, value) {
-        (Steps::Dates(steps), &Scalar::Int(micros)) => Some(Scalar::Int(step_start(steps, micros))),
-        (&Steps::Numbers { interval, offset }, &Scalar::Int(units)) => {
+        (HistogramInterval::Dates(steps), &Scalar::Int(micros)) => {
+            Some(Scalar::Int(step_start(steps, micros)))
+        }
+        (&HistogramInterval::Numbers { interval, offset }, &Scalar::Int(units)) => {
             numbered(as_double(units as f64, kind), interval, offset)
         }
-        (&Steps::Numbers { interval, offset }, &Scalar::Double(value)) => {
+        (&HistogramInterval::Numbers { interval, offset }, &Scalar::Double(value)) => {
             numbered(value, interval, offset)
         }
         _ => None,
@@ -118,9 +122,9 @@ pub fn step(steps: &Steps, value: &Scalar, kind: FieldType) -> Option<Scalar> {
 }
 
 /// The key of a step's bucket.
-pub fn key(steps: &Steps, step: &Scalar) -> Scalar {
+pub fn key(steps: &HistogramInterval, step: &Scalar) -> Scalar {
     match (steps, step) {
-        (Steps::Numbers { interval, offset }, Scalar::Double(n)) => {
+        (HistogramInterval::Numbers { interval, offset }, Scalar::Double(n)) => {
             Scalar::double(n * interval + offset)
         }
         _ => step.clone(),
@@ -128,10 +132,10 @@ pub fn key(steps: &Steps, step: &Scalar) -> Scalar {
 }
 
 /// The steps from `last` down to `first`.
-pub fn between(steps: &Steps, first: &Scalar, last: &Scalar) -> Result<Vec<Scalar>> {
+pub fn between(steps: &HistogramInterval, first: &Scalar, last: &Scalar) -> Result<Vec<Scalar>> {
     let before = |step: &Scalar| match (steps, step) {
         _ if step <= first => None,
-        (Steps::Dates(steps), Scalar::Int(start)) => {
+        (HistogramInterval::Dates(steps), Scalar::Int(start)) => {
             Some(Scalar::Int(step_start(steps, start - 1)))
         }
         // Beyond 2^53, the whole numbers that are doubles lie further apart than 1.

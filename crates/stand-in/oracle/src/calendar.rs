@@ -6,13 +6,13 @@
 use jiff::Timestamp;
 use jiff::civil::{Date, Weekday};
 use jiff::tz::TimeZone;
-use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
+use snapdex_query::{CalendarUnit, DateBucketing, DateInterval};
 
 const REACH_MICROS: i128 = 4 * 10_i128.pow(18);
 /// After 400 years the calendar repeats.
 const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
 
-pub fn step_start(steps: &DateSteps, micros: i128) -> i128 {
+pub fn step_start(steps: &DateBucketing, micros: i128) -> i128 {
     let offset = i128::from(steps.offset_micros);
     let micros = (micros - offset).clamp(-REACH_MICROS, REACH_MICROS) as i64;
     let start = match steps.interval {
@@ -93,7 +93,7 @@ mod tests {
             let jumps: Vec<_> = jumps.map(|jump| jump.timestamp().as_microsecond()).collect();
             let around = |jump| (-100..100).map(move |quarters| jump + quarters * 15 * MINUTE);
             for interval in fixed.into_iter().chain(others) {
-                let steps = DateSteps { interval, zone: zone.clone(), offset_micros: 0 };
+                let steps = DateBucketing { interval, zone: zone.clone(), offset_micros: 0 };
                 for micros in jumps.iter().flat_map(around) {
                     let start = step_start(&steps, micros.into());
                     assert_eq!(start, steps.floor(micros).into(), "{name} {interval:?} {micros}");

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use snapdex_query::{Aggregation, AggregationKind, Query, Request, Scalar, Values};
+use snapdex_query::{Aggregation, AggregationKind, Query, Request, Scalar, ValuesSource};
 use snapdex_schema::{FieldId, Row};
 
 use crate::values;
@@ -104,7 +104,7 @@ impl Census {
     }
 
     /// Every value that some row has. `missing` may come twice.
-    pub fn all_values<'a>(&'a self, values: &'a Values) -> impl Iterator<Item = &'a Scalar> {
+    pub fn all_values<'a>(&'a self, values: &'a ValuesSource) -> impl Iterator<Item = &'a Scalar> {
         let all = self.values[&values.field].iter();
         all.filter_map(|value| value.as_ref().or(values.missing.as_ref()))
     }

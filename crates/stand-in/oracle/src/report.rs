@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{
     Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
-    MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, Values,
+    MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, ValuesSource,
 };
 use snapdex_schema::{FieldType, Mapping, Result};
 
@@ -238,7 +238,7 @@ impl<'a> Report<'a> {
         self.figure_at(&sub.subs, Buckets::new(sub, tally).get(&Label::Place(0)), rest, figure)
     }
 
-    fn kind(&self, values: &Values) -> FieldType {
+    fn kind(&self, values: &ValuesSource) -> FieldType {
         self.mapping.field(values.field).kind
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use snapdex_query::{Nulls, Range, Scalar, Values};
+use snapdex_query::{Nulls, Range, Scalar, ValuesSource};
 use snapdex_schema::analysis::words;
 use snapdex_schema::{FieldId, Row, Value};
 
@@ -20,7 +20,7 @@ pub fn of_field(row: &Row, field: FieldId) -> Vec<Scalar> {
 }
 
 /// As [`of_field`], with `missing` in place of none.
-pub fn of(row: &Row, values: &Values) -> Vec<Scalar> {
+pub fn of(row: &Row, values: &ValuesSource) -> Vec<Scalar> {
     let mut found = of_field(row, values.field);
     if found.is_empty() {
         found.extend(values.missing.clone());

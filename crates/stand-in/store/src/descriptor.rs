@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_link::{BaseSender, MAX_ROW_BYTES};
+use snapdex_link::{BackfillSender, MAX_ROW_BYTES};
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_query as query;
@@ -98,7 +98,7 @@ impl Projection {
 
     /// Adds a row to a build. A small one cannot be too large for an index, and has its column's
     /// types, so it needs no checks and is copied without being unpacked.
-    pub fn add_to_base(&self, row: &rows::Row, sender: &mut BaseSender) -> Result<()> {
+    pub fn add_to_base(&self, row: &rows::Row, sender: &mut BackfillSender) -> Result<()> {
         if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
             return Ok(sender.add(&self.routing(row), self.row(row))?);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::RwLock;
 use snapdex_consensus::Status;
-use snapdex_link::{Feed, Trim};
+use snapdex_link::{Feed, FeedTrim};
 use snapdex_mvcc::Position;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
@@ -207,7 +207,7 @@ impl snapdex_link::Database for Store {
         self.cleaner.clean_now(through, self.replica.shrink()).await
     }
 
-    async fn trim_feed(&self, trim: Trim) {
+    async fn trim_feed(&self, trim: FeedTrim) {
         if let Ok(leader) = self.leader() {
             let _ = leader.queue.push(Operation::TrimFeed(trim)).await;
         }

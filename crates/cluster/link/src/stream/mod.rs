@@ -4,14 +4,14 @@
 //!   writers ──► Queue ── a batch at a time ──► Window ◄──► the shard's leader
 //! ```
 //!
-//! What to send, and what an answer means, is decided by [`Queue`] and [`Window`], which have no
+//! What to send, and what an answer means, is decided by [`ChangeQueue`] and [`SendWindow`], which have no
 //! I/O and no clock, so the simulation runs them too. This module adds the lock, the timers and the
 //! network. Both are bounded, so a writer that outruns the shard waits; and each shard has its own,
 //! so one that is stuck holds up only the writers that touch it.
 
+mod encoded_changes;
 mod queue;
-mod run;
-mod window;
+mod send_window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,59 +27,59 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-pub use self::queue::{Due, Queue};
-pub use self::run::{Run, encode};
-pub use self::window::{Receipt, Verdict, Window};
-use crate::latch::Latch;
-use crate::nodes::{Leader, Nodes, PATIENCE};
+pub use self::encoded_changes::{EncodedChanges, encode};
+pub use self::queue::{ChangeQueue, FlushUrgency};
+pub use self::send_window::{AckOutcome, SendWindow, SentBatch};
+use crate::latch::CountdownLatch;
+use crate::node_client::{LeaderClient, NodeClient, PROGRESS_TIMEOUT};
 
 /// Changes that nobody is waiting for are held this long, so that a short transaction's travel
 /// together with its commit.
 const LINGER: Duration = Duration::from_millis(20);
 /// When a leader has acknowledged nothing more for this long, its followers are told of the last.
-const QUIET: Duration = Duration::from_millis(50);
+const NOTIFY_DELAY: Duration = Duration::from_millis(50);
 
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
-const QUEUES_A_WINDOW: usize = 4;
+const QUEUES_PER_WINDOW: usize = 4;
 
 /// The stream from this incarnation to one shard.
-pub struct Stream {
+pub struct ChangeStream {
     shard: ShardId,
     /// The shard's name in errors.
     label: String,
     capacity_bytes: usize,
-    queue: Mutex<Queue>,
+    queue: Mutex<ChangeQueue>,
     /// Tells the sender that the next batch has become due sooner.
-    stirred: Notify,
+    wakeup: Notify,
     /// The last change that a search waits for, at a replica that may not lead.
-    sought: watch::Sender<Serial>,
+    read_waits_for: watch::Sender<Serial>,
     /// What the replicas last said that they have.
-    replicated: watch::Sender<Replicated>,
-    state: watch::Sender<State>,
+    replicated: watch::Sender<ReplicationProgress>,
+    state: watch::Sender<StreamState>,
     /// Who waits for which change to be durable. Several batches are in flight at once, so if all
     /// watched `state`, most would be woken in vain.
-    waiters: Mutex<Vec<(Serial, Waiter)>>,
+    waiters: Mutex<Vec<(Serial, DurabilityWaiter)>>,
     advanced_at: Mutex<Instant>,
 }
 
 /// How far a shard's replicas have applied this stream.
 #[derive(Clone, Copy, Default)]
-pub struct Replicated {
+pub struct ReplicationProgress {
     /// Every replica has the changes up to here.
     pub everywhere: Serial,
     /// The leader has them up to here, if one answered.
     pub at_leader: Option<Serial>,
 }
 
-enum Waiter {
+enum DurabilityWaiter {
     /// A task, which looks at the state when it is woken.
     Task(oneshot::Sender<()>),
     /// This is counted down only if the change becomes durable.
-    Latch(Arc<Latch>),
+    Latch(Arc<CountdownLatch>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+enum StreamState {
     /// A majority has the changes up to here on disk.
     Durable(Serial),
     /// The generation is gone, so changes to it no longer matter.
@@ -90,17 +90,17 @@ enum State {
     Lost,
 }
 
-impl Stream {
+impl ChangeStream {
     pub fn new(shard: ShardId, index_name: &str, capacity_bytes: usize) -> Self {
-        Stream {
+        ChangeStream {
             shard,
             label: format!("shard {} of index [{index_name}]", shard.number),
             capacity_bytes,
-            queue: Mutex::new(Queue::new(capacity_bytes / QUEUES_A_WINDOW)),
-            stirred: Notify::new(),
-            sought: watch::Sender::default(),
+            queue: Mutex::new(ChangeQueue::new(capacity_bytes / QUEUES_PER_WINDOW)),
+            wakeup: Notify::new(),
+            read_waits_for: watch::Sender::default(),
             replicated: watch::Sender::default(),
-            state: watch::Sender::new(State::Durable(Serial(0))),
+            state: watch::Sender::new(StreamState::Durable(Serial(0))),
             waiters: Mutex::default(),
             advanced_at: Mutex::new(Instant::now()),
         }
@@ -117,9 +117,9 @@ impl Stream {
     }
 
     /// Empties `run` into the queue, once there is room.
-    pub async fn send_run(&self, run: &mut Run) -> Result<()> {
+    pub async fn send_run(&self, run: &mut EncodedChanges) -> Result<()> {
         self.room().await?;
-        self.stir(|queue| queue.append(run));
+        self.update_queue(|queue| queue.append(run));
         Ok(())
     }
 
@@ -130,27 +130,28 @@ impl Stream {
 
     /// Queues a change, room or not.
     pub fn push(&self, change: Change) -> Serial {
-        self.stir(|queue| queue.push(&change))
+        self.update_queue(|queue| queue.push(&change))
     }
 
     /// Has the changes up to `serial` sent without lingering.
-    pub fn hurry(&self, serial: Serial) {
-        self.stir(|queue| queue.hurry(serial));
+    pub fn flush(&self, serial: Serial) {
+        self.update_queue(|queue| queue.flush(serial));
     }
 
-    /// As [`hurry`](Self::hurry), and the followers are told as soon as the changes are durable.
-    pub fn seek(&self, serial: Serial) {
-        self.hurry(serial);
-        self.sought
-            .send_if_modified(|sought| std::mem::replace(sought, serial.max(*sought)) < serial);
+    /// As [`flush`](Self::flush), and the followers are told as soon as the changes are durable.
+    pub fn flush_for_read(&self, serial: Serial) {
+        self.flush(serial);
+        self.read_waits_for.send_if_modified(|read_waits_for| {
+            std::mem::replace(read_waits_for, serial.max(*read_waits_for)) < serial
+        });
     }
 
-    fn stir<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
+    fn update_queue<T>(&self, change: impl FnOnce(&mut ChangeQueue) -> T) -> T {
         let mut queue = self.queue.lock();
         let due = queue.due();
         let result = change(&mut queue);
         if queue.due() != due {
-            self.stirred.notify_one();
+            self.wakeup.notify_one();
         }
         result
     }
@@ -162,18 +163,18 @@ impl Stream {
 
     /// Counts `latch` down when the changes up to `serial` are durable, or at once if they are or no
     /// longer matter. If the stream ends meanwhile, it is not counted down.
-    pub fn count_down_when_durable(&self, serial: Serial, latch: &Arc<Latch>) {
+    pub fn count_down_when_durable(&self, serial: Serial, latch: &Arc<CountdownLatch>) {
         let mut waiters = self.waiters.lock();
         let now = *self.state.borrow();
         match now {
-            State::Durable(durable) if durable < serial => {
-                waiters.push((serial, Waiter::Latch(latch.clone())));
+            StreamState::Durable(durable) if durable < serial => {
+                waiters.push((serial, DurabilityWaiter::Latch(latch.clone())));
             }
-            State::Durable(_) | State::Dropped => {
+            StreamState::Durable(_) | StreamState::Dropped => {
                 drop(waiters);
                 latch.count_down();
             }
-            State::Fenced | State::Lost => {}
+            StreamState::Fenced | StreamState::Lost => {}
         }
     }
 
@@ -185,18 +186,24 @@ impl Stream {
                 let mut waiters = self.waiters.lock();
                 let now = *self.state.borrow();
                 match now {
-                    State::Durable(serial) if is_done(serial) => return Ok(()),
-                    State::Durable(_) => {}
-                    State::Dropped => return Ok(()),
-                    State::Fenced => break "no longer hears this database, which has a new leader",
-                    State::Lost => break "has lost step with the database; run `snapdex rebuild`",
+                    StreamState::Durable(serial) if is_done(serial) => return Ok(()),
+                    StreamState::Durable(_) => {}
+                    StreamState::Dropped => return Ok(()),
+                    StreamState::Fenced => {
+                        break "no longer hears this database, which has a new leader";
+                    }
+                    StreamState::Lost => {
+                        break "has lost step with the database; run `snapdex rebuild`";
+                    }
                 }
                 // Those who gave up on a stuck shard must not pile up.
                 if waiters.len() == waiters.capacity() {
-                    waiters.retain(|(_, it)| !matches!(it, Waiter::Task(task) if task.is_closed()));
+                    waiters.retain(
+                        |(_, it)| !matches!(it, DurabilityWaiter::Task(task) if task.is_closed()),
+                    );
                 }
                 let (waiter, woken) = oneshot::channel();
-                waiters.push((least, Waiter::Task(waiter)));
+                waiters.push((least, DurabilityWaiter::Task(waiter)));
                 woken
             };
             if !self.wait_while_advancing(woken).await {
@@ -208,9 +215,9 @@ impl Stream {
 
     /// Waits to be `woken`. Returns false if the shard has made no progress for a whole timeout.
     async fn wait_while_advancing(&self, mut woken: oneshot::Receiver<()>) -> bool {
-        let mut deadline = Instant::now() + PATIENCE;
+        let mut deadline = Instant::now() + PROGRESS_TIMEOUT;
         while timeout_at(deadline, &mut woken).await.is_err() {
-            deadline = *self.advanced_at.lock() + PATIENCE;
+            deadline = *self.advanced_at.lock() + PROGRESS_TIMEOUT;
             if deadline <= Instant::now() {
                 return false;
             }
@@ -219,34 +226,34 @@ impl Stream {
     }
 
     /// Takes what the shard's replicas have reported. Call it about once a second.
-    pub fn note_replicated(&self, replicated: Replicated) {
+    pub fn record_replication(&self, replicated: ReplicationProgress) {
         self.replicated.send_replace(replicated);
     }
 
     /// Whether the stream has ended because the shard lacks changes that cannot be sent again.
     pub fn is_lost(&self) -> bool {
-        *self.state.borrow() == State::Lost
+        *self.state.borrow() == StreamState::Lost
     }
 
     /// Ends the stream because its generation is being dropped.
     pub fn close_dropped(&self) {
-        self.close(State::Dropped);
+        self.close(StreamState::Dropped);
     }
 
     /// Ends the stream because its incarnation is over.
     pub fn close_fenced(&self) {
-        self.close(State::Fenced);
+        self.close(StreamState::Fenced);
     }
 
-    fn close(&self, end: State) {
+    fn close(&self, end: StreamState) {
         self.advance(end);
         self.queue.lock().close();
     }
 
     /// Moves to `next`, unless the stream has ended. Only progress renews a waiter's patience.
-    fn advance(&self, next: State) {
+    fn advance(&self, next: StreamState) {
         let has_moved = self.state.send_if_modified(|state| {
-            let moves = matches!(state, State::Durable(_)) && *state != next;
+            let moves = matches!(state, StreamState::Durable(_)) && *state != next;
             if moves {
                 *state = next;
             }
@@ -254,25 +261,29 @@ impl Stream {
         });
         if has_moved {
             *self.advanced_at.lock() = Instant::now();
-            let is_due = |least: Serial| !matches!(next, State::Durable(serial) if serial < least);
+            let is_due =
+                |least: Serial| !matches!(next, StreamState::Durable(serial) if serial < least);
             let due: Vec<_> =
                 self.waiters.lock().extract_if(.., |(least, _)| is_due(*least)).collect();
             for (_, waiter) in due {
                 match (waiter, next) {
-                    (Waiter::Task(task), _) => _ = task.send(()),
-                    (Waiter::Latch(latch), State::Durable(_)) => latch.count_down(),
+                    (DurabilityWaiter::Task(task), _) => _ = task.send(()),
+                    (DurabilityWaiter::Latch(latch), StreamState::Durable(_)) => latch.count_down(),
                     // Whoever closes a stream may hold locks that the latch's action needs.
-                    (Waiter::Latch(_), State::Dropped | State::Fenced | State::Lost) => {}
+                    (
+                        DurabilityWaiter::Latch(_),
+                        StreamState::Dropped | StreamState::Fenced | StreamState::Lost,
+                    ) => {}
                 }
             }
         }
     }
 
     /// Sends the queue to the shard until the stream ends.
-    pub async fn run(&self, incarnation: Incarnation, nodes: &Nodes) {
+    pub async fn run(&self, incarnation: Incarnation, nodes: &NodeClient) {
         let mut state = self.state.subscribe();
         let ended = async {
-            let _ = state.wait_for(|state| !matches!(state, State::Durable(_))).await;
+            let _ = state.wait_for(|state| !matches!(state, StreamState::Durable(_))).await;
         };
         tokio::select! {
             end = self.deliver(incarnation, nodes) => self.close(end),
@@ -280,35 +291,36 @@ impl Stream {
         }
     }
 
-    async fn deliver(&self, incarnation: Incarnation, nodes: &Nodes) -> State {
+    async fn deliver(&self, incarnation: Incarnation, nodes: &NodeClient) -> StreamState {
         let layout = nodes.layout(self.shard.generation).await;
         if usize::from(self.shard.number) >= layout.shards.len() {
-            return State::Lost;
+            return StreamState::Lost;
         }
-        let leader = &Leader::of(ReplicaGroup::Shard(self.shard));
+        let leader = &LeaderClient::of(ReplicaGroup::Shard(self.shard));
         // A lone replica has every change as soon as it is durable.
         let retained_bytes = if layout.definition.replicas > 0 { self.capacity_bytes } else { 0 };
-        let mut window = Window::new(incarnation, self.capacity_bytes).retaining(retained_bytes);
+        let mut window =
+            SendWindow::new(incarnation, self.capacity_bytes).retaining(retained_bytes);
         let mut replicated = self.replicated.subscribe();
         let mut durable_at_last_report = Serial(0);
         let mut calls = FuturesUnordered::new();
-        self.stirred_until(|due| due != Due::Never).await;
-        let mut untold = None;
-        let mut quiet = Box::pin(sleep(QUIET));
-        let mut sought = self.sought.subscribe();
-        let mut told = Serial(0);
+        self.wait_for_queue(|due| due != FlushUrgency::Never).await;
+        let mut unannounced = None;
+        let mut notify_timer = Box::pin(sleep(NOTIFY_DELAY));
+        let mut read_waits_for = self.read_waits_for.subscribe();
+        let mut announced = Serial(0);
         let mut next_changes = Box::pin(self.next_changes());
         loop {
-            if let Some(logged) = untold.take_if(|_| *sought.borrow() > told) {
-                self.tell_replicas(logged, nodes);
-                told = window.durable();
+            if let Some(logged) = unannounced.take_if(|_| *read_waits_for.borrow() > announced) {
+                self.notify_replicas(logged, nodes);
+                announced = window.durable();
             }
-            while let Some((batch, receipt)) = window.send() {
+            while let Some((batch, sent)) = window.send() {
                 let append = AppendBatch { shard: self.shard, batch };
-                let call = async move { (receipt, leader.call(nodes, &append).await) };
+                let call = async move { (sent, leader.call(nodes, &append).await) };
                 calls.push(CommitStage::ShardsAppend.time(call));
             }
-            let (receipt, AppendReply { applied, logged }) = tokio::select! {
+            let (sent, AppendReply { applied, logged }) = tokio::select! {
                 biased;
                 Some(answered) = calls.next() => answered,
                 changes = &mut next_changes, if window.has_room() => {
@@ -316,9 +328,9 @@ impl Stream {
                     next_changes.set(self.next_changes());
                     continue;
                 }
-                Ok(()) = sought.changed() => continue,
+                Ok(()) = read_waits_for.changed() => continue,
                 Ok(()) = replicated.changed() => {
-                    let Replicated { everywhere, at_leader } = *replicated.borrow();
+                    let ReplicationProgress { everywhere, at_leader } = *replicated.borrow();
                     window.release(everywhere);
                     // Searches wait for what the shard has lost, so we must not wait for a write
                     // to find that out. Only the answer to a batch can say for sure.
@@ -328,30 +340,30 @@ impl Stream {
                     durable_at_last_report = window.durable();
                     continue;
                 }
-                () = &mut quiet, if untold.is_some() => {
-                    untold.take().inspect(|&logged| self.tell_replicas(logged, nodes));
+                () = &mut notify_timer, if unannounced.is_some() => {
+                    unannounced.take().inspect(|&logged| self.notify_replicas(logged, nodes));
                     continue;
                 }
             };
-            untold = untold.max(Some(logged));
-            quiet.as_mut().reset(Instant::now() + QUIET);
-            match window.answered(receipt, applied) {
-                Verdict::Durable => {}
-                Verdict::Gap => {
+            unannounced = unannounced.max(Some(logged));
+            notify_timer.as_mut().reset(Instant::now() + NOTIFY_DELAY);
+            match window.answered(sent, applied) {
+                AckOutcome::Durable => {}
+                AckOutcome::Gap => {
                     calls.clear();
                     window.rewind();
                 }
-                Verdict::Fenced => return State::Fenced,
-                Verdict::Lost => {
-                    tracing::error!("{} answered {applied:?} to {receipt:?}", self.label);
-                    return State::Lost;
+                AckOutcome::Fenced => return StreamState::Fenced,
+                AckOutcome::Lost => {
+                    tracing::error!("{} answered {applied:?} to {sent:?}", self.label);
+                    return StreamState::Lost;
                 }
             }
-            self.advance(State::Durable(window.durable()));
+            self.advance(StreamState::Durable(window.durable()));
         }
     }
 
-    fn tell_replicas(&self, logged: LogEntryId, nodes: &Nodes) {
+    fn notify_replicas(&self, logged: LogEntryId, nodes: &NodeClient) {
         let map = nodes.map.get();
         let shard = self.shard;
         let layout = map.routings.get(&shard.generation);
@@ -362,15 +374,15 @@ impl Stream {
     }
 
     /// Waits until a batch is due, and takes it off the queue.
-    async fn next_changes(&self) -> Run {
-        self.stirred_until(|due| due != Due::Never).await;
-        let _ = timeout(LINGER, self.stirred_until(|due| due == Due::Now)).await;
+    async fn next_changes(&self) -> EncodedChanges {
+        self.wait_for_queue(|due| due != FlushUrgency::Never).await;
+        let _ = timeout(LINGER, self.wait_for_queue(|due| due == FlushUrgency::Now)).await;
         self.queue.lock().take()
     }
 
-    async fn stirred_until(&self, holds: impl Fn(Due) -> bool) {
+    async fn wait_for_queue(&self, holds: impl Fn(FlushUrgency) -> bool) {
         while !holds(self.queue.lock().due()) {
-            self.stirred.notified().await;
+            self.wakeup.notified().await;
         }
     }
 }

@@ -7,16 +7,16 @@ use std::collections::VecDeque;
 
 use snapdex_mvcc::{Change, Serial};
 
-use super::Run;
+use super::EncodedChanges;
 
 /// A replica takes several times this to decode a batch, and indexes it in one go.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
 /// Numbers changes, and holds them until they are taken.
-pub struct Queue {
+pub struct ChangeQueue {
     capacity_bytes: usize,
     /// Each is a batch to be, and the last may still grow.
-    runs: VecDeque<Run>,
+    runs: VecDeque<EncodedChanges>,
     bytes: usize,
     /// The last change numbered.
     last: Serial,
@@ -29,7 +29,7 @@ pub struct Queue {
 
 /// When the next batch should be taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Due {
+pub enum FlushUrgency {
     /// There is nothing to take.
     Never,
     /// Nobody waits for it, so it may linger and grow.
@@ -38,11 +38,11 @@ pub enum Due {
     Now,
 }
 
-impl Queue {
+impl ChangeQueue {
     /// An empty queue, whose first change will be number 1.
-    pub fn new(capacity_bytes: usize) -> Queue {
+    pub fn new(capacity_bytes: usize) -> ChangeQueue {
         let (runs, last, taken, wanted) = Default::default();
-        Queue { capacity_bytes, runs, bytes: 0, last, taken, wanted, is_closed: false }
+        ChangeQueue { capacity_bytes, runs, bytes: 0, last, taken, wanted, is_closed: false }
     }
 
     /// Whether a writer that can wait should push now.
@@ -56,11 +56,11 @@ impl Queue {
     }
 
     /// Likewise, for all the changes in `run`, which is left empty.
-    pub fn append(&mut self, run: &mut Run) -> Serial {
+    pub fn append(&mut self, run: &mut EncodedChanges) -> Serial {
         self.add(run.changes(), |last| last.append(run))
     }
 
-    fn add(&mut self, changes: u64, add_to: impl FnOnce(&mut Run)) -> Serial {
+    fn add(&mut self, changes: u64, add_to: impl FnOnce(&mut EncodedChanges)) -> Serial {
         self.last.0 += changes;
         let growing = self.runs.pop_back_if(|last| last.size_bytes() < MAX_BATCH_BYTES);
         let mut last = growing.unwrap_or_default();
@@ -74,25 +74,25 @@ impl Queue {
     }
 
     /// Notes that somebody waits for the changes up to `serial`.
-    pub fn hurry(&mut self, serial: Serial) {
+    pub fn flush(&mut self, serial: Serial) {
         self.wanted = self.wanted.max(serial);
     }
 
     /// When to [`take`](Self::take).
-    pub fn due(&self) -> Due {
+    pub fn due(&self) -> FlushUrgency {
         if self.runs.is_empty() {
-            Due::Never
+            FlushUrgency::Never
         } else if self.wanted > self.taken
             || self.bytes >= MAX_BATCH_BYTES.min(self.capacity_bytes / 4)
         {
-            Due::Now
+            FlushUrgency::Now
         } else {
-            Due::Soon
+            FlushUrgency::Soon
         }
     }
 
     /// Takes the changes for one batch off the front.
-    pub fn take(&mut self) -> Run {
+    pub fn take(&mut self) -> EncodedChanges {
         let run = self.runs.pop_front().unwrap_or_default();
         self.bytes -= run.size_bytes();
         self.taken.0 += run.changes();

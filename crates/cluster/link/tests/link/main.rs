@@ -196,7 +196,7 @@ async fn an_abort_follows_its_writers_changes_unless_the_commit_was_handed_over(
     let mut aborter = stage.link.transaction(2);
     stage.insert(&mut committer, 1).await.unwrap();
     stage.insert(&mut aborter, 2).await.unwrap();
-    committer.hand_over();
+    committer.disarm_abort();
     drop(aborter);
     let changes = stage.delivery().await.batch.changes;
     assert!(matches!(changes[..], [_, _, Change::Abort(writer)] if writer.id == 2));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use snapdex_link::{Database, Feed, Index, Link, Transaction};
-use snapdex_mvcc::{Batch, Command, Generation, Incarnation, Position, Serial};
+use snapdex_mvcc::{ChangeBatch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::status::{PinStatus, StoreReport};
@@ -35,7 +35,7 @@ pub struct Stage {
 pub struct Delivery {
     pub node: &'static str,
     pub shard: u16,
-    pub batch: Batch,
+    pub batch: ChangeBatch,
     pub reply: oneshot::Sender<Result<AppliedSerial, NotLeader>>,
 }
 
@@ -118,7 +118,7 @@ fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Deliv
         })
         .request(move |AppendBatch { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
-            let batch: Batch = postcard::from_bytes(&batch).unwrap();
+            let batch: ChangeBatch = postcard::from_bytes(&batch).unwrap();
             let applied = async move {
                 if batch.changes.is_empty() {
                     return Ok(AppliedSerial { incarnation: batch.incarnation, serial: Serial(0) });
@@ -201,7 +201,7 @@ impl Database for Idle {
         unreachable!("these nodes ask nothing")
     }
 
-    async fn trim_feed(&self, _: snapdex_link::Trim) {}
+    async fn trim_feed(&self, _: snapdex_link::FeedTrim) {}
 
     async fn describe(&self) -> StoreReport {
         unreachable!("these nodes ask nothing")

@@ -12,7 +12,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_index::State;
+use snapdex_index::ReplicaState;
 use snapdex_search::Findings;
 use snapdex_segment::View;
 use tokio::time::sleep;
@@ -33,7 +33,7 @@ pub struct ContextId([u8; 16]);
 /// What a leaf has found in the first round.
 pub struct SearchContext {
     pub request: Arc<BoundRequest>,
-    pub states: Arc<[State]>,
+    pub states: Arc<[ReplicaState]>,
     pub views: Vec<View>,
     pub findings: Findings,
 }

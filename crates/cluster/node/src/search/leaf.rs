@@ -9,15 +9,15 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_index::{State, Unproven};
+use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_mvcc::{Generation, ShardId, Snapshot};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::map::IndexRouting;
 use snapdex_protocol::{Message, requests};
-use snapdex_query::Memo;
+use snapdex_query::AggregationParseCache;
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{CacheLimits, Caches, Partial, Round};
-use snapdex_segment::{View, are_sound};
+use snapdex_segment::{View, are_intact};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -139,7 +139,7 @@ pub struct Leaf {
 /// What the search threads have in common.
 pub struct LeafShared {
     pub caches: Arc<Caches>,
-    pub memo: Memo,
+    pub memo: AggregationParseCache,
     pub contexts: SearchContexts,
     pub stages: SearchStages,
 }
@@ -150,7 +150,7 @@ struct LeafJob {
     request: LeafRequest,
     source: RequestSource,
     /// One for each shard. They have all been proved.
-    states: Arc<[State]>,
+    states: Arc<[ReplicaState]>,
     /// What the last round left, if there was one and that is still here.
     context: Option<SearchContext>,
     queued: Instant,
@@ -191,7 +191,7 @@ impl Leaf {
         let limits = CacheLimits { note_bytes: cache_bytes, group_bytes, ..Default::default() };
         let shared = LeafShared {
             caches: Arc::new(Caches::new(limits)),
-            memo: Memo::default(),
+            memo: AggregationParseCache::default(),
             contexts: SearchContexts::new(cores),
             stages,
         };
@@ -281,7 +281,7 @@ impl Leaf {
     }
 
     /// Waits until each replica has a state that is caught up to the request's snapshot.
-    async fn prove(&self, request: &LeafRequest) -> Result<Vec<State>, LeafError> {
+    async fn prove(&self, request: &LeafRequest) -> Result<Vec<ReplicaState>, LeafError> {
         let until = Instant::now() + CATCH_UP_TIMEOUT;
         let mut states = Vec::with_capacity(request.shards.len());
         let mut behind = Vec::new();
@@ -293,13 +293,13 @@ impl Leaf {
             };
             let proven = match handle {
                 Ok(handle) => handle.proven(&request.snapshot, until).await,
-                Err(_) => Err(Unproven::Behind),
+                Err(_) => Err(CatchUpError::Behind),
             };
             match proven {
                 Ok(state) => states.push(state),
-                Err(Unproven::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
-                Err(Unproven::Behind) => behind.push(number),
-                Err(Unproven::Closed) => return Err(proof_error(Unproven::Closed).into()),
+                Err(CatchUpError::Behind) if Bug::FailedShardLeftOut.is_planted() => {}
+                Err(CatchUpError::Behind) => behind.push(number),
+                Err(CatchUpError::Closed) => return Err(proof_error(CatchUpError::Closed).into()),
                 Err(failed) => return Err(LeafError::Broken(number, proof_error(failed))),
             }
         }
@@ -361,7 +361,7 @@ impl Drop for RunningGuard<'_> {
     }
 }
 
-fn views_at(states: &[State], snapshot: &Snapshot) -> Result<Vec<View>> {
+fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
     let mut views = Vec::new();
     for state in states {
         // The replica keeps what it works out for pins and for writers. To charge that to the search
@@ -374,18 +374,18 @@ fn views_at(states: &[State], snapshot: &Snapshot) -> Result<Vec<View>> {
 }
 
 /// Whatever came of reading a damaged segment is thrown away, and other replicas are tried.
-fn expect_intact(shards: &[u16], states: &[State]) -> Result<(), LeafError> {
-    if are_sound(states.iter().flat_map(State::segments)) {
+fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafError> {
+    if are_intact(states.iter().flat_map(ReplicaState::segments)) {
         return Ok(());
     }
-    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_sound());
+    let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_intact());
     Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
 }
 
-fn proof_error(unproven: Unproven) -> Error {
+fn proof_error(unproven: CatchUpError) -> Error {
     let kind = match unproven {
-        Unproven::Closed => ErrorKind::SnapshotClosed,
-        Unproven::Behind | Unproven::Failed(_) => ErrorKind::Unavailable,
+        CatchUpError::Closed => ErrorKind::SnapshotClosed,
+        CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
     };
     kind.because(unproven.to_string())
 }

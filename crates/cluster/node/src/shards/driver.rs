@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_index::{Cleanup, Done, IndexError, Job, Replica, State};
+use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica, ReplicaState};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -45,7 +45,7 @@ const TURN_BYTES: usize = 256 << 10;
 /// A replica at one moment.
 #[derive(Clone)]
 pub struct PublishedState {
-    pub state: State,
+    pub state: ReplicaState,
     pub log_index: u64,
     pub stream: AppliedSerial,
     pub durable_position: Position,
@@ -90,7 +90,7 @@ pub struct ReplicaDriver {
     /// An operator wants all that can be removed to go, once the replica has reached this position.
     pub cleanup_wanted: watch::Sender<Option<Position>>,
     pub cleanup_phase: CleanupPhase,
-    pub jobs: JoinSet<Result<Done>>,
+    pub jobs: JoinSet<Result<FinishedJob>>,
     pub published: watch::Sender<PublishedState>,
 }
 
@@ -224,7 +224,7 @@ impl ReplicaDriver {
     }
 
     fn feed_what_was_read(&mut self, batch: &FeedBatch) -> bool {
-        let is_incarnation = |event: &_| matches!(event, snapdex_mvcc::Event::Incarnation(_));
+        let is_incarnation = |event: &_| matches!(event, snapdex_mvcc::FeedEvent::Incarnation(_));
         if batch.records.iter().any(|record| is_incarnation(&record.event)) {
             self.empty_range.invalidate();
         }
@@ -393,7 +393,7 @@ impl ReplicaDriver {
 
     fn apply_setting(&mut self) {
         let automatic = self.cleanup.borrow().automatic;
-        self.replica.set_cleanup(if automatic { Cleanup::Automatic } else { Cleanup::Off });
+        self.replica.set_cleanup(if automatic { CleanupMode::Automatic } else { CleanupMode::Off });
     }
 
     fn may_write(&mut self) -> bool {
@@ -401,7 +401,7 @@ impl ReplicaDriver {
     }
 
     /// A job that reads a damaged segment may well panic.
-    fn apply_job_result(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
+    fn apply_job_result(&mut self, done: Result<Result<FinishedJob>, JoinError>) -> Result<()> {
         if self.is_intact() {
             let done = done??;
             block_in_place(|| self.replica.finish(done)).unwrap_or_else(|e| self.note_failure(e));
@@ -409,7 +409,7 @@ impl ReplicaDriver {
         Ok(())
     }
 
-    fn finish(&mut self, done: Result<Result<Done>, JoinError>) -> Result<()> {
+    fn finish(&mut self, done: Result<Result<FinishedJob>, JoinError>) -> Result<()> {
         self.apply_job_result(done)?;
         self.note_checkpoint();
         self.start_merge();
@@ -426,7 +426,7 @@ impl ReplicaDriver {
         ));
     }
 
-    fn spawn(&mut self, job: Job, slots: JobPool) {
+    fn spawn(&mut self, job: BackgroundJob, slots: JobPool) {
         self.jobs.spawn(slots.run(job));
     }
 }

@@ -11,8 +11,8 @@
 
 use std::collections::BTreeMap;
 
-use snapdex_index::Streams;
-use snapdex_mvcc::{Batch, Incarnation, Serial};
+use snapdex_index::StreamProgress;
+use snapdex_mvcc::{ChangeBatch, Incarnation, Serial};
 use snapdex_protocol::to_node::AppliedSerial;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -22,7 +22,7 @@ const MAX_ENTRIES_AHEAD: u64 = 64;
 #[derive(Default)]
 pub struct EarlyAck {
     log_index: u64,
-    streams: Streams,
+    streams: StreamProgress,
     /// Later entries, by index. They are reported in any order.
     early: BTreeMap<u64, BatchHeader>,
 }
@@ -38,7 +38,7 @@ impl BatchHeader {
     /// It is decoded whole, because a replica skips a batch that is garbled anywhere.
     pub fn of(batch: &[u8]) -> Option<BatchHeader> {
         let small = Some(batch).filter(|batch| batch.len() <= MAX_BATCH_BYTES)?;
-        let Batch { incarnation, first, changes } = postcard::from_bytes(small).ok()?;
+        let ChangeBatch { incarnation, first, changes } = postcard::from_bytes(small).ok()?;
         Some(BatchHeader { incarnation, first, changes: changes.len() })
     }
 }
@@ -48,7 +48,8 @@ impl EarlyAck {
     pub fn add(&mut self, log_index: u64, header: BatchHeader, applied: (u64, AppliedSerial)) {
         let (applied_index, AppliedSerial { incarnation, serial }) = applied;
         if applied_index > self.log_index {
-            (self.log_index, self.streams) = (applied_index, Streams::at(incarnation, serial));
+            (self.log_index, self.streams) =
+                (applied_index, StreamProgress::at(incarnation, serial));
         }
         if log_index <= applied_index + MAX_ENTRIES_AHEAD {
             self.early.insert(log_index, header);
@@ -77,13 +78,13 @@ mod tests {
 
     use super::*;
 
-    fn batch(incarnation: u32, first: u64, changes: usize) -> Batch {
+    fn batch(incarnation: u32, first: u64, changes: usize) -> ChangeBatch {
         let incarnation = Incarnation(incarnation);
         let changes = vec![Change::Abort(Writer { incarnation, id: 1 }); changes];
-        Batch { incarnation, first: Serial(first), changes }
+        ChangeBatch { incarnation, first: Serial(first), changes }
     }
 
-    fn header(batch: &Batch) -> BatchHeader {
+    fn header(batch: &ChangeBatch) -> BatchHeader {
         BatchHeader::of(&postcard::to_stdvec(batch).unwrap()).unwrap()
     }
 
@@ -111,7 +112,7 @@ mod tests {
             reports in prop::collection::vec((1..=12_usize, prop::option::weighted(0.2, 0..=12_usize)), 0..30),
         ) {
             let log: Vec<_> = log.into_iter().map(|(a, b, c)| batch(a, b, c)).collect();
-            let mut streams = Streams::default();
+            let mut streams = StreamProgress::default();
             let mut truth = vec![streams.newest()];
             for batch in &log {
                 drop(streams.admit(batch.clone()));

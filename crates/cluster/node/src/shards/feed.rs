@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use snapdex_mvcc::{Event, FeedBatch, FeedRecord, Position, ShardId};
+use snapdex_mvcc::{FeedBatch, FeedEvent, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::{mpsc, watch};
 
@@ -130,7 +130,7 @@ impl FeedDispatcher {
             subscriber.records.push(record.clone());
         };
         for record in &batch.records {
-            if let Event::Commit(commit) = &record.event {
+            if let FeedEvent::Commit(commit) = &record.event {
                 for mark in commit.marks.iter() {
                     if let Some(subscriber) = subscribers.get_mut(&mark.shard) {
                         add(mark.shard, subscriber, record);
@@ -223,7 +223,7 @@ impl EmptyFeedRange {
 mod tests {
     use futures::FutureExt;
     use proptest::prelude::*;
-    use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation, Marks, Serial, Writer};
+    use snapdex_mvcc::{Commit, Generation, HighWaterMarks, Horizon, Incarnation, Serial, Writer};
 
     use super::*;
 
@@ -233,11 +233,11 @@ mod tests {
 
     /// A commit to one shard, or else a horizon.
     fn record(position: u64, to: Option<u16>) -> Arc<FeedRecord> {
-        let event = to.map_or(Event::Horizon(Horizon::default()), |number| {
-            let mut marks = Marks::default();
+        let event = to.map_or(FeedEvent::Horizon(Horizon::default()), |number| {
+            let mut marks = HighWaterMarks::default();
             marks.advance(shard(number), Serial(position));
             let writer = Writer { incarnation: Incarnation(1), id: position };
-            Event::Commit(Commit { writer, rolled_back: Default::default(), marks })
+            FeedEvent::Commit(Commit { writer, rolled_back: Default::default(), marks })
         });
         Arc::new(FeedRecord { position: Position(position), event })
     }

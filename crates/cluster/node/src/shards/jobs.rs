@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use snapdex_index::{Done, Job};
+use snapdex_index::{BackgroundJob, FinishedJob};
 use snapdex_runtime::priority::in_background;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -47,7 +47,7 @@ impl JobPool {
         self.count - self.free.available_permits()
     }
 
-    pub async fn run(self, job: Job) -> Result<Done> {
+    pub async fn run(self, job: BackgroundJob) -> Result<FinishedJob> {
         let slot = self.free.acquire_owned().await?;
         let began = Instant::now();
         let done = in_background("job", || job.run()).await?;

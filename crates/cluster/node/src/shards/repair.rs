@@ -49,7 +49,7 @@ pub fn open(
 impl ReplicaDriver {
     /// Whether no damage is known. Ask before the replica reads its segments, and afterwards.
     pub(super) fn is_intact(&mut self) -> bool {
-        if self.damage.is_none() && !self.replica.is_sound() {
+        if self.damage.is_none() && !self.replica.is_intact() {
             let dir = self.dir.display();
             self.damage = Some(format!("a segment in {dir} is damaged: it has been written to"));
         }

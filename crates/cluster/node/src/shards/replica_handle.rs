@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use snapdex_consensus::Group;
-use snapdex_index::{State, Unproven};
+use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_mvcc::{Position, ShardId, Snapshot};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -99,23 +99,31 @@ impl ReplicaHandle {
     }
 
     /// Waits for a state that proves itself caught up to `snapshot`.
-    pub async fn proven(&self, snapshot: &Snapshot, until: Instant) -> Result<State, Unproven> {
+    pub async fn proven(
+        &self,
+        snapshot: &Snapshot,
+        until: Instant,
+    ) -> Result<ReplicaState, CatchUpError> {
         let state =
-            self.state(until, |state| state.proves(snapshot) != Err(Unproven::Behind)).await;
+            self.state(until, |state| state.proves(snapshot) != Err(CatchUpError::Behind)).await;
         let verdict = state.proves(snapshot);
-        if verdict == Err(Unproven::Behind) {
-            self.missed.store(snapshot.position.max(snapshot.signature.since).0, Relaxed);
+        if verdict == Err(CatchUpError::Behind) {
+            self.missed.store(snapshot.position.max(snapshot.nonce.since).0, Relaxed);
         }
         verdict.map(|()| self.waker.wake_siblings(snapshot.position)).map(|()| state)
     }
 
     /// The first state that `is_acceptable`, or the latest when the time is up.
-    async fn state(&self, until: Instant, is_acceptable: impl Fn(&State) -> bool) -> State {
+    async fn state(
+        &self,
+        until: Instant,
+        is_acceptable: impl Fn(&ReplicaState) -> bool,
+    ) -> ReplicaState {
         let mut published = self.published.clone();
         let mut empty_range = self.empty_range.clone();
         loop {
             let mut state = published.borrow_and_update().state.clone();
-            state.pass(empty_range.range());
+            state.skip_empty_range(empty_range.range());
             if is_acceptable(&state) {
                 return state;
             }
@@ -133,7 +141,7 @@ impl ReplicaHandle {
         let missed = Position(self.missed.load(Relaxed));
         missed == Position(0) || {
             let mut state = self.published.borrow().state.clone();
-            state.pass(self.empty_range.clone().range());
+            state.skip_empty_range(self.empty_range.clone().range());
             state.is_ready() && state.position() >= missed
         }
     }
@@ -174,8 +182,9 @@ impl ReplicaHandle {
         ReplicaReport {
             shard: self.shard,
             group: self.group.report().await,
-            ready: stats.ready && state.is_sound(),
-            failed: state.failure().is_some() || matches!(proof, Some(Err(Unproven::Failed(_)))),
+            ready: stats.ready && state.is_intact(),
+            failed: state.failure().is_some()
+                || matches!(proof, Some(Err(CatchUpError::Failed(_)))),
             position: stats.position,
             durable_position,
             stream,

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use snapdex_index::Limits;
+use snapdex_index::ReplicaLimits;
 
 /// What all the tails may take before they are due to be sealed.
 const NODE_BYTES: usize = 256 << 20;
@@ -21,7 +21,7 @@ impl TailBudget {
     /// The size at which a replica should now seal its tail.
     pub fn bytes(&self) -> usize {
         let replicas = Arc::strong_count(&self.0) - 1;
-        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, Limits::default().tail_bytes)
+        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, ReplicaLimits::default().tail_bytes)
     }
 }
 
@@ -35,6 +35,6 @@ mod tests {
         let mut replicas = vec![node.clone(); 32];
         assert_eq!(replicas[0].bytes(), NODE_BYTES / 32);
         replicas.truncate(1);
-        assert_eq!(replicas[0].bytes(), Limits::default().tail_bytes);
+        assert_eq!(replicas[0].bytes(), ReplicaLimits::default().tail_bytes);
     }
 }

@@ -11,8 +11,8 @@ fn stamp(id: u64, command: u32) -> Stamp {
     Stamp { writer: writer(id), command: Command(command) }
 }
 
-fn rolled_back(ranges: &[(u32, u32)]) -> RolledBack {
-    let mut all = RolledBack::default();
+fn rolled_back(ranges: &[(u32, u32)]) -> RolledBackCommands {
+    let mut all = RolledBackCommands::default();
     ranges.iter().for_each(|&(start, end)| all.add(Command(start)..Command(end)));
     all
 }
@@ -23,14 +23,19 @@ fn at(position: u64) -> Snapshot {
 
 fn running(position: u64, since: u64, from: u64, ids: &[u64]) -> Snapshot {
     let writers = ids.iter().copied().map(writer).collect();
-    let running = Running { since: Position(since), from: writer(from), writers };
+    let running = RunningWriters { since: Position(since), from: writer(from), writers };
     Snapshot { running: Some(running), ..at(position) }
 }
 
 /// `snapshot`, for command 5 of writer 9, which has rolled back its command 2.
 fn own(snapshot: Snapshot) -> Snapshot {
     let rolled_back = rolled_back(&[(2, 3)]);
-    let own = Own { writer: writer(9), command: Command(5), rolled_back, marks: Marks::default() };
+    let own = OwnChanges {
+        writer: writer(9),
+        command: Command(5),
+        rolled_back,
+        marks: HighWaterMarks::default(),
+    };
     Snapshot { own: Some(own), ..snapshot }
 }
 
@@ -38,8 +43,8 @@ fn own(snapshot: Snapshot) -> Snapshot {
 fn sees(snapshot: &Snapshot, created: Stamp, side_records: &[Stamp]) -> bool {
     let undone = rolled_back(&[(7, 8)]);
     snapshot.sees(created, side_records.iter().copied(), |writer| match writer.id {
-        id @ 1..=3 => Outcome::Committed(Position(10 * id), &undone),
-        _ => Outcome::Uncommitted,
+        id @ 1..=3 => WriterOutcome::Committed(Position(10 * id), &undone),
+        _ => WriterOutcome::Uncommitted,
     })
 }
 
@@ -77,7 +82,7 @@ fn the_caller_sees_its_earlier_commands_that_stand() {
 #[test]
 fn the_caller_comes_before_the_running_set_and_before_its_own_commit() {
     assert!(sees(&own(running(30, 0, 4, &[])), stamp(9, 0), &[]));
-    let committed = Outcome::Committed(Position(5), &RolledBack::default());
+    let committed = WriterOutcome::Committed(Position(5), &RolledBackCommands::default());
     assert!(!own(at(10)).counts(stamp(9, 6), committed));
 }
 

@@ -27,23 +27,23 @@ pub(super) const WEEKDAYS: [&str; 7] =
 #[derive(Clone, Debug)]
 pub struct DateFormat {
     /// At least one. The first prints, and all are tried in reading.
-    pub(super) layouts: Vec<Layout>,
+    pub(super) layouts: Vec<DateLayout>,
     pub zone: TimeZone,
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum Layout {
+pub(super) enum DateLayout {
     /// ISO 8601, in which all after the year may be left out.
     Iso,
     /// A number since 1970, of units of `10^digits` microseconds.
     Epoch {
         digits: u8,
     },
-    Pattern(Vec<Token>),
+    Pattern(Vec<PatternToken>),
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Token {
+pub(super) enum PatternToken {
     Literal(char),
     /// A pattern letter, and how often it is repeated.
     Letter(char, usize),
@@ -53,28 +53,28 @@ impl DateFormat {
     /// The format that `names` spells out; by default ISO 8601, or else milliseconds.
     pub fn new(names: Option<&str>, zone: TimeZone) -> Result<DateFormat> {
         let layouts = match names {
-            None => vec![Layout::Iso, Layout::Epoch { digits: 3 }],
+            None => vec![DateLayout::Iso, DateLayout::Epoch { digits: 3 }],
             Some(names) if names.len() > MAX_FORMAT_BYTES => {
                 refuse!("[format] is longer than the limit of {MAX_FORMAT_BYTES} bytes")
             }
-            Some(names) => names.split("||").map(Layout::new).collect::<Result<_>>()?,
+            Some(names) => names.split("||").map(DateLayout::new).collect::<Result<_>>()?,
         };
         Ok(DateFormat { layouts, zone })
     }
 
     pub fn is_iso(&self) -> bool {
-        matches!(self.layouts[0], Layout::Iso)
+        matches!(self.layouts[0], DateLayout::Iso)
     }
 }
 
-impl Layout {
-    fn new(name: &str) -> Result<Layout> {
+impl DateLayout {
+    fn new(name: &str) -> Result<DateLayout> {
         let pattern = match name.strip_prefix("strict_").unwrap_or(name) {
             "date_optional_time" | "date_optional_time_nanos" | "iso8601" => {
-                return Ok(Layout::Iso);
+                return Ok(DateLayout::Iso);
             }
-            "epoch_millis" => return Ok(Layout::Epoch { digits: 3 }),
-            "epoch_second" => return Ok(Layout::Epoch { digits: 6 }),
+            "epoch_millis" => return Ok(DateLayout::Epoch { digits: 3 }),
+            "epoch_second" => return Ok(DateLayout::Epoch { digits: 6 }),
             "basic_date" => "yyyyMMdd",
             "basic_date_time" => "yyyyMMdd'T'HHmmss.SSSXX",
             "basic_date_time_no_millis" => "yyyyMMdd'T'HHmmssXX",
@@ -98,26 +98,26 @@ impl Layout {
             _ => name,
         };
         match tokens(pattern) {
-            Some(tokens) if !tokens.is_empty() => Ok(Layout::Pattern(tokens)),
+            Some(tokens) if !tokens.is_empty() => Ok(DateLayout::Pattern(tokens)),
             _ => refuse!("the date [format] [{name}] is not supported"),
         }
     }
 }
 
-fn tokens(pattern: &str) -> Option<Vec<Token>> {
+fn tokens(pattern: &str) -> Option<Vec<PatternToken>> {
     let mut tokens = Vec::new();
     let mut chars = pattern.chars().peekable();
     let mut quoted = false;
     while let Some(c) = chars.next() {
         match c {
-            '\'' if chars.next_if_eq(&'\'').is_some() => tokens.push(Token::Literal(c)),
+            '\'' if chars.next_if_eq(&'\'').is_some() => tokens.push(PatternToken::Literal(c)),
             '\'' => quoted = !quoted,
             _ if quoted || !(c.is_ascii_alphabetic() || "[]{}#".contains(c)) => {
-                tokens.push(Token::Literal(c));
+                tokens.push(PatternToken::Literal(c));
             }
             _ => {
                 let width = 1 + std::iter::from_fn(|| chars.next_if_eq(&c)).count();
-                tokens.push((width <= widest(c)).then_some(Token::Letter(c, width))?);
+                tokens.push((width <= widest(c)).then_some(PatternToken::Letter(c, width))?);
             }
         }
     }

@@ -10,14 +10,14 @@ pub(crate) use layout::DateFormat;
 pub(crate) use number::{NumberFormat, java_double};
 pub(crate) use read::{Rounding, time_zone};
 
-use crate::decimal::Units;
+use crate::decimal::FlooredDecimal;
 
 /// How a number of the response is also written as a string: a date, `true`, or `1,250.00`.
 #[derive(Clone, Debug)]
-pub struct Format(pub(crate) Style);
+pub struct Format(pub(crate) FormatKind);
 
 #[derive(Clone, Debug)]
-pub(crate) enum Style {
+pub(crate) enum FormatKind {
     Boolean,
     Date(DateFormat),
     Number(NumberFormat),
@@ -28,13 +28,13 @@ impl Format {
     /// a boolean is 0 or 1. Anything else, such as `NaN`, comes back as it is.
     pub fn print(&self, number: &str) -> String {
         let printed = match &self.0 {
-            Style::Boolean => {
-                Units::read(number, 0).map(|units| (units.ceiling() != 0).to_string())
+            FormatKind::Boolean => {
+                FlooredDecimal::read(number, 0).map(|units| (units.ceiling() != 0).to_string())
             }
-            Style::Date(format) => Units::read(number, 3)
+            FormatKind::Date(format) => FlooredDecimal::read(number, 3)
                 .and_then(|micros| i64::try_from(micros.floor).ok())
                 .map(|micros| format.print(micros)),
-            Style::Number(format) => format.print(number),
+            FormatKind::Number(format) => format.print(number),
         };
         printed.unwrap_or_else(|| number.to_owned())
     }

@@ -2,7 +2,7 @@
 
 use snapdex_schema::Result;
 
-use crate::decimal::Units;
+use crate::decimal::FlooredDecimal;
 
 const MAX_FORMAT_BYTES: usize = 64;
 
@@ -11,10 +11,10 @@ const MAX_FORMAT_BYTES: usize = 64;
 pub struct NumberFormat {
     prefix: String,
     suffix: String,
-    least_digits: usize,
+    min_digits: usize,
     group_digits: Option<usize>,
-    least_decimals: usize,
-    most_decimals: usize,
+    min_decimals: usize,
+    max_decimals: usize,
 }
 
 impl NumberFormat {
@@ -35,25 +35,25 @@ impl NumberFormat {
         Ok(NumberFormat {
             prefix: prefix.to_owned(),
             suffix: suffix.to_owned(),
-            least_digits: whole.matches('0').count(),
+            min_digits: whole.matches('0').count(),
             group_digits: whole.rsplit_once(',').map(|(_, group)| group.len()),
-            least_decimals: decimals.matches('0').count(),
-            most_decimals: decimals.len(),
+            min_decimals: decimals.matches('0').count(),
+            max_decimals: decimals.len(),
         })
     }
 
     /// `None` if the number is not finite, or has more than 37 digits in this format.
     pub fn print(&self, number: &str) -> Option<String> {
         let sign = if number.starts_with('-') { "-" } else { "" };
-        let tenths = Units::read(&number[sign.len()..], self.most_decimals as u8 + 1)
+        let tenths = FlooredDecimal::read(&number[sign.len()..], self.max_decimals as u8 + 1)
             .filter(|tenths| tenths.floor < 10_i128.pow(38))?;
         let units = tenths.floor / 10;
         let rest = tenths.floor % 10;
         let up = rest > 5 || (rest == 5 && (!tenths.exact || units % 2 == 1));
-        let width = self.least_digits + self.most_decimals;
+        let width = self.min_digits + self.max_decimals;
         let digits = format!("{:0width$}", units + i128::from(up));
-        let (whole, decimals) = digits.split_at(digits.len() - self.most_decimals);
-        let decimals = &decimals[..decimals.trim_end_matches('0').len().max(self.least_decimals)];
+        let (whole, decimals) = digits.split_at(digits.len() - self.max_decimals);
+        let decimals = &decimals[..decimals.trim_end_matches('0').len().max(self.min_decimals)];
         let whole = if whole.is_empty() && decimals.is_empty() { "0" } else { whole };
 
         let mut out = format!("{sign}{}", self.prefix);

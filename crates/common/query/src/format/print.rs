@@ -7,23 +7,23 @@ use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
 
-use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
+use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
 use crate::calendar::bring_near;
 use crate::decimal::print_trimmed;
 
 impl DateFormat {
     pub fn print(&self, micros: i64) -> String {
         match &self.layouts[0] {
-            Layout::Iso => iso(micros, &self.zone),
-            Layout::Epoch { digits } => print_trimmed(micros.into(), u32::from(*digits)),
-            Layout::Pattern(tokens) => Local::new(micros, &self.zone).print(tokens),
+            DateLayout::Iso => iso(micros, &self.zone),
+            DateLayout::Epoch { digits } => print_trimmed(micros.into(), u32::from(*digits)),
+            DateLayout::Pattern(tokens) => LocalDateTime::new(micros, &self.zone).print(tokens),
         }
     }
 }
 
 pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
-    use Token::{Letter, Literal};
-    Local::new(micros, zone).print(&[
+    use PatternToken::{Letter, Literal};
+    LocalDateTime::new(micros, zone).print(&[
         Letter('y', 4),
         Literal('-'),
         Letter('M', 2),
@@ -62,26 +62,30 @@ pub(super) fn usual_iso(micros: i64) -> Option<String> {
 }
 
 /// An instant on a local clock.
-struct Local {
+struct LocalDateTime {
     clock: DateTime,
     /// To be added to the clock's year.
     more_years: i64,
     offset_seconds: i32,
 }
 
-impl Local {
-    fn new(micros: i64, zone: &TimeZone) -> Local {
+impl LocalDateTime {
+    fn new(micros: i64, zone: &TimeZone) -> LocalDateTime {
         let (instant, more_years) = bring_near(micros);
         let offset = zone.to_offset(instant);
-        Local { clock: offset.to_datetime(instant), more_years, offset_seconds: offset.seconds() }
+        LocalDateTime {
+            clock: offset.to_datetime(instant),
+            more_years,
+            offset_seconds: offset.seconds(),
+        }
     }
 
-    fn print(&self, tokens: &[Token]) -> String {
+    fn print(&self, tokens: &[PatternToken]) -> String {
         let mut out = String::with_capacity(32);
         for &token in tokens {
             match token {
-                Token::Literal(c) => out.push(c),
-                Token::Letter(letter, width) => {
+                PatternToken::Literal(c) => out.push(c),
+                PatternToken::Letter(letter, width) => {
                     self.write(&mut out, letter, width).expect("a string takes any text");
                 }
             }

@@ -8,9 +8,9 @@ use jiff::tz::{Offset, TimeZone};
 use jiff::{Span, Timestamp};
 use snapdex_schema::Result;
 
-use super::layout::{DateFormat, Layout, MONTHS, Token, WEEKDAYS};
-use crate::decimal::Units;
-use crate::{CalendarUnit, DateInterval, DateSteps};
+use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
+use crate::decimal::FlooredDecimal;
+use crate::{CalendarUnit, DateBucketing, DateInterval};
 
 const MAX_DATE_BYTES: usize = 256;
 
@@ -26,7 +26,7 @@ pub enum Rounding {
 /// The zone with this IANA name, or with an offset such as `+01:00`.
 pub fn time_zone(name: &str) -> Result<TimeZone> {
     let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));
-    let mut input = Input(offset.unwrap_or(name));
+    let mut input = DateScanner(offset.unwrap_or(name));
     match input.offset() {
         Some(offset) if input.0.is_empty() => Ok(TimeZone::fixed(offset)),
         _ => match TimeZone::get(name) {
@@ -38,7 +38,7 @@ pub fn time_zone(name: &str) -> Result<TimeZone> {
 
 impl DateFormat {
     /// The microseconds that `text` stands for, if it is a date.
-    pub fn read(&self, text: &str, rounding: Rounding, now_micros: i64) -> Option<Units> {
+    pub fn read(&self, text: &str, rounding: Rounding, now_micros: i64) -> Option<FlooredDecimal> {
         if text.len() > MAX_DATE_BYTES {
             return None;
         }
@@ -49,29 +49,34 @@ impl DateFormat {
             }
             (None, None) => return self.read_plain(text, rounding),
         };
-        self.work_out(anchor, Input(math), rounding).map(Units::exactly)
+        self.apply_date_math(anchor, DateScanner(math), rounding).map(FlooredDecimal::exactly)
     }
 
-    fn read_plain(&self, text: &str, rounding: Rounding) -> Option<Units> {
+    fn read_plain(&self, text: &str, rounding: Rounding) -> Option<FlooredDecimal> {
         self.layouts.iter().find_map(|layout| {
-            let mut input = Input(text);
+            let mut input = DateScanner(text);
             let parts = match layout {
-                Layout::Epoch { digits } => return Units::read(text, *digits),
-                Layout::Iso => input.iso()?,
-                Layout::Pattern(tokens) => input.pattern(tokens)?,
+                DateLayout::Epoch { digits } => return FlooredDecimal::read(text, *digits),
+                DateLayout::Iso => input.iso()?,
+                DateLayout::Pattern(tokens) => input.pattern(tokens)?,
             };
             input.0.is_empty().then(|| parts.micros(&self.zone, rounding))?
         })
     }
 
     /// Applies steps such as `-1M+2d/w`.
-    fn work_out(&self, mut micros: i64, mut math: Input, rounding: Rounding) -> Option<i64> {
+    fn apply_date_math(
+        &self,
+        mut micros: i64,
+        mut math: DateScanner,
+        rounding: Rounding,
+    ) -> Option<i64> {
         while let Some(operator) = math.next() {
             let amount = if operator == '/' { 1 } else { math.number(1, 9).unwrap_or(1) };
             let (span, interval) = math_unit(math.next()?, amount)?;
             let time =
                 Timestamp::from_microsecond(micros).ok()?.to_zoned_datetime(self.zone.clone());
-            let steps = DateSteps { interval, zone: self.zone.clone(), offset_micros: 0 };
+            let steps = DateBucketing { interval, zone: self.zone.clone(), offset_micros: 0 };
             micros = match (operator, rounding) {
                 ('+', _) => time.checked_add(span).ok()?.timestamp().as_microsecond(),
                 ('-', _) => time.checked_sub(span).ok()?.timestamp().as_microsecond(),
@@ -102,7 +107,7 @@ fn math_unit(letter: char, amount: i32) -> Option<(Span, DateInterval)> {
 
 /// What a date spelt out.
 #[derive(Default)]
-struct Parts {
+struct DateParts {
     year: Option<i32>,
     month: Option<i32>,
     day: Option<i32>,
@@ -114,8 +119,8 @@ struct Parts {
     offset: Option<Offset>,
 }
 
-impl Parts {
-    fn micros(self, zone: &TimeZone, rounding: Rounding) -> Option<Units> {
+impl DateParts {
+    fn micros(self, zone: &TimeZone, rounding: Rounding) -> Option<FlooredDecimal> {
         let or_end = |part: Option<i32>, last| match rounding {
             Rounding::Down => part.unwrap_or(0),
             Rounding::Up => part.unwrap_or(last),
@@ -147,7 +152,7 @@ impl Parts {
         });
         let local = clock.duration_since(jiff::civil::date(1970, 1, 1).at(0, 0, 0, 0));
         let seconds = i128::from(local.as_secs()) - i128::from(offset.seconds());
-        Some(Units {
+        Some(FlooredDecimal {
             floor: seconds * 1_000_000 + i128::from(nanos / 1000),
             exact: nanos % 1000 == 0,
         })
@@ -155,12 +160,12 @@ impl Parts {
 }
 
 /// The text that is still to be read.
-struct Input<'a>(&'a str);
+struct DateScanner<'a>(&'a str);
 
-impl Input<'_> {
-    fn iso(&mut self) -> Option<Parts> {
-        let mut parts = Parts { year: Some(self.number(4, 4)?), ..Parts::default() };
-        let Parts { month, day, hour, minute, second, .. } = &mut parts;
+impl DateScanner<'_> {
+    fn iso(&mut self) -> Option<DateParts> {
+        let mut parts = DateParts { year: Some(self.number(4, 4)?), ..DateParts::default() };
+        let DateParts { month, day, hour, minute, second, .. } = &mut parts;
         for (separator, part) in
             [("-", month), ("-", day), ("T", hour), (":", minute), (":", second)]
         {
@@ -178,9 +183,9 @@ impl Input<'_> {
         Some(parts)
     }
 
-    fn pattern(&mut self, tokens: &[Token]) -> Option<Parts> {
-        use Token::{Letter, Literal};
-        let mut parts = Parts::default();
+    fn pattern(&mut self, tokens: &[PatternToken]) -> Option<DateParts> {
+        use PatternToken::{Letter, Literal};
+        let mut parts = DateParts::default();
         for &token in tokens {
             match token {
                 Literal(c) => (self.next()? == c).then_some(())?,
@@ -229,9 +234,9 @@ impl Input<'_> {
         Some(fraction * 10_i32.pow(9 - (before - self.0.len()) as u32))
     }
 
-    fn number(&mut self, fewest_digits: usize, most_digits: usize) -> Option<i32> {
-        let length = self.0.bytes().take(most_digits).take_while(u8::is_ascii_digit).count();
-        let (digits, rest) = (length >= fewest_digits).then(|| self.0.split_at(length))?;
+    fn number(&mut self, min_digits: usize, max_digits: usize) -> Option<i32> {
+        let length = self.0.bytes().take(max_digits).take_while(u8::is_ascii_digit).count();
+        let (digits, rest) = (length >= min_digits).then(|| self.0.split_at(length))?;
         self.0 = rest;
         digits.parse().ok()
     }

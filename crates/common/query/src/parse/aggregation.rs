@@ -5,10 +5,10 @@ use std::sync::Arc;
 use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Mapping, Result};
 
-use super::field::Context;
-use super::{composite, order, query, ranges, steps};
-use crate::memo::Bound;
-use crate::options::{Options, count, flag, object, repeated, text};
+use super::field::ParseContext;
+use super::{composite, histogram, order, query, ranges};
+use crate::options::{JsonOptions, count, flag, object, repeated, text};
+use crate::parse_cache::BoundAggregations;
 use crate::{
     Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query,
     Terms,
@@ -18,15 +18,15 @@ const TERMS: &str = "field missing format time_zone size order min_doc_count sha
     shard_min_doc_count execution_hint collect_mode show_term_doc_count_error";
 
 /// The aggregations of a body.
-pub fn of_body(context: &Context, body: &Body) -> Result<Arc<[Aggregation]>> {
+pub fn of_body(context: &ParseContext, body: &Body) -> Result<Arc<[Aggregation]>> {
     let Some(known) = &body.known else { return top_level(below(context, &body.members)?) };
-    let Context { mapping, typed_keys, clauses, .. } = context;
+    let ParseContext { mapping, typed_keys, clauses, .. } = context;
     if let Some(bound) = known.bound_to(mapping, *typed_keys) {
         return clauses.spend(bound.clauses).map(|()| bound.aggregations.clone());
     }
     let before = clauses.used();
     let aggregations = top_level(each_named(context, &known.tree)?)?;
-    known.keep(Bound {
+    known.keep(BoundAggregations {
         mapping: Mapping::clone(mapping),
         typed_keys: *typed_keys,
         clauses: clauses.used() - before,
@@ -49,7 +49,7 @@ fn top_level(aggregations: Vec<Aggregation>) -> Result<Arc<[Aggregation]>> {
     Ok(aggregations.into())
 }
 
-fn below(context: &Context, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
+fn below(context: &ParseContext, parent: &Map<String, Value>) -> Result<Vec<Aggregation>> {
     match (parent.get("aggs"), parent.get("aggregations")) {
         (Some(_), Some(_)) => refuse!("give [aggs] or [aggregations], not both"),
         (Some(named), None) | (None, Some(named)) if !named.is_null() => each_named(context, named),
@@ -57,12 +57,12 @@ fn below(context: &Context, parent: &Map<String, Value>) -> Result<Vec<Aggregati
     }
 }
 
-fn each_named(context: &Context, named: &Value) -> Result<Vec<Aggregation>> {
+fn each_named(context: &ParseContext, named: &Value) -> Result<Vec<Aggregation>> {
     let named = object("aggs", named)?;
     named.iter().map(|(name, value)| aggregation(context, name, value)).collect()
 }
 
-fn aggregation(context: &Context, name: &str, value: &Value) -> Result<Aggregation> {
+fn aggregation(context: &ParseContext, name: &str, value: &Value) -> Result<Aggregation> {
     context.aggregations.spend(1)?;
     if repeated("aggregation name", name)?.is_empty() || name.contains(['[', ']', '>']) {
         refuse!("the aggregation name [{name}] must not be empty, or have [, ] or >");
@@ -96,7 +96,7 @@ fn aggregation(context: &Context, name: &str, value: &Value) -> Result<Aggregati
 }
 
 fn kind(
-    context: &Context,
+    context: &ParseContext,
     kind: &str,
     body: &Value,
     subs: &[Aggregation],
@@ -115,26 +115,26 @@ fn kind(
         "terms" => terms(context, body, subs).map(AggregationKind::Terms),
         "range" | "date_range" => ranges::parse(context, kind, body).map(AggregationKind::Ranges),
         "histogram" | "date_histogram" => {
-            steps::histogram(context, kind, body, subs).map(AggregationKind::Histogram)
+            histogram::histogram(context, kind, body, subs).map(AggregationKind::Histogram)
         }
         "composite" => composite::parse(context, body).map(AggregationKind::Composite),
         _ => refuse!("the aggregation type [{kind}] is not supported"),
     }
 }
 
-fn metric(context: &Context, name: &str, kind: MetricKind, body: &Value) -> Result<Metric> {
+fn metric(context: &ParseContext, name: &str, kind: MetricKind, body: &Value) -> Result<Metric> {
     let known = match kind {
         MetricKind::Cardinality => "field missing precision_threshold execution_hint",
         _ => "field missing format time_zone",
     };
-    let (field, values) = context.values(Options::new(name, body, known)?)?;
+    let (field, values) = context.values(JsonOptions::new(name, body, known)?)?;
     let counts = matches!(kind, MetricKind::ValueCount | MetricKind::Cardinality);
     field.must_be(counts || !field.is_string(), name)?;
     Ok(Metric { kind, values, format: field.format.filter(|_| !counts) })
 }
 
-fn filters(context: &Context, body: &Value) -> Result<Filters> {
-    let options = Options::new("filters", body, "filters other_bucket other_bucket_key")?;
+fn filters(context: &ParseContext, body: &Value) -> Result<Filters> {
+    let options = JsonOptions::new("filters", body, "filters other_bucket other_bucket_key")?;
     let (mut names, queries): (Option<Vec<String>>, Vec<&Value>) =
         match options.require("filters")? {
             Value::Array(queries) => (None, queries.iter().collect()),
@@ -171,8 +171,8 @@ fn filters(context: &Context, body: &Value) -> Result<Filters> {
     Ok(Filters { queries, names })
 }
 
-fn terms(context: &Context, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
-    let options = Options::new("terms", body, TERMS)?;
+fn terms(context: &ParseContext, body: &Value, subs: &[Aggregation]) -> Result<Terms> {
+    let options = JsonOptions::new("terms", body, TERMS)?;
     let (field, values) = context.values(options)?;
     let size = options.read("size", count)?.unwrap_or(10);
     if size == 0 {

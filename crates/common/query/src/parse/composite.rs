@@ -3,17 +3,17 @@
 use serde_json::Value;
 use snapdex_schema::Result;
 
-use super::field::{Context, Field};
-use super::steps;
-use crate::format::Style;
+use super::field::{ParseContext, ResolvedField};
+use super::histogram;
+use crate::format::FormatKind;
 use crate::limits::{MAX_BUCKETS, MAX_KEYS};
 use crate::options::{
-    Options, array, choice, count, descending, finite, object, repeated, single, text,
+    JsonOptions, array, choice, count, descending, finite, object, repeated, single, text,
 };
-use crate::{Composite, CompositeSource, Format, Nulls, Scalar, Steps};
+use crate::{Composite, CompositeSource, Format, HistogramInterval, Nulls, Scalar};
 
-pub fn parse(context: &Context, body: &Value) -> Result<Composite> {
-    let options = Options::new("composite", body, "sources size after")?;
+pub fn parse(context: &ParseContext, body: &Value) -> Result<Composite> {
+    let options = JsonOptions::new("composite", body, "sources size after")?;
     let size = options.read("size", count)?.unwrap_or(10);
     if !(1..=MAX_BUCKETS).contains(&size) {
         refuse!("[size] of [composite] must be from 1 to {MAX_BUCKETS} buckets, not {size}");
@@ -32,16 +32,19 @@ pub fn parse(context: &Context, body: &Value) -> Result<Composite> {
     Ok(Composite { sources: sources.into_iter().map(|(source, _)| source).collect(), size, after })
 }
 
-fn source<'a>(context: &Context<'a>, item: &Value) -> Result<(CompositeSource, Field<'a>)> {
+fn source<'a>(
+    context: &ParseContext<'a>,
+    item: &Value,
+) -> Result<(CompositeSource, ResolvedField<'a>)> {
     let (name, body) = single("sources", item)?;
     let (kind, body) = single(name, body)?;
     let own = match kind {
         "terms" => "",
-        "histogram" | "date_histogram" => steps::known(kind),
+        "histogram" | "date_histogram" => histogram::known(kind),
         _ => refuse!("[composite] does not support a [{kind}] source"),
     };
     let known = format!("field format order missing_bucket missing_order {own}");
-    let options = Options::new(kind, body, &known)?;
+    let options = JsonOptions::new(kind, body, &known)?;
     let (field, values) = context.values(options)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     let least = if descending { Nulls::Last } else { Nulls::First };
@@ -50,7 +53,7 @@ fn source<'a>(context: &Context<'a>, item: &Value) -> Result<(CompositeSource, F
     let source = CompositeSource {
         name: repeated("source name", name)?.to_owned(),
         values,
-        steps: (kind != "terms").then(|| steps::steps(kind, &field, options)).transpose()?,
+        steps: (kind != "terms").then(|| histogram::steps(kind, &field, options)).transpose()?,
         descending,
         missing_bucket: options.flag("missing_bucket")?.then_some(nulls.unwrap_or(least)),
         format: options.get("format").and(field.format.clone()),
@@ -58,21 +61,26 @@ fn source<'a>(context: &Context<'a>, item: &Value) -> Result<(CompositeSource, F
     Ok((source, field))
 }
 
-fn after(sources: &[(CompositeSource, Field)], after: &Value) -> Result<Vec<Option<Scalar>>> {
+fn after(
+    sources: &[(CompositeSource, ResolvedField)],
+    after: &Value,
+) -> Result<Vec<Option<Scalar>>> {
     let parts = object("after", after)?;
-    let part = |(source, field): &(CompositeSource, Field)| {
+    let part = |(source, field): &(CompositeSource, ResolvedField)| {
         let name = &source.name;
         let value = match (parts.get(name).filter(|_| parts.len() == sources.len()), &source.format)
         {
             (None, _) => refuse!("[after] must have one value for each source, such as [{name}]"),
             (Some(Value::Null), _) if source.missing_bucket.is_some() => return Ok(None),
-            (Some(value), Some(Format(Style::Number(format)))) => {
+            (Some(value), Some(Format(FormatKind::Number(format)))) => {
                 format.undo(text(name, value)?).into()
             }
             (Some(value), _) => value.clone(),
         };
         match source.steps {
-            Some(Steps::Numbers { .. }) => finite(name, &value).map(Scalar::double).map(Some),
+            Some(HistogramInterval::Numbers { .. }) => {
+                finite(name, &value).map(Scalar::double).map(Some)
+            }
             _ => field.value(&value).map(Some),
         }
     };

@@ -6,31 +6,31 @@ use jiff::tz::TimeZone;
 use serde_json::Value;
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 
-use crate::decimal::Units;
+use crate::decimal::FlooredDecimal;
 use crate::definition::type_name;
-use crate::format::{DateFormat, NumberFormat, Rounding, Style, time_zone};
+use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
 use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
-use crate::options::{Options, check_pattern, fits, flag, repeated, text};
-use crate::{Format, Scalar, Values};
+use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
+use crate::{Format, Scalar, ValuesSource};
 
 /// What every part of one request is read against.
-pub struct Context<'a> {
+pub struct ParseContext<'a> {
     pub mapping: &'a Mapping,
     pub typed_keys: bool,
-    pub clauses: Allowance,
-    pub aggregations: Allowance,
+    pub clauses: CountLimit,
+    pub aggregations: CountLimit,
     now_micros: i64,
 }
 
 /// A limit on how many of something a whole request may have.
-pub struct Allowance {
+pub struct CountLimit {
     what: &'static str,
     limit: usize,
     used: Cell<usize>,
 }
 
 /// A field, with the `format` and `time_zone` that were given beside it.
-pub struct Field<'a> {
+pub struct ResolvedField<'a> {
     pub id: FieldId,
     pub name: &'a str,
     pub kind: FieldType,
@@ -40,13 +40,13 @@ pub struct Field<'a> {
 }
 
 /// A value that a request names, which the field may be unable to hold.
-enum Point {
-    Units(Units),
+enum ParsedValue {
+    Units(FlooredDecimal),
     Double(f64),
     Text(String),
 }
 
-impl Allowance {
+impl CountLimit {
     pub fn used(&self) -> usize {
         self.used.get()
     }
@@ -60,31 +60,31 @@ impl Allowance {
     }
 }
 
-impl<'a> Context<'a> {
+impl<'a> ParseContext<'a> {
     pub fn new(mapping: &'a Mapping, now_micros: i64, typed_keys: bool) -> Self {
-        let allowance = |what, limit| Allowance { what, limit, used: Cell::new(0) };
-        Context {
+        let count_limit = |what, limit| CountLimit { what, limit, used: Cell::new(0) };
+        ParseContext {
             mapping,
             typed_keys,
-            clauses: allowance("clauses", MAX_CLAUSES),
-            aggregations: allowance("aggregations", MAX_AGGREGATIONS),
+            clauses: count_limit("clauses", MAX_CLAUSES),
+            aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
             now_micros,
         }
     }
 
     /// The field with this name, in its default format.
-    pub fn field(&self, name: &str) -> Result<Field<'a>> {
+    pub fn field(&self, name: &str) -> Result<ResolvedField<'a>> {
         self.find(name, None, TimeZone::UTC)
     }
 
     /// The field with this name, in the `format` and `time_zone` of these options.
-    pub fn formatted(&self, name: &str, options: Options) -> Result<Field<'a>> {
+    pub fn formatted(&self, name: &str, options: JsonOptions) -> Result<ResolvedField<'a>> {
         let zone = options.read("time_zone", text)?.map(time_zone).transpose()?;
         self.find(name, options.read("format", text)?, zone.unwrap_or(TimeZone::UTC))
     }
 
     /// The `field` of an aggregation, and its values with `missing` in place of none.
-    pub fn values(&self, options: Options) -> Result<(Field<'a>, Values)> {
+    pub fn values(&self, options: JsonOptions) -> Result<(ResolvedField<'a>, ValuesSource)> {
         let field = self.formatted(text("field", options.require("field")?)?, options)?;
         let values = field.values(options.get("missing"))?;
         Ok((field, values))
@@ -100,7 +100,7 @@ impl<'a> Context<'a> {
         Ok(fitting.map(|(id, _)| id).collect())
     }
 
-    fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<Field<'a>> {
+    fn find(&self, name: &str, format: Option<&str>, zone: TimeZone) -> Result<ResolvedField<'a>> {
         let Some(id) = self.mapping.find(name) else {
             refuse!(
                 "the field [{name}] is not mapped; GET /{{index}}/_mapping lists those that are"
@@ -108,19 +108,25 @@ impl<'a> Context<'a> {
         };
         let snapdex_schema::Field { name, kind } = self.mapping.field(id);
         let style = match (kind, format) {
-            (FieldType::Date, _) => Some(Style::Date(DateFormat::new(format, zone)?)),
-            (FieldType::Boolean, None) => Some(Style::Boolean),
+            (FieldType::Date, _) => Some(FormatKind::Date(DateFormat::new(format, zone)?)),
+            (FieldType::Boolean, None) => Some(FormatKind::Boolean),
             (_, None) => None,
             (FieldType::Text | FieldType::Keyword { .. } | FieldType::Boolean, Some(_)) => {
                 refuse!("the {} field [{name}] takes no [format]", type_name(*kind))
             }
-            (_, Some(format)) => Some(Style::Number(NumberFormat::new(format)?)),
+            (_, Some(format)) => Some(FormatKind::Number(NumberFormat::new(format)?)),
         };
-        Ok(Field { id, name, kind: *kind, format: style.map(Format), now_micros: self.now_micros })
+        Ok(ResolvedField {
+            id,
+            name,
+            kind: *kind,
+            format: style.map(Format),
+            now_micros: self.now_micros,
+        })
     }
 }
 
-impl Field<'_> {
+impl ResolvedField<'_> {
     pub fn is_string(&self) -> bool {
         matches!(self.kind, FieldType::Text | FieldType::Keyword { .. })
     }
@@ -131,7 +137,7 @@ impl Field<'_> {
 
     pub fn date_format(&self) -> Option<&DateFormat> {
         match &self.format {
-            Some(Format(Style::Date(format))) => Some(format),
+            Some(Format(FormatKind::Date(format))) => Some(format),
             _ => None,
         }
     }
@@ -149,14 +155,17 @@ impl Field<'_> {
     }
 
     /// Its values, for sorting or aggregating.
-    pub fn values(&self, missing: Option<&Value>) -> Result<Values> {
+    pub fn values(&self, missing: Option<&Value>) -> Result<ValuesSource> {
         if self.kind == FieldType::Text {
             refuse!("the text field [{}] cannot be sorted or aggregated; use a keyword", self.name);
         }
         if let Some(missing) = missing {
             repeated("missing", text("missing", missing)?)?;
         }
-        Ok(Values { field: self.id, missing: missing.map(|value| self.value(value)).transpose()? })
+        Ok(ValuesSource {
+            field: self.id,
+            missing: missing.map(|value| self.value(value)).transpose()?,
+        })
     }
 
     /// A value that the field can hold, as a request would name it or a response has printed it.
@@ -172,44 +181,54 @@ impl Field<'_> {
     /// The value itself, unless no row could have it.
     pub fn exactly(&self, value: &Value) -> Result<Option<Scalar>> {
         Ok(match self.point(value, Rounding::Down)? {
-            Point::Units(Units { floor, exact }) => {
+            ParsedValue::Units(FlooredDecimal { floor, exact }) => {
                 let wide = matches!(self.kind, FieldType::ScaledFloat { .. });
                 (exact && (wide || i64::try_from(floor).is_ok())).then_some(Scalar::Int(floor))
             }
-            Point::Double(number) => Some(Scalar::double(number)),
-            Point::Text(text) => Some(Scalar::Text(text)),
+            ParsedValue::Double(number) => Some(Scalar::double(number)),
+            ParsedValue::Text(text) => Some(Scalar::Text(text)),
         })
     }
 
     /// The least scalar that is not below the value.
     pub fn at_least(&self, value: &Value) -> Result<Scalar> {
         Ok(match self.point(value, Rounding::Down)? {
-            Point::Units(units) => Scalar::Int(units.ceiling()),
-            Point::Double(number) => Scalar::double(number),
-            Point::Text(text) => Scalar::Text(text),
+            ParsedValue::Units(units) => Scalar::Int(units.ceiling()),
+            ParsedValue::Double(number) => Scalar::double(number),
+            ParsedValue::Text(text) => Scalar::Text(text),
         })
     }
 
     /// The least scalar that is above the value. There is none above NaN.
     pub fn above(&self, value: &Value) -> Result<Option<Scalar>> {
         Ok(match self.point(value, Rounding::Up)? {
-            Point::Units(units) => Some(Scalar::Int(units.floor + 1)),
-            Point::Double(number) if number.is_nan() => None,
-            Point::Double(f64::INFINITY) => Some(Scalar::double(f64::NAN)),
-            Point::Double(number) => Some(Scalar::double(number.next_up())),
-            Point::Text(text) => Some(Scalar::Text(text + "\0")),
+            ParsedValue::Units(units) => Some(Scalar::Int(units.floor + 1)),
+            ParsedValue::Double(number) if number.is_nan() => None,
+            ParsedValue::Double(f64::INFINITY) => Some(Scalar::double(f64::NAN)),
+            ParsedValue::Double(number) => Some(Scalar::double(number.next_up())),
+            ParsedValue::Text(text) => Some(Scalar::Text(text + "\0")),
         })
     }
 
-    fn point(&self, value: &Value, rounding: Rounding) -> Result<Point> {
+    fn point(&self, value: &Value, rounding: Rounding) -> Result<ParsedValue> {
         let given = text(self.name, value)?;
         let point = match self.kind {
-            FieldType::Text | FieldType::Keyword { .. } => Some(Point::Text(given.to_owned())),
-            FieldType::Long | FieldType::Integer => Units::read(given, 0).map(Point::Units),
-            FieldType::ScaledFloat { scale, .. } => Units::read(given, scale).map(Point::Units),
-            FieldType::Double => given.parse().ok().map(Point::Double),
-            FieldType::Boolean => Some(Point::Units(Units::exactly(flag(self.name, value)?))),
-            FieldType::Date => self.date(given, value.is_number(), rounding).map(Point::Units),
+            FieldType::Text | FieldType::Keyword { .. } => {
+                Some(ParsedValue::Text(given.to_owned()))
+            }
+            FieldType::Long | FieldType::Integer => {
+                FlooredDecimal::read(given, 0).map(ParsedValue::Units)
+            }
+            FieldType::ScaledFloat { scale, .. } => {
+                FlooredDecimal::read(given, scale).map(ParsedValue::Units)
+            }
+            FieldType::Double => given.parse().ok().map(ParsedValue::Double),
+            FieldType::Boolean => {
+                Some(ParsedValue::Units(FlooredDecimal::exactly(flag(self.name, value)?)))
+            }
+            FieldType::Date => {
+                self.date(given, value.is_number(), rounding).map(ParsedValue::Units)
+            }
         };
         let Some(point) = point else {
             refuse!(
@@ -222,9 +241,9 @@ impl Field<'_> {
     }
 
     /// A bare number is milliseconds, unless a `format` was given that reads it otherwise.
-    fn date(&self, text: &str, is_number: bool, rounding: Rounding) -> Option<Units> {
+    fn date(&self, text: &str, is_number: bool, rounding: Rounding) -> Option<FlooredDecimal> {
         let format = self.date_format()?;
-        let millis = || Units::read(text, 3).filter(|_| is_number);
+        let millis = || FlooredDecimal::read(text, 3).filter(|_| is_number);
         if is_number && format.is_iso() {
             return millis();
         }

@@ -3,10 +3,12 @@
 use serde_json::{Value, json};
 use snapdex_schema::{FieldId, FieldType, KeyType, Result};
 
-use super::field::{Context, Field};
+use super::field::{ParseContext, ResolvedField};
 use super::matching::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
-use crate::options::{Options, array, check_pattern, choice, descending, fits, list, object, text};
+use crate::options::{
+    JsonOptions, array, check_pattern, choice, descending, fits, list, object, text,
+};
 use crate::{Nulls, Scalar, SortBy, SortKey};
 
 /// `sort` and `search_after`.
@@ -15,7 +17,7 @@ pub struct Sort {
     pub after: Option<Vec<Option<Scalar>>>,
 }
 
-pub fn sort(context: &Context, items: &[Value], after: Option<&Value>) -> Result<Sort> {
+pub fn sort(context: &ParseContext, items: &[Value], after: Option<&Value>) -> Result<Sort> {
     let no_options = json!({});
     let mut named = Vec::new();
     for item in items {
@@ -44,19 +46,19 @@ pub fn sort(context: &Context, items: &[Value], after: Option<&Value>) -> Result
 
 /// A key, and its field if it has one.
 fn sort_key<'a>(
-    context: &Context<'a>,
+    context: &ParseContext<'a>,
     name: &str,
     options: &Value,
-) -> Result<(SortKey, Option<Field<'a>>)> {
+) -> Result<(SortKey, Option<ResolvedField<'a>>)> {
     let options = field_options(options, "order");
     if let "_score" | "_id" | "_doc" = name {
         let known = if name == "_id" { "order missing unmapped_type" } else { "order" };
-        let order = Options::new(name, &options, known)?.read("order", descending)?;
+        let order = JsonOptions::new(name, &options, known)?.read("order", descending)?;
         let by = if name == "_score" { SortBy::Score } else { SortBy::Id };
         let descending = order.unwrap_or(name == "_score");
         return Ok((SortKey { by, descending, nulls: Nulls::Last, format: None }, None));
     }
-    let options = Options::new("sort", &options, "order missing mode format unmapped_type")?;
+    let options = JsonOptions::new("sort", &options, "order missing mode format unmapped_type")?;
     let field = context.formatted(name, options)?;
     let descending = options.read("order", descending)?.unwrap_or(false);
     // Only keywords can be arrays, and one number is its own sum, mean and median.
@@ -77,15 +79,15 @@ fn sort_key<'a>(
 }
 
 fn search_after(
-    context: &Context,
-    keys: &[(SortKey, Option<Field>)],
+    context: &ParseContext,
+    keys: &[(SortKey, Option<ResolvedField>)],
     after: &Value,
 ) -> Result<Vec<Option<Scalar>>> {
     let values = array("search_after", after)?;
     if keys.is_empty() || values.len() != keys.len() {
         refuse!("[search_after] needs a [sort], and one value for each of its {} keys", keys.len());
     }
-    let read = |((key, field), value): (&(SortKey, Option<Field>), &Value)| {
+    let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
             return (!value.is_null()).then(|| field.value(value)).transpose();
         }
@@ -107,12 +109,12 @@ fn search_after(
 }
 
 /// The fields that `_source` asks for, or `None` if hits are to have no `_source`.
-pub fn source(context: &Context, source: Option<&Value>) -> Result<Option<Vec<FieldId>>> {
+pub fn source(context: &ParseContext, source: Option<&Value>) -> Result<Option<Vec<FieldId>>> {
     let (includes, excludes): (&[Value], &[Value]) = match source {
         Some(Value::Bool(false)) => return Ok(None),
         Some(Value::Bool(true)) | None => (&[], &[]),
         Some(source @ Value::Object(_)) => {
-            let options = Options::new("_source", source, "includes excludes include exclude")?;
+            let options = JsonOptions::new("_source", source, "includes excludes include exclude")?;
             let either = |new, old| options.get(new).or(options.get(old)).map_or(&[][..], list);
             (either("includes", "include"), either("excludes", "exclude"))
         }

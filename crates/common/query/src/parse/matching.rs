@@ -6,9 +6,9 @@ use serde_json::{Value, json};
 use snapdex_schema::analysis::words;
 use snapdex_schema::{FieldId, FieldType, Result};
 
-use super::field::{Context, Field};
+use super::field::{ParseContext, ResolvedField};
 use crate::limits::{MAX_BOOST, MAX_CLAUSES};
-use crate::options::{Options, choice, finite, single, text};
+use crate::options::{JsonOptions, choice, finite, single, text};
 use crate::{Bool, Query, Range, Scalar};
 
 const MATCH: &str = "query operator minimum_should_match zero_terms_query lenient analyzer boost";
@@ -17,13 +17,13 @@ const MULTI_MATCH: &str = "query fields type tie_breaker operator minimum_should
     zero_terms_query lenient analyzer boost";
 
 /// Java's clients always send these. They tune fuzziness and synonyms, of which there are none.
-const IDLE: &str =
+const IGNORED_OPTIONS: &str =
     "prefix_length max_expansions fuzzy_transpositions auto_generate_synonyms_phrase_query";
 
 /// A text, and how its words are to be looked for in any one field.
-struct Search<'a> {
+struct MatchOptions<'a> {
     text: &'a Value,
-    words: Words,
+    words: MatchOperator,
     minimum_should_match: Option<&'a str>,
     /// Whether a text without words matches every row, rather than none.
     blank_matches_all: bool,
@@ -32,24 +32,32 @@ struct Search<'a> {
 }
 
 #[derive(Clone, Copy)]
-enum Words {
+enum MatchOperator {
     Any,
     All,
-    SideBySide,
+    Phrase,
 }
 
 /// `match` and `match_phrase`.
-pub fn in_one_field(context: &Context, kind: &str, body: &Value, boost: f32) -> Result<Query> {
+pub fn in_one_field(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single(kind, body)?;
     let body = field_options(body, "query");
     let phrase = kind == "match_phrase";
-    let options = Options::among(kind, &body, &[if phrase { MATCH_PHRASE } else { MATCH }, IDLE])?;
-    Search::new(options, phrase)?.in_field(context, &context.field(name)?, boosted(options, boost)?)
+    let options = JsonOptions::among(
+        kind,
+        &body,
+        &[if phrase { MATCH_PHRASE } else { MATCH }, IGNORED_OPTIONS],
+    )?;
+    MatchOptions::new(options, phrase)?.in_field(
+        context,
+        &context.field(name)?,
+        boosted(options, boost)?,
+    )
 }
 
 /// `multi_match`.
-pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Query> {
-    let options = Options::among("multi_match", body, &[MULTI_MATCH, IDLE])?;
+pub fn in_many_fields(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
+    let options = JsonOptions::among("multi_match", body, &[MULTI_MATCH, IGNORED_OPTIONS])?;
     let types =
         [("best_fields", (false, 0.0)), ("most_fields", (false, 1.0)), ("phrase", (true, 0.0))];
     let kind = options.read("type", |name, value| choice(name, value, &types))?;
@@ -58,13 +66,13 @@ pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Que
     if !(0.0..=1.0).contains(&tie_breaker) {
         refuse!("[tie_breaker] must be from 0 to 1, not {tie_breaker}");
     }
-    let search = Search::new(options, phrase)?;
+    let search = MatchOptions::new(options, phrase)?;
     let boost = boosted(options, boost)?;
 
     let mut queries = Vec::new();
     for target in targets(context, options.list("fields"))? {
         let field = context.field(&context.mapping.field(target.field).name)?;
-        let search = Search { lenient: search.lenient || !target.named, ..search };
+        let search = MatchOptions { lenient: search.lenient || !target.named, ..search };
         queries.push(search.in_field(context, &field, times(boost, target.boost)?)?);
     }
     queries.retain(|query| *query != Query::None);
@@ -75,7 +83,7 @@ pub fn in_many_fields(context: &Context, body: &Value, boost: f32) -> Result<Que
 }
 
 /// One of the fields of a `multi_match`.
-struct Target {
+struct BoostedField {
     field: FieldId,
     boost: f64,
     /// Whether it was named, and not only caught by a `*`.
@@ -83,11 +91,11 @@ struct Target {
 }
 
 /// Each field once, with the product of the boosts that it was given.
-fn targets(context: &Context, patterns: &[Value]) -> Result<Vec<Target>> {
+fn targets(context: &ParseContext, patterns: &[Value]) -> Result<Vec<BoostedField>> {
     let all = [json!("*")];
     let patterns = if patterns.is_empty() { &all } else { patterns };
     context.clauses.spend(patterns.len() - 1)?;
-    let mut targets: Vec<Target> = Vec::new();
+    let mut targets: Vec<BoostedField> = Vec::new();
     for pattern in patterns {
         let pattern = text("fields", pattern)?;
         let (pattern, boost) = match pattern.split_once('^') {
@@ -101,7 +109,7 @@ fn targets(context: &Context, patterns: &[Value]) -> Result<Vec<Target>> {
                     target.boost *= boost;
                     target.named |= named;
                 }
-                None => targets.push(Target { field, boost, named }),
+                None => targets.push(BoostedField { field, boost, named }),
             }
         }
     }
@@ -109,17 +117,21 @@ fn targets(context: &Context, patterns: &[Value]) -> Result<Vec<Target>> {
     Ok(targets)
 }
 
-impl<'a> Search<'a> {
-    fn new(options: Options<'a>, phrase: bool) -> Result<Search<'a>> {
+impl<'a> MatchOptions<'a> {
+    fn new(options: JsonOptions<'a>, phrase: bool) -> Result<MatchOptions<'a>> {
         options.only("slop", "0")?;
         options.only("analyzer", "standard")?;
-        let operators = [("or", Words::Any), ("and", Words::All)];
+        let operators = [("or", MatchOperator::Any), ("and", MatchOperator::All)];
         let operator = options.read("operator", |name, value| choice(name, value, &operators))?;
         let blanks = [("none", false), ("all", true)];
         let blank = options.read("zero_terms_query", |name, value| choice(name, value, &blanks))?;
-        let search = Search {
+        let search = MatchOptions {
             text: options.require("query")?,
-            words: if phrase { Words::SideBySide } else { operator.unwrap_or(Words::Any) },
+            words: if phrase {
+                MatchOperator::Phrase
+            } else {
+                operator.unwrap_or(MatchOperator::Any)
+            },
             minimum_should_match: options.read("minimum_should_match", text)?,
             blank_matches_all: blank.unwrap_or(false),
             lenient: options.flag("lenient")?,
@@ -130,7 +142,7 @@ impl<'a> Search<'a> {
         Ok(search)
     }
 
-    fn in_field(&self, context: &Context, field: &Field, boost: f32) -> Result<Query> {
+    fn in_field(&self, context: &ParseContext, field: &ResolvedField, boost: f32) -> Result<Query> {
         if field.kind != FieldType::Text {
             let query = term(field, self.text, boost);
             return if self.lenient { query.or(Ok(Query::None)) } else { query };
@@ -146,13 +158,13 @@ impl<'a> Search<'a> {
         let clauses = match (found.len(), self.words) {
             (0, _) if self.blank_matches_all => return Ok(constant(Query::All, boost)),
             (0 | 1, _) => return Ok(found.pop().map_or(Query::None, word)),
-            (_, Words::SideBySide) => {
+            (_, MatchOperator::Phrase) => {
                 return Ok(Query::Phrase { field: field.id, words: found, boost });
             }
-            (_, Words::All) => {
+            (_, MatchOperator::All) => {
                 Bool { must: found.into_iter().map(word).collect(), ..Bool::default() }
             }
-            (_, Words::Any) => {
+            (_, MatchOperator::Any) => {
                 Bool { should: found.into_iter().map(word).collect(), ..Bool::default() }
             }
         };
@@ -161,7 +173,7 @@ impl<'a> Search<'a> {
 }
 
 /// The `term` query.
-pub fn term(field: &Field, value: &Value, boost: f32) -> Result<Query> {
+pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
     if field.kind == FieldType::Text {
         return Ok(Query::Word {
             field: field.id,
@@ -173,7 +185,7 @@ pub fn term(field: &Field, value: &Value, boost: f32) -> Result<Query> {
 }
 
 /// The rows that have a value, which for a date may be a stretch of time.
-pub fn equal(field: &Field, value: &Value) -> Result<Query> {
+pub fn equal(field: &ResolvedField, value: &Value) -> Result<Query> {
     if field.kind == FieldType::Date {
         let range = Range { from: Some(field.at_least(value)?), to: field.above(value)? };
         if let (Some(Scalar::Int(from)), Some(Scalar::Int(to))) = (&range.from, &range.to)
@@ -230,7 +242,7 @@ fn minimum_of(optional: usize, rule: Option<&str>) -> Result<usize> {
 }
 
 /// The boost from above, times the one in these options.
-pub fn boosted(options: Options, above: f32) -> Result<f32> {
+pub fn boosted(options: JsonOptions, above: f32) -> Result<f32> {
     times(above, options.read("boost", finite)?.unwrap_or(1.0))
 }
 

@@ -3,18 +3,18 @@
 mod aggregation;
 mod composite;
 mod field;
+mod histogram;
 mod hits;
 mod matching;
 mod order;
 mod query;
 mod ranges;
-mod steps;
 
 use snapdex_schema::{Mapping, Result};
 
-use self::field::Context;
+use self::field::ParseContext;
 use crate::limits::MAX_RESULT_WINDOW;
-use crate::options::{Options, count, flag};
+use crate::options::{JsonOptions, count, flag};
 use crate::{Body, Query, Request, SortBy};
 
 const MEMBERS: &str = "query post_filter size from sort search_after _source aggs aggregations \
@@ -24,13 +24,13 @@ const MEMBERS: &str = "query post_filter size from sort search_after _source agg
 impl Request {
     /// Binds a body to a mapping. Date math counts from `now_micros`.
     pub fn parse(body: &Body, mapping: &Mapping, now_micros: i64) -> Result<Request> {
-        let options = Options::of("_search", &body.members, MEMBERS)?;
+        let options = JsonOptions::of("_search", &body.members, MEMBERS)?;
         for name in ["explain", "version", "profile"] {
             options.only(name, "false")?;
         }
         body.pit()?;
         body.timeout()?;
-        let context = &Context::new(mapping, now_micros, options.flag("typed_keys")?);
+        let context = &ParseContext::new(mapping, now_micros, options.flag("typed_keys")?);
 
         let (from, size) = window(options)?;
         let sort = hits::sort(context, options.list("sort"), options.get("search_after"))?;
@@ -59,7 +59,7 @@ impl Request {
     }
 }
 
-fn window(options: Options) -> Result<(usize, usize)> {
+fn window(options: JsonOptions) -> Result<(usize, usize)> {
     let from = options.read("from", count)?.unwrap_or(0);
     let size = options.read("size", count)?.unwrap_or(10);
     if from + size > MAX_RESULT_WINDOW {

@@ -3,14 +3,14 @@
 use serde_json::Value;
 use snapdex_schema::Result;
 
-use super::field::Context;
+use super::field::ParseContext;
 use crate::limits::MAX_KEYS;
 use crate::options::{descending, object};
 use crate::{Aggregation, AggregationKind, MetricKind, Order, OrderBy};
 
 /// The order that `items` ask for, or else `default`, made total by the buckets' keys.
 pub fn parse(
-    context: &Context,
+    context: &ParseContext,
     items: &[Value],
     default: Option<Order>,
     subs: &[Aggregation],
@@ -46,7 +46,7 @@ pub fn parse(
 }
 
 /// Follows a path such as `in_stock>prices.avg` down the sub-aggregations.
-fn follow(context: &Context, text: &str, mut subs: &[Aggregation]) -> Option<OrderBy> {
+fn follow(context: &ParseContext, text: &str, mut subs: &[Aggregation]) -> Option<OrderBy> {
     let place_of = |name: &str, subs: &[Aggregation]| {
         subs.iter().position(|sub| match sub.name.split_once('#') {
             Some((_, untyped)) if context.typed_keys => untyped == name,

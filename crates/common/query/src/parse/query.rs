@@ -3,23 +3,23 @@
 use serde_json::Value;
 use snapdex_schema::{FieldType, Key, KeyType, Result};
 
-use super::field::{Context, Field};
+use super::field::{ParseContext, ResolvedField};
 use super::matching::{self, boosted, field_options, term};
 use crate::limits::MAX_TERMS;
-use crate::options::{Options, array, flag, list, object, single, text};
+use crate::options::{JsonOptions, array, flag, list, object, single, text};
 use crate::{Bool, Query, Range, Scalar};
 
 pub use super::matching::constant;
 
 /// A query below boosts whose product is `boost`.
-pub fn parse(context: &Context, query: &Value, boost: f32) -> Result<Query> {
+pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
     context.clauses.spend(1)?;
     let (kind, body) = single("query", query)?;
     match kind {
         "match_all" => {
-            Ok(constant(Query::All, boosted(Options::new(kind, body, "boost")?, boost)?))
+            Ok(constant(Query::All, boosted(JsonOptions::new(kind, body, "boost")?, boost)?))
         }
-        "match_none" => Options::new(kind, body, "boost").map(|_| Query::None),
+        "match_none" => JsonOptions::new(kind, body, "boost").map(|_| Query::None),
         "match" | "match_phrase" => matching::in_one_field(context, kind, body, boost),
         "multi_match" => matching::in_many_fields(context, body, boost),
         "term" | "prefix" => term_or_prefix(context, kind, body, boost),
@@ -27,7 +27,7 @@ pub fn parse(context: &Context, query: &Value, boost: f32) -> Result<Query> {
         "range" => range(context, body, boost),
         "bool" => boolean(context, body, boost),
         "exists" => {
-            let options = Options::new(kind, body, "field boost")?;
+            let options = JsonOptions::new(kind, body, "field boost")?;
             let exists = match text("field", options.require("field")?)? {
                 "_id" => Query::All,
                 name => Query::Exists(context.field(name)?.id),
@@ -35,11 +35,11 @@ pub fn parse(context: &Context, query: &Value, boost: f32) -> Result<Query> {
             Ok(constant(exists, boosted(options, boost)?))
         }
         "ids" => {
-            let options = Options::new(kind, body, "values boost")?;
+            let options = JsonOptions::new(kind, body, "values boost")?;
             Ok(constant(ids(context, options.list("values"))?, boosted(options, boost)?))
         }
         "constant_score" => {
-            let options = Options::new(kind, body, "filter boost")?;
+            let options = JsonOptions::new(kind, body, "filter boost")?;
             Ok(constant(filter(context, options.require("filter")?)?, boosted(options, boost)?))
         }
         _ => refuse!("the query [{kind}] is not supported"),
@@ -47,16 +47,16 @@ pub fn parse(context: &Context, query: &Value, boost: f32) -> Result<Query> {
 }
 
 /// A query whose score nobody will ask for.
-pub fn filter(context: &Context, query: &Value) -> Result<Query> {
+pub fn filter(context: &ParseContext, query: &Value) -> Result<Query> {
     Ok(match parse(context, query, 1.0)? {
         Query::Constant { filter, .. } => *filter,
         query => query,
     })
 }
 
-fn boolean(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let known = "must filter should must_not minimum_should_match boost adjust_pure_negative";
-    let options = Options::new("bool", body, known)?;
+    let options = JsonOptions::new("bool", body, known)?;
     options.only("adjust_pure_negative", "true")?;
     let boost = boosted(options, boost)?;
     let scored = |name| -> Result<Vec<Query>> {
@@ -83,10 +83,10 @@ fn boolean(context: &Context, body: &Value, boost: f32) -> Result<Query> {
     matching::with_minimum(clauses, options.read("minimum_should_match", text)?)
 }
 
-fn term_or_prefix(context: &Context, kind: &str, body: &Value, boost: f32) -> Result<Query> {
+fn term_or_prefix(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single(kind, body)?;
     let body = field_options(body, "value");
-    let options = Options::new(kind, &body, "value boost case_insensitive")?;
+    let options = JsonOptions::new(kind, &body, "value boost case_insensitive")?;
     options.only("case_insensitive", "false")?;
     let value = options.require("value")?;
     let boost = boosted(options, boost)?;
@@ -111,7 +111,7 @@ fn past_prefix(prefix: &str) -> Option<Scalar> {
     Some(Scalar::Text(text))
 }
 
-fn terms(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+fn terms(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let members = object("terms", body)?;
     let is_field = |&(name, value): &(&String, &Value)| name != "boost" || value.is_array();
     let Some((name, values)) = members.iter().find(is_field) else {
@@ -119,7 +119,7 @@ fn terms(context: &Context, body: &Value, boost: f32) -> Result<Query> {
     };
     let mut others = members.clone();
     others.shift_remove(name);
-    let boost = boosted(Options::of("terms", &others, "boost")?, boost)?;
+    let boost = boosted(JsonOptions::of("terms", &others, "boost")?, boost)?;
     let values = array(name, values)?;
     if name == "_id" {
         return Ok(constant(ids(context, values)?, boost));
@@ -138,7 +138,7 @@ fn terms(context: &Context, body: &Value, boost: f32) -> Result<Query> {
 }
 
 /// A date may stand for a whole day or second, and is then a clause of its own.
-fn any_date(context: &Context, field: &Field, dates: &[Value]) -> Result<Query> {
+fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> Result<Query> {
     let mut instants = Vec::new();
     let mut should = Vec::new();
     for date in dates {
@@ -154,7 +154,7 @@ fn any_date(context: &Context, field: &Field, dates: &[Value]) -> Result<Query> 
     matching::with_minimum(Bool { should, ..Bool::default() }, None)
 }
 
-fn ids(context: &Context, values: &[Value]) -> Result<Query> {
+fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {
     check_count("ids", values)?;
     let mut keys = Vec::new();
     for value in values {
@@ -168,16 +168,16 @@ fn ids(context: &Context, values: &[Value]) -> Result<Query> {
     Ok(if keys.is_empty() { Query::None } else { Query::Ids(sorted(keys)) })
 }
 
-fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
+fn range(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
     let (name, body) = single("range", body)?;
     let known = "gt gte lt lte from to include_lower include_upper format time_zone boost";
-    let options = Options::new("range", body, known)?;
+    let options = JsonOptions::new("range", body, known)?;
     let field = context.formatted(name, options)?;
     let boost = boosted(options, boost)?;
     let (gte, gt) = bounds(options, ["gte", "gt", "from", "include_lower"])?;
     let (lte, lt) = bounds(options, ["lte", "lt", "to", "include_upper"])?;
-    let at_least = |bound: Bound| bound.map(|value| field.at_least(value)).transpose();
-    let above = |bound: Bound| bound.map(|value| field.above(value)).transpose();
+    let at_least = |bound: RangeBound| bound.map(|value| field.at_least(value)).transpose();
+    let above = |bound: RangeBound| bound.map(|value| field.above(value)).transpose();
     let gte = at_least(gte)?;
     let gt = above(gt)?;
     let lt = at_least(lt)?;
@@ -195,11 +195,14 @@ fn range(context: &Context, body: &Value, boost: f32) -> Result<Query> {
     Ok(constant(query, boost))
 }
 
-type Bound<'a> = Option<&'a Value>;
+type RangeBound<'a> = Option<&'a Value>;
 
 /// The closed and the open bound at one end of a range. Java's clients write a bound in an older
 /// way, as a value and a flag that says whether it is included.
-fn bounds<'a>(options: Options<'a>, names: [&str; 4]) -> Result<(Bound<'a>, Bound<'a>)> {
+fn bounds<'a>(
+    options: JsonOptions<'a>,
+    names: [&str; 4],
+) -> Result<(RangeBound<'a>, RangeBound<'a>)> {
     let [closed, open, old, included] = names;
     match (options.get(closed), options.get(open), options.get(old), options.read(included, flag)?)
     {

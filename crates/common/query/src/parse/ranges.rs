@@ -6,15 +6,15 @@
 use serde_json::{Map, Value};
 use snapdex_schema::{FieldType, Result};
 
-use super::field::{Context, Field};
+use super::field::{ParseContext, ResolvedField};
 use crate::decimal::print_trimmed;
 use crate::format::java_double;
 use crate::limits::MAX_BUCKETS;
-use crate::options::{Options, array, repeated, text};
+use crate::options::{JsonOptions, array, repeated, text};
 use crate::{Range, RangeBucket, Ranges, Scalar};
 
-pub fn parse(context: &Context, kind: &str, body: &Value) -> Result<Ranges> {
-    let options = Options::new(kind, body, "field missing format time_zone ranges keyed")?;
+pub fn parse(context: &ParseContext, kind: &str, body: &Value) -> Result<Ranges> {
+    let options = JsonOptions::new(kind, body, "field missing format time_zone ranges keyed")?;
     let (field, values) = context.values(options)?;
     field.must_be(field.kind == FieldType::Date || (kind == "range" && field.is_number()), kind)?;
     let ranges = array("ranges", options.require("ranges")?)?;
@@ -31,8 +31,8 @@ pub fn parse(context: &Context, kind: &str, body: &Value) -> Result<Ranges> {
     Ok(Ranges { values, buckets, keyed: options.flag("keyed")? })
 }
 
-fn bucket(field: &Field, range: &Value) -> Result<RangeBucket> {
-    let options = Options::new("ranges", range, "key from to")?;
+fn bucket(field: &ResolvedField, range: &Value) -> Result<RangeBucket> {
+    let options = JsonOptions::new("ranges", range, "key from to")?;
     let mut bounds = Map::new();
     let mut bound = |side: &str| -> Result<(Option<Scalar>, String)> {
         let Some(value) = options.get(side) else { return Ok((None, "*".to_owned())) };

@@ -4,9 +4,9 @@
 //! them out among buckets, and give each bucket's rows to their sub-aggregations. A row with
 //! several values joins each of their buckets once.
 
-use super::{Nulls, Query, Range, Scalar, Values};
+use super::{Nulls, Query, Range, Scalar, ValuesSource};
 use crate::format::java_double;
-use crate::{DateSteps, Format};
+use crate::{DateBucketing, Format};
 
 /// One named aggregation.
 #[derive(Clone, Debug)]
@@ -46,7 +46,7 @@ pub struct Metric {
     /// Which figures.
     pub kind: MetricKind,
     /// A `keyword` only for `ValueCount` and `Cardinality`.
-    pub values: Values,
+    pub values: ValuesSource,
     /// If set, figures other than counts are printed `_as_string` too.
     pub format: Option<Format>,
 }
@@ -83,7 +83,7 @@ pub struct Filters {
 #[derive(Clone, Debug)]
 pub struct Terms {
     /// The values.
-    pub values: Values,
+    pub values: ValuesSource,
     /// How many buckets to return: at least 1, and possibly far more than there are.
     pub size: usize,
     /// Buckets with fewer rows are left out. At 0, every value that any row of the snapshot has
@@ -127,7 +127,7 @@ pub enum OrderBy {
 #[derive(Clone, Debug)]
 pub struct Ranges {
     /// The values, which are not `keyword`s.
-    pub values: Values,
+    pub values: ValuesSource,
     /// The buckets, in the order of the response. Empty ones are returned too.
     pub buckets: Vec<RangeBucket>,
     /// Whether `buckets` is an object, not an array.
@@ -148,10 +148,10 @@ pub struct RangeBucket {
 /// A bucket for each step of numbers or dates.
 #[derive(Clone, Debug)]
 pub struct Histogram {
-    /// The values: dates for [`Steps::Dates`], and numbers otherwise.
-    pub values: Values,
+    /// The values: dates for [`HistogramInterval::Dates`], and numbers otherwise.
+    pub values: ValuesSource,
     /// The steps.
-    pub steps: Steps,
+    pub steps: HistogramInterval,
     /// Buckets with fewer rows are left out. At 0, the gaps between buckets are filled.
     pub min_doc_count: u64,
     /// Values whose buckets exist even if empty: `Double`s for numbers, `Int`s for dates. There are
@@ -177,7 +177,7 @@ impl Histogram {
 
 /// How values are rounded down to a bucket's key.
 #[derive(Clone, Debug)]
-pub enum Steps {
+pub enum HistogramInterval {
     /// A value, as a double, is in step `n = floor((value - offset) / interval)`, whose key is the
     /// [`Scalar::Double`] `n * interval + offset`. If that is not finite, it is in no bucket.
     Numbers {
@@ -187,7 +187,7 @@ pub enum Steps {
         offset: f64,
     },
     /// The key is a [`Scalar::Int`] of microseconds.
-    Dates(DateSteps),
+    Dates(DateBucketing),
 }
 
 /// A page of the buckets of several keys together, in the order of those keys.
@@ -207,9 +207,9 @@ pub struct CompositeSource {
     /// Its name in `key` and `after_key`.
     pub name: String,
     /// The values.
-    pub values: Values,
+    pub values: ValuesSource,
     /// If set, values are rounded down to their step's key.
-    pub steps: Option<Steps>,
+    pub steps: Option<HistogramInterval>,
     /// Whether the largest comes first.
     pub descending: bool,
     /// Where the `null` key of rows with no value goes, whatever the direction. If `None`, such

@@ -82,7 +82,7 @@ pub enum SortBy {
     /// A field that is not `text`.
     Field {
         /// The row's values.
-        values: Values,
+        values: ValuesSource,
         /// Whether a row with several values sorts by its largest, or by its smallest.
         largest: bool,
     },
@@ -100,7 +100,7 @@ pub enum Nulls {
 /// The distinct values that a row has in a field that is not `text`: none for NULL, and for an
 /// array its elements without NULLs or repeats.
 #[derive(Clone, Debug)]
-pub struct Values {
+pub struct ValuesSource {
     /// The field.
     pub field: FieldId,
     /// A row with no value is treated as having this one.

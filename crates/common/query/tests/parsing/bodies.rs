@@ -3,7 +3,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_query::{Body, Pit};
+use snapdex_query::{Body, PointInTime};
 use snapdex_schema::FieldId;
 
 use crate::{assert_refused, request};
@@ -93,7 +93,7 @@ fn parameters_travel_in_the_body() {
     assert_eq!(Body::parse(&body.to_text()).unwrap(), body);
     assert_eq!(body.timeout().unwrap(), Some(Duration::from_millis(250)));
     let keep_alive = Some(Duration::from_secs(120));
-    assert_eq!(body.pit().unwrap(), Some(Pit { id: "x".into(), keep_alive }));
+    assert_eq!(body.pit().unwrap(), Some(PointInTime { id: "x".into(), keep_alive }));
 
     let request = request(&body.to_text()).unwrap();
     assert_eq!((request.size, request.sort.len(), request.sort[0].descending), (7, 2, true));

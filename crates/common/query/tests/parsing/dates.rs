@@ -2,7 +2,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use snapdex_query::{
-    AggregationKind, CalendarUnit, DateInterval, DateSteps, Query, Range, Scalar, iso_8601,
+    AggregationKind, CalendarUnit, DateBucketing, DateInterval, Query, Range, Scalar, iso_8601,
 };
 
 use crate::queries::filter;
@@ -138,7 +138,8 @@ fn steps_follow_the_local_clock() {
         ("Pacific/Apia", DAY, "2011-12-29T12:00Z", "2011-12-29T10:00Z", "2011-12-30T10:00Z"),
     ] {
         let micros = |text: &str| text.parse::<Timestamp>().unwrap().as_microsecond();
-        let steps = DateSteps { interval, zone: TimeZone::get(zone).unwrap(), offset_micros: 0 };
+        let steps =
+            DateBucketing { interval, zone: TimeZone::get(zone).unwrap(), offset_micros: 0 };
         assert_eq!(steps.floor(micros(instant)), micros(start), "{zone}");
         assert_eq!(steps.next(micros(start)), micros(next), "{zone}");
         steps.next(steps.floor(i64::MAX));

@@ -6,7 +6,7 @@ mod definitions;
 mod memo;
 mod queries;
 
-use snapdex_query::{Body, Column, ColumnType, Memo, Request, parse_definition};
+use snapdex_query::{AggregationParseCache, Body, Column, ColumnType, Request, parse_definition};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 
 /// 2027-01-04T10:30:00Z, a Monday.
@@ -43,7 +43,7 @@ fn request(body: &str) -> Result<Request> {
     let mapping = definition.unwrap().mapping;
     let read = |body: Result<Body>| Request::parse(&body?, &mapping, NOW_MICROS);
     let plain = read(Body::parse(body));
-    let memo = Memo::default();
+    let memo = AggregationParseCache::default();
     // It first meets the body at another time.
     let _ = memo.parse(body).and_then(|body| Request::parse(&body, &mapping, 0));
     let passed_on = memo.parse(body).and_then(|body| memo.parse(&body.to_text()));

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use snapdex_query::limits::MAX_CLAUSES;
-use snapdex_query::{Body, Memo, Request};
+use snapdex_query::{AggregationParseCache, Body, Request};
 
 use crate::{NOW_MICROS, define};
 
@@ -36,7 +36,7 @@ proptest! {
     fn bodies_are_read_as_without_it(
         bodies in prop::collection::vec((select(&MAPPINGS), select(&AGGS), other_member()), 20),
     ) {
-        let memo = Memo::default();
+        let memo = AggregationParseCache::default();
         for ((fields, aggs, other), now_micros) in bodies.into_iter().zip((NOW_MICROS..).step_by(1 << 30)) {
             let index = define(&format!(r#"{{"mappings": {{"properties": {{{fields}}}}}}}"#));
             let mapping = index.unwrap().mapping;

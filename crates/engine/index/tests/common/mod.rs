@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use snapdex_index::{IndexError, Limits, Replica, State, Unproven};
-use snapdex_mvcc::{Generation, Marks, Position, Serial, ShardId, Snapshot};
+use snapdex_index::{CatchUpError, IndexError, Replica, ReplicaLimits, ReplicaState};
+use snapdex_mvcc::{Generation, HighWaterMarks, Position, Serial, ShardId, Snapshot};
 use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
 
 pub const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
@@ -24,22 +24,22 @@ pub fn row(key: i64, label: &str) -> Row {
 }
 
 /// The marks of a writer that has changed this shard up to `mark`, if at all, and another shard.
-pub fn marks(mark: Option<Serial>) -> Marks {
-    let mut marks = Marks::default();
+pub fn marks(mark: Option<Serial>) -> HighWaterMarks {
+    let mut marks = HighWaterMarks::default();
     marks.advance(ShardId { number: 1, ..SHARD }, Serial(u64::MAX));
     mark.into_iter().for_each(|mark| marks.advance(SHARD, mark));
     marks
 }
 
 /// Limits so low that a few rows reach them.
-pub fn limits() -> Limits {
-    Limits {
+pub fn limits() -> ReplicaLimits {
+    ReplicaLimits {
         manifest_docs: 3,
         undone_versions: 4,
         cached_views: 4,
         cached_writers: 3,
         queued_outcomes: 16,
-        ..Limits::default()
+        ..ReplicaLimits::default()
     }
 }
 
@@ -57,7 +57,7 @@ pub fn settle(replica: &mut Replica) {
 }
 
 /// The key and label of each version that `snapshot` sees, in order.
-pub fn read(state: &State, snapshot: &Snapshot) -> Result<Vec<(i64, String)>, Unproven> {
+pub fn read(state: &ReplicaState, snapshot: &Snapshot) -> Result<Vec<(i64, String)>, CatchUpError> {
     let mut rows = Vec::new();
     for view in state.views(snapshot)? {
         // Every row has one label, so the totals for scoring must agree with the bitmap.

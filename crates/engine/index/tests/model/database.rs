@@ -12,8 +12,9 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use snapdex_mvcc::{
-    Change, Command, Commit, Event, FeedRecord, Horizon, Incarnation, Outcome, Own, Position,
-    RolledBack, Running, Serial, Snapshot, Stamp, Succession, Writer,
+    Change, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationStart,
+    OwnChanges, Position, RolledBackCommands, RunningWriters, Serial, Snapshot, Stamp, Writer,
+    WriterOutcome,
 };
 use snapdex_schema::Key;
 
@@ -31,7 +32,7 @@ pub struct Database {
     workload: Workload,
     /// A version's label is its place here.
     versions: Vec<Version>,
-    commits: HashMap<Writer, (Position, RolledBack)>,
+    commits: HashMap<Writer, (Position, RolledBackCommands)>,
     open: Vec<Transaction>,
     next_writer: Writer,
     /// The first writer to begin after the build took its snapshot.
@@ -74,7 +75,7 @@ struct Transaction {
     captured: bool,
     command: Command,
     savepoints: Vec<Command>,
-    rolled_back: RolledBack,
+    rolled_back: RolledBackCommands,
     locks: Vec<(i64, Command)>,
     mark: Option<Serial>,
 }
@@ -165,7 +166,7 @@ impl Database {
         let repeatable = self.open.iter().filter_map(|open| open.repeatable.as_ref());
         let spans = pinned.map(Snapshot::span).chain(repeatable.map(Snapshot::span));
         self.horizon = Horizon::new(position.max(self.horizon.position()), spans);
-        self.record(Event::Horizon(self.horizon.clone()));
+        self.record(FeedEvent::Horizon(self.horizon.clone()));
     }
 
     /// Whether the last horizon keeps `snapshot`, as every earlier one then did.
@@ -211,8 +212,8 @@ impl Database {
         let Version { created, side_records, .. } = &self.versions[id];
         snapshot.sees(*created, side_records.iter().copied(), |writer| {
             match self.commits.get(&writer) {
-                Some((position, rolled_back)) => Outcome::Committed(*position, rolled_back),
-                None => Outcome::Uncommitted,
+                Some((position, rolled_back)) => WriterOutcome::Committed(*position, rolled_back),
+                None => WriterOutcome::Uncommitted,
             }
         })
     }
@@ -234,7 +235,7 @@ impl Database {
             while let Some(last) = writers.pop_if(|last| last.id + 1 == from.id) {
                 from = last;
             }
-            Running { since, from, writers }
+            RunningWriters { since, from, writers }
         });
         Snapshot { running, ..Snapshot::at(self.position) }
     }
@@ -246,7 +247,7 @@ impl Database {
             captured: !matches!(self.build, Build::NotBegun),
             command: Command(0),
             savepoints: Vec::new(),
-            rolled_back: RolledBack::default(),
+            rolled_back: RolledBackCommands::default(),
             locks: Vec::new(),
             mark: None,
         });
@@ -337,7 +338,7 @@ impl Database {
             self.log.send_all();
         }
         self.position.0 += rng.random_range(0..2);
-        self.record(Event::Commit(Commit {
+        self.record(FeedEvent::Commit(Commit {
             writer,
             rolled_back: rolled_back.clone(),
             marks: marks(mark),
@@ -358,7 +359,10 @@ impl Database {
             self.open.clear();
             let incarnation = self.log.restart();
             self.next_writer = Writer { incarnation, id: 1 };
-            self.record(Event::Incarnation(Succession { incarnation, ..Succession::default() }));
+            self.record(FeedEvent::Incarnation(IncarnationStart {
+                incarnation,
+                ..IncarnationStart::default()
+            }));
         }
     }
 
@@ -371,10 +375,10 @@ impl Database {
             }
             Build::Scanning { base, left } => match left.pop() {
                 Some(id) => {
-                    self.log.push(Change::Base(row(self.versions[id].key, &id.to_string())));
+                    self.log.push(Change::Backfill(row(self.versions[id].key, &id.to_string())));
                 }
                 None => {
-                    let last = self.log.push(Change::BaseComplete(base.clone()));
+                    let last = self.log.push(Change::BackfillComplete(base.clone()));
                     self.build = Build::Complete { base: base.clone(), last };
                 }
             },
@@ -382,7 +386,7 @@ impl Database {
         }
     }
 
-    fn record(&mut self, event: Event) {
+    fn record(&mut self, event: FeedEvent) {
         self.position.0 += 1;
         self.feed.push(Arc::new(FeedRecord { position: self.position, event }));
     }
@@ -392,8 +396,12 @@ impl Transaction {
     /// `snapshot`, as this transaction's next command would use it.
     fn within(&self, snapshot: Snapshot) -> Snapshot {
         let Transaction { writer, command, mark, .. } = *self;
-        let own =
-            Own { writer, command, rolled_back: self.rolled_back.clone(), marks: marks(mark) };
+        let own = OwnChanges {
+            writer,
+            command,
+            rolled_back: self.rolled_back.clone(),
+            marks: marks(mark),
+        };
         Snapshot { own: Some(own), ..snapshot }
     }
 

@@ -3,10 +3,10 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
+use snapdex_mvcc::{Change, ChangeBatch, Incarnation, Serial};
 
 pub struct Log {
-    pub entries: Vec<Option<Batch>>,
+    pub entries: Vec<Option<ChangeBatch>>,
     /// One for each incarnation.
     streams: Vec<Stream>,
     /// The newest stream that the shard has accepted a batch of.
@@ -71,6 +71,6 @@ impl Log {
         }
         let incarnation = Incarnation(number as u32 + 1);
         let first = Serial(skip as u64 + 1);
-        self.entries.push(Some(Batch { incarnation, first, changes }));
+        self.entries.push(Some(ChangeBatch { incarnation, first, changes }));
     }
 }

@@ -25,7 +25,7 @@ use std::thread;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{State, Unproven};
+use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_mvcc::Snapshot;
 use snapdex_planted_bugs::Bug;
 
@@ -243,7 +243,7 @@ fn check_counts(database: &Database, node: &Node) {
 
 fn check(
     database: &Database,
-    state: &State,
+    state: &ReplicaState,
     caught_up: bool,
     question: &Question,
     tally: &mut Tally,
@@ -265,20 +265,20 @@ fn check(
             );
             tally.count_if("answers that skip a commit", database.skips_a_commit(snapshot));
         }
-        Err(Unproven::Behind) => {
+        Err(CatchUpError::Behind) => {
             let own_is_unsent =
                 own.is_some_and(|(writer, mark)| !database.log.holds(writer.incarnation, mark));
             assert!(!caught_up || !database.is_built() || own_is_unsent, "behind {snapshot:?}");
             tally.count("refusals as behind");
         }
-        Err(Unproven::Closed) => {
+        Err(CatchUpError::Closed) => {
             let own_has_ended = own.is_some_and(|(writer, _)| !database.is_running(writer));
             let is_let_go = !is_open && !database.keeps(snapshot);
             assert!(own_has_ended || !after_base || is_let_go, "closed {snapshot:?}");
             tally.count_if("refusals after closing", !own_has_ended && *after_base);
             tally.count("refusals as closed");
         }
-        Err(Unproven::Failed(reason)) => panic!("{reason}"),
+        Err(CatchUpError::Failed(reason)) => panic!("{reason}"),
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use snapdex_index::{Cleanup, Done, Job, Limits, Replica};
+use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, Replica, ReplicaLimits};
 use snapdex_mvcc::{FeedBatch, Position};
 use tempfile::TempDir;
 
@@ -15,8 +15,8 @@ use crate::database::Database;
 pub struct Node {
     pub replica: Replica,
     dir: TempDir,
-    started: Vec<(Work, Job)>,
-    done: Vec<(Work, Done)>,
+    started: Vec<(Work, BackgroundJob)>,
+    done: Vec<(Work, FinishedJob)>,
     /// Whether a merge has removed versions since the last checkpoint began.
     has_unsaved_cleanup: bool,
 }
@@ -31,7 +31,7 @@ impl Node {
     pub fn new(start: Position) -> Self {
         let dir = TempDir::new().unwrap();
         // Until its first crash a few rows fill a tail, so a checkpoint seals several side by side.
-        let limits = Limits { tail_bytes: 1000, ..limits() };
+        let limits = ReplicaLimits { tail_bytes: 1000, ..limits() };
         Node {
             replica: open(dir.path(), start).unwrap().with_limits(limits),
             dir,
@@ -64,8 +64,8 @@ impl Node {
                     self.finish(work, done, tally);
                 }
             }
-            312 => self.replica.set_cleanup(Cleanup::Off),
-            313 => self.replica.set_cleanup(Cleanup::Automatic),
+            312 => self.replica.set_cleanup(CleanupMode::Off),
+            313 => self.replica.set_cleanup(CleanupMode::Automatic),
             314 => self.replica.request_cleanup(),
             110..190 => self.apply(database, rng.random_range(1..8)),
             190..280 => {
@@ -124,7 +124,7 @@ impl Node {
         }
     }
 
-    fn finish(&mut self, work: Work, done: Done, tally: &mut Tally) {
+    fn finish(&mut self, work: Work, done: FinishedJob, tally: &mut Tally) {
         let before = self.replica.state().stats();
         self.replica.finish(done).unwrap();
         let after = self.replica.state().stats();
@@ -161,7 +161,7 @@ impl Node {
     }
 }
 
-fn run((work, job): (Work, Job)) -> (Work, Done) {
+fn run((work, job): (Work, BackgroundJob)) -> (Work, FinishedJob) {
     (work, job.run())
 }
 

@@ -5,10 +5,11 @@ use std::error::Error;
 use std::sync::Arc;
 
 use goldenscript::{Context, Runner};
-use snapdex_index::{Cleanup, Done, Replica, Unproven};
+use snapdex_index::{CatchUpError, CleanupMode, FinishedJob, Replica};
 use snapdex_mvcc::{
-    Batch, Change, Command, Commit, Event, FeedBatch, FeedRecord, Horizon, Incarnation, Own,
-    Position, RolledBack, Running, Serial, Snapshot, Stamp, Succession, Writer,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Horizon, Incarnation,
+    IncarnationStart, OwnChanges, Position, RolledBackCommands, RunningWriters, Serial, Snapshot,
+    Stamp, Writer,
 };
 use snapdex_schema::{Key, Row};
 use tempfile::TempDir;
@@ -21,10 +22,10 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 pub(crate) struct Stage {
     dir: TempDir,
     replica: Replica,
-    jobs: VecDeque<Done>,
+    jobs: VecDeque<FinishedJob>,
     /// Each incarnation's changes, and how many of them have been sent as a matter of course.
     streams: Vec<(Vec<Change>, usize)>,
-    log: Vec<Batch>,
+    log: Vec<ChangeBatch>,
     feed: Vec<Arc<FeedRecord>>,
     held: HashSet<String>,
     transactions: HashMap<Writer, Transaction>,
@@ -35,7 +36,7 @@ pub(crate) struct Stage {
 struct Transaction {
     command: Command,
     savepoints: Vec<Command>,
-    rolled_back: RolledBack,
+    rolled_back: RolledBackCommands,
     mark: Option<Serial>,
 }
 
@@ -80,27 +81,29 @@ impl Stage {
             }
             Step::Build(rows) => {
                 self.act(&Step::Base(rows.clone()), None)?;
-                self.push([Change::BaseComplete(Snapshot::at(Position(0)))]);
+                self.push([Change::BackfillComplete(Snapshot::at(Position(0)))]);
             }
             Step::Base(rows) => {
-                self.push(rows.iter().map(|(key, label)| Change::Base(row(*key, label))));
+                self.push(rows.iter().map(|(key, label)| Change::Backfill(row(*key, label))));
             }
             Step::Complete(name) => {
-                self.push([Change::BaseComplete(self.snapshots[name].clone())]);
+                self.push([Change::BackfillComplete(self.snapshots[name].clone())]);
             }
             Step::Restart => {
                 self.streams.push(Default::default());
-                let succession =
-                    Succession { incarnation: self.incarnation(), ..Succession::default() };
-                self.record(Event::Incarnation(succession));
+                let incarnation_start = IncarnationStart {
+                    incarnation: self.incarnation(),
+                    ..IncarnationStart::default()
+                };
+                self.record(FeedEvent::Incarnation(incarnation_start));
             }
             Step::Horizon(names) => {
                 let open = names.iter().map(|name| self.snapshots[name].span());
-                self.record(Event::Horizon(Horizon::new(self.position(), open)));
+                self.record(FeedEvent::Horizon(Horizon::new(self.position(), open)));
             }
             Step::Cleanup(how) => match how.as_str() {
-                "off" => self.replica.set_cleanup(Cleanup::Off),
-                "on" => self.replica.set_cleanup(Cleanup::Automatic),
+                "off" => self.replica.set_cleanup(CleanupMode::Off),
+                "on" => self.replica.set_cleanup(CleanupMode::Automatic),
                 _ => self.replica.request_cleanup(),
             },
             Step::Settle => settle(&mut self.replica),
@@ -152,8 +155,8 @@ impl Stage {
                 transaction.rolled_back.add(savepoint..stamp.command);
             }
             Step::Commit => {
-                let Own { rolled_back, marks, .. } = self.own(writer);
-                self.record(Event::Commit(Commit { writer, rolled_back, marks }));
+                let OwnChanges { rolled_back, marks, .. } = self.own(writer);
+                self.record(FeedEvent::Commit(Commit { writer, rolled_back, marks }));
             }
             Step::Abort => _ = self.push([Change::Abort(writer)]),
             _ => unreachable!("it needs no writer"),
@@ -181,8 +184,8 @@ impl Stage {
                 .map(|(key, label)| format!("{key}={label}"))
                 .collect::<Vec<_>>()
                 .join(" "),
-            Err(Unproven::Behind) => "behind".into(),
-            Err(Unproven::Closed) => "closed".into(),
+            Err(CatchUpError::Behind) => "behind".into(),
+            Err(CatchUpError::Closed) => "closed".into(),
             Err(error) => error.to_string(),
         };
         Ok(format!("{} → {answer}", name.unwrap_or("now")))
@@ -217,19 +220,24 @@ impl Stage {
         Ok(Writer { incarnation: self.incarnation(), id })
     }
 
-    fn own(&mut self, writer: Writer) -> Own {
+    fn own(&mut self, writer: Writer) -> OwnChanges {
         let Transaction { command, rolled_back, mark, .. } =
             self.transactions.entry(writer).or_default();
-        Own { writer, command: *command, rolled_back: rolled_back.clone(), marks: marks(*mark) }
+        OwnChanges {
+            writer,
+            command: *command,
+            rolled_back: rolled_back.clone(),
+            marks: marks(*mark),
+        }
     }
 
-    fn running(&self, listed: Option<&str>, from: Option<&str>) -> Result<Option<Running>> {
+    fn running(&self, listed: Option<&str>, from: Option<&str>) -> Result<Option<RunningWriters>> {
         if listed.is_none() && from.is_none() {
             return Ok(None);
         }
         let writers = listed.into_iter().flat_map(|names| names.split(' '));
         let writers = writers.map(|name| self.writer(name)).collect::<Result<_>>()?;
-        Ok(Some(Running {
+        Ok(Some(RunningWriters {
             since: Position(0),
             from: self.writer(from.unwrap_or("t100"))?,
             writers,
@@ -250,7 +258,7 @@ impl Stage {
         Serial(stream.len() as u64)
     }
 
-    fn record(&mut self, event: Event) {
+    fn record(&mut self, event: FeedEvent) {
         self.feed.push(Arc::new(FeedRecord { position: Position(self.position().0 + 1), event }));
     }
 
@@ -275,7 +283,7 @@ impl Stage {
 
     fn send(&mut self, incarnation: Incarnation, after: usize, through: usize) {
         let changes = self.streams[incarnation.0 as usize - 1].0[after..through].to_vec();
-        self.log.push(Batch { incarnation, first: Serial(after as u64 + 1), changes });
+        self.log.push(ChangeBatch { incarnation, first: Serial(after as u64 + 1), changes });
         self.replica.apply(self.log.len() as u64, self.log.last().cloned());
     }
 

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use snapdex_query::{CalendarUnit, DateInterval, DateSteps};
+use snapdex_query::{CalendarUnit, DateBucketing, DateInterval};
 use snapdex_schema::FieldId;
 use snapdex_segment::{Doc, Numbers, bounds_of};
 
@@ -40,7 +40,7 @@ pub(super) struct DateRounding<'a> {
 }
 
 struct Calendar<'a> {
-    steps: &'a DateSteps,
+    steps: &'a DateBucketing,
     /// A cell has `2^shift` microseconds.
     shift: u32,
     /// The length of every step, if they all have the same.
@@ -58,7 +58,7 @@ struct Cell {
 }
 
 impl<'a> DateRounding<'a> {
-    pub fn new(steps: &'a DateSteps) -> Self {
+    pub fn new(steps: &'a DateBucketing) -> Self {
         DateRounding {
             calendar: Calendar::new(steps),
             cells: vec![Cell::EMPTY; INITIAL_CELLS],
@@ -272,7 +272,7 @@ impl Cell {
 }
 
 impl<'a> Calendar<'a> {
-    fn new(steps: &'a DateSteps) -> Self {
+    fn new(steps: &'a DateBucketing) -> Self {
         let (shortest_micros, usual_micros) = match steps.interval {
             DateInterval::Fixed(micros) | DateInterval::Clock(micros) => (micros, Some(micros)),
             DateInterval::Calendar(CalendarUnit::Day) => (23 * HOUR_MICROS, Some(24 * HOUR_MICROS)),
@@ -305,7 +305,7 @@ impl<'a> Calendar<'a> {
 
 /// Where the step changes from `first` to `last`, and the steps before and after. It is `None` if
 /// it changes more than once, as it may where the clock jumps.
-fn boundary_between(steps: &DateSteps, first: i64, last: i64) -> Option<(i64, [i64; 2])> {
+fn boundary_between(steps: &DateBucketing, first: i64, last: i64) -> Option<(i64, [i64; 2])> {
     let mut starts = [steps.floor(first); 2];
     let mut boundary = None;
     let mut date = first;
@@ -349,7 +349,7 @@ mod tests {
             minutes in prop::collection::vec(-2000..2000i64, 200),
         ) {
             let zone = TimeZone::get(zone).unwrap();
-            let steps = DateSteps { interval, zone, offset_micros: offset_minutes * MINUTE };
+            let steps = DateBucketing { interval, zone, offset_micros: offset_minutes * MINUTE };
             let calendar = Calendar::new(&steps);
             let mut resolved = 0;
             for date in minutes.iter().map(|minutes| CLOCKS_WENT_BACK + minutes * MINUTE) {

@@ -15,7 +15,9 @@ use std::hash::Hash;
 use std::hint::black_box;
 
 use foldhash::HashMap;
-use snapdex_query::{AggregationKind, CompositeSource, Nulls, Order, Scalar, Steps, Values};
+use snapdex_query::{
+    AggregationKind, CompositeSource, HistogramInterval, Nulls, Order, Scalar, ValuesSource,
+};
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
@@ -42,7 +44,7 @@ const NULL_NUMBER: i128 = i128::MIN;
 
 /// Where one value of a group's label comes from.
 pub(super) struct Source<'a> {
-    pub values: &'a Values,
+    pub values: &'a ValuesSource,
     pub descending: bool,
     /// Where rows with no value go, if they have a group of their own.
     pub nulls: Option<Nulls>,
@@ -63,7 +65,7 @@ pub(super) struct TermKeys {
 
 pub(super) struct NumberKeys<'a> {
     field: FieldType,
-    steps: Option<&'a Steps>,
+    steps: Option<&'a HistogramInterval>,
     /// Whether a step is labelled with its key, as in a `composite`, and not with its number.
     labels_by_key: bool,
     dates: Option<DateRounding<'a>>,
@@ -300,8 +302,8 @@ impl<'a> Source<'a> {
 
 impl<'a> Keys<'a> {
     fn new(
-        values: &Values,
-        steps: Option<&'a Steps>,
+        values: &ValuesSource,
+        steps: Option<&'a HistogramInterval>,
         labels_by_key: bool,
         context: Context,
     ) -> Self {
@@ -312,7 +314,7 @@ impl<'a> Keys<'a> {
             let ordinals = context.cache.global_ordinals(values.field, terms as usize);
             return Keys::Terms(TermKeys::new(values, ordinals));
         }
-        let dates = if let Some(Steps::Dates(dates)) = steps {
+        let dates = if let Some(HistogramInterval::Dates(dates)) = steps {
             Some(DateRounding::new(dates))
         } else {
             None
@@ -323,7 +325,7 @@ impl<'a> Keys<'a> {
 }
 
 impl TermKeys {
-    fn new(values: &Values, ordinals: OrdinalsHandle) -> Self {
+    fn new(values: &ValuesSource, ordinals: OrdinalsHandle) -> Self {
         let missing = match &values.missing {
             Some(Scalar::Text(text)) => ordinals.intern(text),
             _ => NULL_ORDINAL,
@@ -337,7 +339,7 @@ impl NumberKeys<'_> {
     /// does only for rows with no `buckets`, there is one key for each run of so many rows.
     pub fn read<'b>(
         &mut self,
-        values: &Values,
+        values: &ValuesSource,
         missing: Option<i128>,
         reader: &'b mut NumberKeyReader,
         block: Block<'b>,
@@ -374,7 +376,7 @@ impl NumberKeys<'_> {
         let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
             (_, Some(dates)) => dates.round(narrow, keys, |it| self.dictionary.key_of(it.into())),
-            (Some(&Steps::Numbers { interval, offset }), _) => {
+            (Some(&HistogramInterval::Numbers { interval, offset }), _) => {
                 // Steps that are too large or not finite are rare, and are left for the slow way.
                 self.round_numbers(narrow, keys, interval, offset);
                 if count_where(keys, |key| key == NO_KEY) > 0 {

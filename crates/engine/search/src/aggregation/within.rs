@@ -1,6 +1,6 @@
 //! Going into the groups that the gatherer has named, or counting just those.
 
-use snapdex_query::{Aggregation, AggregationKind, Terms, Values};
+use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
 use snapdex_schema::{FieldType, Result};
 
 use super::block::{Block, BucketOrdinal, Selection};
@@ -47,7 +47,7 @@ impl<'a> WithinCollector<'a> {
     fn find_candidates(&self, scan: &Scan) -> Result<Option<DocSet>> {
         /// Finding a term costs about as much as grouping this many rows.
         const ROWS_PER_TERM: u64 = 256;
-        let AggregationKind::Terms(Terms { values: Values { field, missing: None }, .. }) =
+        let AggregationKind::Terms(Terms { values: ValuesSource { field, missing: None }, .. }) =
             self.of.kind
         else {
             return Ok(None);

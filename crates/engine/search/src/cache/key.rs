@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
-use snapdex_query::{Nulls, Query, SortBy, SortKey, Values};
+use snapdex_query::{Nulls, Query, SortBy, SortKey, ValuesSource};
 use snapdex_schema::FieldId;
 
 /// A hash of what a query matches. Queries with the same one share their counts.
@@ -94,7 +94,7 @@ impl CacheKey {
         sort.len().hash(self);
         for SortKey { by, descending, nulls, format: _ } in sort {
             (std::mem::discriminant(by), descending, *nulls == Nulls::First).hash(self);
-            if let SortBy::Field { values: Values { field, missing }, largest } = by {
+            if let SortBy::Field { values: ValuesSource { field, missing }, largest } = by {
                 (field, missing, largest).hash(self);
             }
         }

@@ -10,7 +10,7 @@
 //! which its words cannot give back, is kept a second time.
 //!
 //! The checksum covers the whole file and is verified on opening, so reads after that need not
-//! return errors. Whoever reads a segment asks afterwards whether it [is still sound](are_sound).
+//! return errors. Whoever reads a segment asks afterwards whether it [is still sound](are_intact).
 
 pub(crate) mod key_table;
 pub(crate) mod layout;
@@ -98,7 +98,7 @@ impl Segment {
 
     /// Verifies the checksum again, unless the segment is already known not to be sound.
     pub fn verify(&self) -> Result<(), SegmentError> {
-        if !are_sound([self]) {
+        if !are_intact([self]) {
             return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
         }
         checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.condemn())
@@ -266,7 +266,7 @@ impl Segment {
 
 /// Whether none of the segments has been written to or condemned, so that what has been read from
 /// them so far may be used. It costs about one system call.
-pub fn are_sound<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
+pub fn are_intact<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
     let look = Look::now();
     segments.into_iter().all(|segment| segment.tripwire.holds(look))
 }

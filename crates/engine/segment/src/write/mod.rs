@@ -38,7 +38,7 @@ use crate::segment::Segment;
 use crate::segment::layout::{FieldLayout, Layout};
 
 /// Writes the segments of one shard, and keeps what it learns from one for the next.
-pub struct Scribe {
+pub struct SegmentWriter {
     mapping: Arc<Mapping>,
     codecs: Codecs,
 }
@@ -52,21 +52,21 @@ struct Plan<'a> {
     order: &'a Order,
 }
 
-/// [Writes](Scribe::write) a segment by itself, and [makes its tables](Segment::make_tables).
+/// [Writes](SegmentWriter::write) a segment by itself, and [makes its tables](Segment::make_tables).
 pub fn write(
     path: &Path,
     mapping: &Arc<Mapping>,
     inputs: &[Part],
     keep: impl Fn(usize, Doc) -> bool,
 ) -> Result<(Segment, DocMap), SegmentError> {
-    let written = Scribe::new(mapping.clone()).write(path, inputs, keep);
+    let written = SegmentWriter::new(mapping.clone()).write(path, inputs, keep);
     written.inspect(|(segment, _)| segment.make_tables())
 }
 
-impl Scribe {
+impl SegmentWriter {
     /// One that has learnt nothing yet.
     pub fn new(mapping: Arc<Mapping>) -> Self {
-        Scribe { mapping, codecs: Codecs::default() }
+        SegmentWriter { mapping, codecs: Codecs::default() }
     }
 
     /// Writes one segment with the docs that `keep(input number, doc)` accepts, in the order of the
@@ -80,7 +80,7 @@ impl Scribe {
         inputs: &[Part],
         keep: impl Fn(usize, Doc) -> bool,
     ) -> Result<(Segment, DocMap), SegmentError> {
-        let Scribe { mapping, codecs } = self;
+        let SegmentWriter { mapping, codecs } = self;
         // Damage that was copied would be hidden for good behind the new file's checksum.
         let verify_inputs =
             || inputs.iter().filter_map(Part::segment).try_for_each(Segment::verify);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use snapdex_schema::{FieldId, IndexSort, Key, Mapping, Row, Value};
-use snapdex_segment::{Doc, Part, Scribe, Segment, double_to_number, number_to_double, write};
+use snapdex_segment::{
+    Doc, Part, Segment, SegmentWriter, double_to_number, number_to_double, write,
+};
 
 use crate::model::{check, compare};
 use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
@@ -103,10 +105,10 @@ fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
 fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
     let mapping = plain_mapping();
     let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
-    let scribe = Scribe::new(mapping.clone());
+    let scribe = SegmentWriter::new(mapping.clone());
     let dir = tempfile::tempdir().unwrap();
     let row = |id, text: &str| Row { key: Key::Int(id), values: vec![Value::Text(text.repeat(9))] };
-    let write = |scribe: &Scribe, inputs: &[Part]| {
+    let write = |scribe: &SegmentWriter, inputs: &[Part]| {
         Arc::new(scribe.write(&dir.path().join("segment"), inputs, |_, _| true).unwrap().0)
     };
     let mut sealed = Vec::new();
@@ -118,7 +120,7 @@ fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
         rows.extend(ids.map(|id| row(id, text)));
         let tail = [tail_of(&mapping, &rows[first..])];
         let kept = write(&scribe, &tail);
-        let afresh = write(&Scribe::new(mapping.clone()), &tail);
+        let afresh = write(&SegmentWriter::new(mapping.clone()), &tail);
         assert!(kept.size_bytes() <= afresh.size_bytes() * 11 / 10);
         sealed.push(Part::Segment(kept));
         let merged = Part::Segment(write(&scribe, &sealed));

@@ -17,7 +17,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::BaseSender;
+use snapdex_link::BackfillSender;
 use snapdex_mvcc::Generation;
 use snapdex_rows::{Command, Position, Result, Rows, Snapshot, SqlState, Table, Version, View};
 use snapdex_schema::IndexDefinition;
@@ -77,7 +77,7 @@ impl Build {
         let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
         let same_since = table.last_written().min(base.position());
         claim.send_base(View::committed(table, &base), table.live_rows(), notices).await?;
-        claim.capture.index.complete_base(&leader.sign(base.position(), None)).await?;
+        claim.capture.index.complete_backfill(&leader.sign(base.position(), None)).await?;
         Ok(Build { claim, command, base, same_since })
     }
 
@@ -102,7 +102,7 @@ impl Claim {
             let sent = sent.clone();
             senders.spawn(async move {
                 let next_piece = || pieces.lock().next();
-                let mut sender = capture.index.base();
+                let mut sender = capture.index.backfill_sender();
                 while let Some(piece) = next_piece() {
                     sender = send_piece(sender, &capture, piece, &sent).await?;
                 }
@@ -130,11 +130,11 @@ impl Drop for Claim {
 
 /// Encodes the rows of `piece` on a scan thread, and queues them from here, a part at a time.
 async fn send_piece(
-    mut sender: BaseSender,
+    mut sender: BackfillSender,
     capture: &Arc<Capture>,
     piece: Rows,
     sent: &AtomicUsize,
-) -> Result<BaseSender> {
+) -> Result<BackfillSender> {
     let mut rest = Some(piece);
     while let Some(mut rows) = rest {
         let permit = SCAN_THREADS.acquire().await;

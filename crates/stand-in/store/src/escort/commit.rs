@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use snapdex_link::Presence;
+use snapdex_link::BatchGuard;
 use snapdex_mvcc::Commit;
 use snapdex_protocol::latency::CommitStage;
 use snapdex_rows::{Result, SqlState, Transaction};
@@ -46,7 +46,7 @@ const CHECK_AFTER: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Handoff {
     ready: Option<Ready>,
-    queued: Option<(Presence, Instant)>,
+    queued: Option<(BatchGuard, Instant)>,
 }
 
 /// A commit that waits only for its shards.

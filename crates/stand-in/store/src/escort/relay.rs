@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use snapdex_link as link;
-use snapdex_mvcc::{Command, Generation, Own};
+use snapdex_mvcc::{Command, Generation, OwnChanges};
 use snapdex_rows::{Change, ChangeKind, Result, Savepoint, TableId, Transaction};
 
 use crate::leader::{Capture, Leader};
@@ -63,12 +63,12 @@ impl Relay {
     }
 
     /// The transaction's view of itself, once it has caught up.
-    pub fn own(&self, transaction: &Transaction) -> Option<Own> {
+    pub fn own(&self, transaction: &Transaction) -> Option<OwnChanges> {
         self.link.own(Command(transaction.last_change()?.0 + 1))
     }
 
     /// All that was sent, to be made durable.
-    pub fn preparation(&self) -> link::Preparation {
+    pub fn preparation(&self) -> link::PendingCommit {
         self.link.preparation()
     }
 
@@ -79,7 +79,7 @@ impl Relay {
 
     /// Leaves the outcome to the feed.
     pub fn hand_over(self) {
-        self.link.hand_over();
+        self.link.disarm_abort();
     }
 
     fn sent(&self, capture: &Capture) -> usize {

@@ -11,7 +11,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use snapdex_link::Leases;
+use snapdex_link::HorizonLeases;
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
@@ -27,7 +27,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// What the leader knows of the horizon, beyond the log.
 pub struct Holders {
     network: Network,
-    leases: Leases,
+    leases: HorizonLeases,
     /// The oldest that held back the last horizon.
     oldest: Mutex<Option<OpenSnapshot>>,
     /// Held from working out a horizon until it is applied, so that each starts from the last.
@@ -43,8 +43,11 @@ pub struct Horizons<'a> {
 
 impl Holders {
     pub fn inherit(network: &Network, state: &State) -> Holders {
-        let leases =
-            Leases::inherit(&network.nodes(), state.cleanup().horizon.position(), Instant::now());
+        let leases = HorizonLeases::inherit(
+            &network.nodes(),
+            state.cleanup().horizon.position(),
+            Instant::now(),
+        );
         let (oldest, advancing) = Default::default();
         Holders { network: network.clone(), leases, oldest, advancing }
     }

@@ -19,8 +19,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{Deadlines, Link, Token};
-use snapdex_mvcc::{self as mvcc, Generation, Own, Position, Signature, Succession};
+use snapdex_link::{Link, PinDeadlines, Token};
+use snapdex_mvcc::{
+    self as mvcc, Generation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
+};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
@@ -47,8 +49,8 @@ pub struct Leader {
     pub exports: Mutex<HashMap<Token, Export>>,
     replica: Replica,
     term: u64,
-    signature: Signature,
-    deadlines: Deadlines,
+    nonce: IncarnationNonce,
+    deadlines: PinDeadlines,
     holders: Holders,
     last_writer: AtomicU64,
     ended: CancellationToken,
@@ -58,7 +60,7 @@ pub struct Leader {
 #[derive(Clone)]
 pub struct Export {
     pub snapshot: Snapshot,
-    pub own: Option<Own>,
+    pub own: Option<OwnChanges>,
     /// The indexes that the transaction has made, and nobody else knows of yet.
     pub own_indexes: Vec<CatalogueEntry>,
     /// Those that it has dropped, and everybody else still has.
@@ -74,7 +76,7 @@ impl Leader {
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, Deposed> {
         queue::log(&replica, term, &[Operation::Incarnation { random: rand::random() }]).await?;
-        let Succession { incarnation, signature, .. } = replica.state.succession();
+        let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
         // Had we been deposed since our entry, what we have just read might be another's.
@@ -91,7 +93,7 @@ impl Leader {
             deadlines: pins::restart_clocks(&replica.state),
             replica,
             term,
-            signature,
+            nonce,
             last_writer: AtomicU64::new(0),
             ended: CancellationToken::new(),
         };
@@ -177,9 +179,9 @@ impl Leader {
     }
 
     /// The snapshot at `position`, as the nodes hear of it.
-    pub fn sign(&self, position: rows::Position, own: Option<Own>) -> mvcc::Snapshot {
+    pub fn sign(&self, position: rows::Position, own: Option<OwnChanges>) -> mvcc::Snapshot {
         let position = Position(position.0);
-        mvcc::Snapshot { position, running: None, own, signature: self.signature }
+        mvcc::Snapshot { position, running: None, own, nonce: self.nonce }
     }
 
     /// Leave to search at the present.
@@ -209,7 +211,7 @@ impl Leader {
         keep_alive: Duration,
     ) -> Result<(Snapshot, SearchSnapshot), DatabaseError> {
         self.confirm().await?;
-        let token = Token::parse(token).ok_or_else(Token::refusal)?;
+        let token = Token::parse(token).ok_or_else(Token::not_open_error)?;
         let export = self.exports.lock().get(&token).cloned();
         let (Export { snapshot, own, own_indexes, own_drops }, pinned_index) = match export {
             Some(export) => (export, None),

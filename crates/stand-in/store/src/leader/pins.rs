@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use snapdex_link::{Deadlines, Token};
+use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::DatabaseError;
@@ -19,15 +19,15 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The pins, as the leader changes them.
 pub struct Pins<'a> {
-    pub deadlines: &'a Deadlines,
+    pub deadlines: &'a PinDeadlines,
     pub state: &'a State,
     pub queue: &'a Queue,
 }
 
 /// Starts every logged pin's clock afresh. From then on, a pin that is in the state and has no
 /// deadline is on its way out.
-pub fn restart_clocks(state: &State) -> Deadlines {
-    let deadlines = Deadlines::default();
+pub fn restart_clocks(state: &State) -> PinDeadlines {
+    let deadlines = PinDeadlines::default();
     state
         .pins
         .lock()
@@ -50,10 +50,10 @@ impl Pins<'_> {
     /// The pin, if it is open. It is then kept for at least `keep_alive` longer.
     pub async fn find(&self, token: Token, keep_alive: Duration) -> Result<Pin, DatabaseError> {
         let is_open = self.deadlines.extend(token, keep_alive)?;
-        let pin = self.state.pins.lock().get(&token).cloned().ok_or_else(Token::refusal)?;
+        let pin = self.state.pins.lock().get(&token).cloned().ok_or_else(Token::not_open_error)?;
         if !is_open {
             self.queue.push(Operation::Unpin(vec![token])).await?;
-            return Err(Token::refusal().into());
+            return Err(Token::not_open_error().into());
         }
         if keep_alive > pin.details.keep_alive {
             self.queue.push(Operation::Prolong { token, keep_alive }).await?;

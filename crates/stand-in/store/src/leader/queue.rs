@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use snapdex_link::{Gathering, Presence};
+use snapdex_link::{BatchGuard, Batcher};
 use snapdex_protocol::latency::CommitStage;
 use tokio::sync::oneshot;
 
@@ -28,11 +28,11 @@ pub type Receipt = oneshot::Sender<()>;
 pub struct Deposed;
 
 /// Operations on their way to the log.
-pub struct Queue(Gathering<(Operation, Receipt)>);
+pub struct Queue(Batcher<(Operation, Receipt)>);
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue(Gathering::new(LONGEST_WAIT, CommitStage::LogQueue))
+        Queue(Batcher::new(LONGEST_WAIT, CommitStage::LogQueue))
     }
 
     /// Queues `operation` at once. The future resolves when this store has applied it.
@@ -46,7 +46,7 @@ impl Queue {
     }
 
     /// Queues `operation` for a caller that has the other end of `receipt`.
-    pub fn push_with(&self, operation: Operation, receipt: Receipt) -> Presence {
+    pub fn push_with(&self, operation: Operation, receipt: Receipt) -> BatchGuard {
         self.0.push((operation, receipt))
     }
 

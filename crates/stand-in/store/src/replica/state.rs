@@ -13,9 +13,10 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage, Token, Trim};
+use snapdex_link::{Feed, FeedImage, FeedTrim, Token};
 use snapdex_mvcc::{
-    Commit, Event, FeedRecord, Horizon, Incarnation, Position, Signature, Succession,
+    Commit, FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationNonce, IncarnationStart,
+    Position,
 };
 use snapdex_rows::{self as rows, Census, Checkpoint, Database, PendingCommit, Record, Snapshot};
 use tokio::sync::watch;
@@ -66,7 +67,7 @@ pub enum Operation {
         keep_alive: Duration,
     },
     Unpin(Vec<Token>),
-    TrimFeed(Trim),
+    TrimFeed(FeedTrim),
     /// Tells the index, through the feed, which snapshots it may still be asked about.
     Horizon(Arc<Horizon>),
     SetCleanup {
@@ -120,7 +121,7 @@ pub struct State {
     pub pins: Mutex<BTreeMap<Token, Pin>>,
     last_pin: Mutex<u64>,
     cleanup: Mutex<CleanupState>,
-    succession: Mutex<Succession>,
+    incarnation_start: Mutex<IncarnationStart>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     reservations: Mutex<Reservations>,
     /// The rows of each reserved commit, in the same order, as far as this store has written them.
@@ -151,7 +152,7 @@ pub struct Thawed {
 #[derive(Serialize, Deserialize)]
 struct Rest {
     log_index: u64,
-    succession: Succession,
+    incarnation_start: IncarnationStart,
     feed: FeedImage,
     pins: Vec<(Token, rows::Position, PinDetails)>,
     last_pin: u64,
@@ -181,8 +182,8 @@ impl State {
     }
 
     /// How the last incarnation began.
-    pub fn succession(&self) -> Succession {
-        *self.succession.lock()
+    pub fn incarnation_start(&self) -> IncarnationStart {
+        *self.incarnation_start.lock()
     }
 
     pub fn cleanup(&self) -> CleanupState {
@@ -308,29 +309,29 @@ impl State {
             };
             while let Some(reserved) = reservations.pop_through(due_through(head)) {
                 head = reserved.position;
-                let event = reserved.for_feed.map(Event::Commit);
+                let event = reserved.for_feed.map(FeedEvent::Commit);
                 records.extend(event.map(|event| FeedRecord { position: head, event }));
                 actions.push(Action::PublishLargeCommit { writer: reserved.writer });
             }
 
             let next = Position(head.0 + 1);
-            let mut take_position = |event: Option<Event>| {
+            let mut take_position = |event: Option<FeedEvent>| {
                 head = next;
                 records.extend(event.map(|event| FeedRecord { position: next, event }));
             };
             actions.push(match operation {
                 Operation::Commit { writer, last_piece, for_feed } => {
-                    take_position(for_feed.map(Event::Commit));
+                    take_position(for_feed.map(FeedEvent::Commit));
                     Action::Commit { writer, last_piece }
                 }
                 Operation::Incarnation { random } => {
-                    let succession = self.succeed(Signature { since: next, random });
-                    take_position(Some(Event::Incarnation(succession)));
+                    let incarnation_start = self.succeed(IncarnationNonce { since: next, random });
+                    take_position(Some(FeedEvent::Incarnation(incarnation_start)));
                     Action::Perform(operation)
                 }
                 Operation::Horizon(ref horizon) => {
                     self.cleanup.lock().horizon = horizon.clone();
-                    take_position(Some(Event::Horizon(Horizon::clone(horizon))));
+                    take_position(Some(FeedEvent::Horizon(Horizon::clone(horizon))));
                     Action::Perform(operation)
                 }
                 Operation::CommitLater { writer, last_piece, for_feed, gap } => {
@@ -341,7 +342,8 @@ impl State {
                 _ => Action::Perform(operation),
             });
         }
-        if let Some(last) = records.iter().rfind(|record| matches!(record.event, Event::Commit(_)))
+        if let Some(last) =
+            records.iter().rfind(|record| matches!(record.event, FeedEvent::Commit(_)))
         {
             self.cleanup.lock().last_change = last.position;
         }
@@ -349,10 +351,10 @@ impl State {
         actions
     }
 
-    fn succeed(&self, signature: Signature) -> Succession {
-        let mut last = self.succession.lock();
+    fn succeed(&self, nonce: IncarnationNonce) -> IncarnationStart {
+        let mut last = self.incarnation_start.lock();
         let incarnation = Incarnation(last.incarnation.0 + 1);
-        *last = Succession { incarnation, signature, follows: last.signature };
+        *last = IncarnationStart { incarnation, nonce, follows: last.nonce };
         *last
     }
 
@@ -401,7 +403,7 @@ impl State {
             |(token, pin): (&Token, &Pin)| (*token, pin.snapshot.position(), pin.details.clone());
         let rest = Rest {
             log_index: self.log_index(),
-            succession: self.succession(),
+            incarnation_start: self.incarnation_start(),
             feed: self.feed.image(),
             pins: pins.iter().map(save).collect(),
             last_pin: *self.last_pin.lock(),
@@ -439,7 +441,7 @@ impl State {
         *self.last_pin.lock() = rest.last_pin;
         *self.cleanup.lock() = rest.cleanup;
         *self.staged.lock() = staged;
-        *self.succession.lock() = rest.succession;
+        *self.incarnation_start.lock() = rest.incarnation_start;
         self.feed.restore(rest.feed);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
         self.applied.send_replace(rest.log_index);

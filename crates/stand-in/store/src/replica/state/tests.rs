@@ -64,7 +64,7 @@ fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
     assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
     assert_eq!(count(&state, &state.pins.lock()[&token].snapshot), 0);
     assert_eq!((state.feed.head().0, state.database().position().0), (2, 2));
-    assert_eq!((state.succession().incarnation, state.log_index()), (Incarnation(1), 3));
+    assert_eq!((state.incarnation_start().incarnation, state.log_index()), (Incarnation(1), 3));
 }
 
 #[test]

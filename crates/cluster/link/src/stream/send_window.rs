@@ -25,16 +25,16 @@ use bytes::Bytes;
 use snapdex_mvcc::{Incarnation, Serial};
 use snapdex_protocol::to_node::AppliedSerial;
 
-use super::Run;
+use super::EncodedChanges;
 
 /// More would make batches smaller, and each costs every replica an entry in its log.
 const MAX_BATCHES: usize = 4;
 
 /// The sending end of one incarnation's stream to one shard.
-pub struct Window {
+pub struct SendWindow {
     incarnation: Incarnation,
     capacity_bytes: usize,
-    batches: VecDeque<Made>,
+    batches: VecDeque<EncodedBatch>,
     /// How many of `batches`, from the front, are in flight.
     in_flight: usize,
     /// The last change put in a batch.
@@ -42,12 +42,12 @@ pub struct Window {
     /// `None` until the shard has said that it has nothing of this incarnation.
     durable: Option<Serial>,
     /// The durable batches just before `batches`, oldest first.
-    retained: VecDeque<Made>,
+    retained: VecDeque<EncodedBatch>,
     retained_bytes: usize,
     max_retained_bytes: usize,
 }
 
-struct Made {
+struct EncodedBatch {
     encoded: Bytes,
     follows: Serial,
     last: Serial,
@@ -55,7 +55,7 @@ struct Made {
 
 /// What the answer to one sending of one batch is judged by.
 #[derive(Clone, Copy, Debug)]
-pub struct Receipt {
+pub struct SentBatch {
     /// The batch's last change.
     last: Serial,
     /// The least that the shard can truthfully answer.
@@ -64,11 +64,11 @@ pub struct Receipt {
 
 /// What an answer means for the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum AckOutcome {
     /// The batch is durable.
     Durable,
     /// It overtook an earlier batch, or that one was lost, even after it was durable. Ignore the answers
-    /// to all batches in flight, and call [`Window::rewind`].
+    /// to all batches in flight, and call [`SendWindow::rewind`].
     Gap,
     /// The shard has heard from a later incarnation.
     Fenced,
@@ -76,12 +76,12 @@ pub enum Verdict {
     Lost,
 }
 
-impl Window {
+impl SendWindow {
     /// The first batch is empty, and goes alone, to learn that the shard is at 0. A restored
     /// database uses an incarnation twice, and its changes would be skipped as repeats of those
     /// that it forgot.
-    pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> Window {
-        let mut window = Window {
+    pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> SendWindow {
+        let mut window = SendWindow {
             incarnation,
             capacity_bytes,
             batches: VecDeque::new(),
@@ -92,13 +92,13 @@ impl Window {
             retained_bytes: 0,
             max_retained_bytes: 0,
         };
-        window.add(Run::default());
+        window.add(EncodedChanges::default());
         window
     }
 
     /// The same window, which retains up to this much of its durable batches.
-    pub fn retaining(self, max_retained_bytes: usize) -> Window {
-        Window { max_retained_bytes, ..self }
+    pub fn retaining(self, max_retained_bytes: usize) -> SendWindow {
+        SendWindow { max_retained_bytes, ..self }
     }
 
     /// Drops the retained batches up to `everywhere`, which every replica has, and any beyond the limit.
@@ -113,7 +113,7 @@ impl Window {
     /// Makes sure that a batch is on its way, so that its answer shows where the shard stands.
     pub fn probe(&mut self) {
         if self.batches.is_empty() {
-            self.add(Run::default());
+            self.add(EncodedChanges::default());
         }
     }
 
@@ -129,20 +129,20 @@ impl Window {
     }
 
     /// Makes a batch of the stream's next changes.
-    pub fn add(&mut self, run: Run) {
+    pub fn add(&mut self, run: EncodedChanges) {
         let follows = self.last;
         self.last.0 += run.changes();
         let encoded = run.to_batch(self.incarnation, Serial(follows.0 + 1));
-        self.batches.push_back(Made { encoded, follows, last: self.last });
+        self.batches.push_back(EncodedBatch { encoded, follows, last: self.last });
     }
 
     /// The next batch to send to the shard's leader, if there is one.
-    pub fn send(&mut self) -> Option<(Bytes, Receipt)> {
-        let (Made { encoded, follows, last }, durable) =
+    pub fn send(&mut self) -> Option<(Bytes, SentBatch)> {
+        let (EncodedBatch { encoded, follows, last }, durable) =
             (self.batches.get(self.in_flight)?, self.durable());
         self.in_flight += 1;
         let least = if *follows <= durable { *last } else { durable };
-        Some((encoded.clone(), Receipt { last: *last, least }))
+        Some((encoded.clone(), SentBatch { last: *last, least }))
     }
 
     /// Gives up on the batches in flight, so that they are sent again.
@@ -151,14 +151,14 @@ impl Window {
     }
 
     /// Takes in a leader's answer, however late it is.
-    pub fn answered(&mut self, receipt: Receipt, applied: AppliedSerial) -> Verdict {
+    pub fn answered(&mut self, sent: SentBatch, applied: AppliedSerial) -> AckOutcome {
         if applied.incarnation > self.incarnation {
-            return Verdict::Fenced;
+            return AckOutcome::Fenced;
         }
         if applied.incarnation < self.incarnation || applied.serial > self.last {
-            return Verdict::Lost;
+            return AckOutcome::Lost;
         }
-        if applied.serial < receipt.least {
+        if applied.serial < sent.least {
             return self.go_back_to(applied.serial);
         }
         self.durable = self.durable.max(Some(applied.serial));
@@ -168,21 +168,21 @@ impl Window {
             self.retained.push_back(batch);
         }
         self.release(Serial(0));
-        if self.durable() >= receipt.last { Verdict::Durable } else { Verdict::Gap }
+        if self.durable() >= sent.last { AckOutcome::Durable } else { AckOutcome::Gap }
     }
 
     /// Takes back what was durable after `serial`, if all of that is still retained.
-    fn go_back_to(&mut self, serial: Serial) -> Verdict {
+    fn go_back_to(&mut self, serial: Serial) -> AckOutcome {
         let is_retained = self.retained.front().is_some_and(|oldest| oldest.follows <= serial);
         if !is_retained || serial >= self.durable() {
-            return Verdict::Lost;
+            return AckOutcome::Lost;
         }
         while let Some(batch) = self.retained.pop_back_if(|batch| batch.last > serial) {
             self.retained_bytes -= batch.encoded.len();
             self.batches.push_front(batch);
         }
         self.durable = Some(serial);
-        Verdict::Gap
+        AckOutcome::Gap
     }
 }
 
@@ -198,16 +198,16 @@ mod tests {
         AppliedSerial { incarnation: INCARNATION, serial: Serial(serial) }
     }
 
-    fn sent(window: &mut Window) -> Vec<Receipt> {
+    fn sent(window: &mut SendWindow) -> Vec<SentBatch> {
         std::iter::from_fn(|| Some(window.send()?.1)).collect()
     }
 
     /// A window that is full of batches of one change each.
-    fn filled() -> Window {
-        let mut window = Window::new(INCARNATION, 1 << 20);
+    fn filled() -> SendWindow {
+        let mut window = SendWindow::new(INCARNATION, 1 << 20);
         assert!(!window.has_room(), "the first batch goes alone");
         let first = sent(&mut window)[0];
-        assert_eq!(window.answered(first, at(0)), Verdict::Durable);
+        assert_eq!(window.answered(first, at(0)), AckOutcome::Durable);
         while window.has_room() {
             window.add([Change::Abort(Writer { incarnation: INCARNATION, id: 1 })].into());
         }
@@ -219,18 +219,19 @@ mod tests {
         let mut window = filled();
         let receipts = sent(&mut window);
         assert_eq!(receipts.len(), MAX_BATCHES);
-        assert_eq!(window.answered(receipts[1], at(0)), Verdict::Gap);
-        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        assert_eq!(window.answered(receipts[1], at(0)), AckOutcome::Gap);
+        assert_eq!(window.answered(receipts[0], at(1)), AckOutcome::Durable);
         window.rewind();
-        assert!(sent(&mut window).iter().map(|receipt| receipt.last.0).eq(2..=MAX_BATCHES as u64));
+        assert!(sent(&mut window).iter().map(|sent| sent.last.0).eq(2..=MAX_BATCHES as u64));
     }
 
     #[test]
     fn a_batch_is_sent_again_unchanged_whatever_was_added_behind_it() {
         let mut window = filled();
-        let batches = |window: &mut Window| Vec::from_iter(std::iter::from_fn(|| window.send()));
+        let batches =
+            |window: &mut SendWindow| Vec::from_iter(std::iter::from_fn(|| window.send()));
         let first = batches(&mut window);
-        assert_eq!(window.answered(first[0].1, at(1)), Verdict::Durable);
+        assert_eq!(window.answered(first[0].1, at(1)), AckOutcome::Durable);
         window.add([Change::Abort(Writer { incarnation: INCARNATION, id: 2 })].into());
         window.rewind();
         let again = batches(&mut window);
@@ -242,25 +243,27 @@ mod tests {
     fn a_later_answer_stands_for_those_before_it() {
         let mut window = filled();
         let receipts = sent(&mut window);
-        assert_eq!(window.answered(receipts[2], at(3)), Verdict::Durable);
-        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        assert_eq!(window.answered(receipts[2], at(3)), AckOutcome::Durable);
+        assert_eq!(window.answered(receipts[0], at(1)), AckOutcome::Durable);
         assert_eq!(window.durable(), Serial(3));
         assert!(window.has_room() && sent(&mut window).is_empty());
     }
 
     #[test]
     fn a_shard_that_goes_back_is_sent_what_is_retained_unless_that_is_too_little() {
-        for (everywhere, limit_bytes, verdict) in
-            [(1, 1 << 20, Verdict::Gap), (2, 1 << 20, Verdict::Lost), (0, 10, Verdict::Lost)]
-        {
+        for (everywhere, limit_bytes, verdict) in [
+            (1, 1 << 20, AckOutcome::Gap),
+            (2, 1 << 20, AckOutcome::Lost),
+            (0, 10, AckOutcome::Lost),
+        ] {
             let mut window = filled().retaining(limit_bytes);
             let first: Vec<_> = std::iter::from_fn(|| window.send()).collect();
-            assert_eq!(window.answered(first[3].1, at(4)), Verdict::Durable);
+            assert_eq!(window.answered(first[3].1, at(4)), AckOutcome::Durable);
             window.release(Serial(everywhere));
             window.probe();
             let probe = sent(&mut window)[0];
             assert_eq!(window.answered(probe, at(1)), verdict);
-            if verdict == Verdict::Gap {
+            if verdict == AckOutcome::Gap {
                 assert_eq!(window.durable(), Serial(1));
                 window.rewind();
                 assert!(first[1..].iter().all(|first| first.0 == window.send().unwrap().0));
@@ -272,15 +275,15 @@ mod tests {
     fn a_shard_that_has_less_than_it_confirmed_or_more_than_it_was_sent_is_lost() {
         let mut window = filled();
         let receipts = sent(&mut window);
-        assert_eq!(window.answered(receipts[0], at(0)), Verdict::Lost);
-        assert_eq!(window.answered(receipts[0], at(MAX_BATCHES as u64 + 1)), Verdict::Lost);
-        assert_eq!(window.answered(receipts[0], at(1)), Verdict::Durable);
+        assert_eq!(window.answered(receipts[0], at(0)), AckOutcome::Lost);
+        assert_eq!(window.answered(receipts[0], at(MAX_BATCHES as u64 + 1)), AckOutcome::Lost);
+        assert_eq!(window.answered(receipts[0], at(1)), AckOutcome::Durable);
         window.rewind();
         let last = sent(&mut window).pop().unwrap();
-        assert_eq!(window.answered(last, at(0)), Verdict::Lost);
+        assert_eq!(window.answered(last, at(0)), AckOutcome::Lost);
 
-        let mut restored = Window::new(INCARNATION, 1 << 20);
+        let mut restored = SendWindow::new(INCARNATION, 1 << 20);
         let first = sent(&mut restored)[0];
-        assert_eq!(restored.answered(first, at(7)), Verdict::Lost);
+        assert_eq!(restored.answered(first, at(7)), AckOutcome::Lost);
     }
 }

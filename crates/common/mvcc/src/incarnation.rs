@@ -16,7 +16,7 @@ use crate::{Incarnation, Position};
 
 /// What no other incarnation has, even one with the same number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature {
+pub struct IncarnationNonce {
     /// The position of the incarnation's record.
     pub since: Position,
     /// Drawn as it began.
@@ -25,11 +25,11 @@ pub struct Signature {
 
 /// The beginning of an incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Succession {
+pub struct IncarnationStart {
     /// Its number.
     pub incarnation: Incarnation,
     /// Its signature.
-    pub signature: Signature,
+    pub nonce: IncarnationNonce,
     /// That of the incarnation before it.
-    pub follows: Signature,
+    pub follows: IncarnationNonce,
 }

@@ -20,19 +20,19 @@ const MAX_TEXT_BYTES: usize = 8 << 10;
 
 /// The aggregations of recent bodies. It starts afresh when it is full.
 #[derive(Default)]
-pub struct Memo(RwLock<HashMap<Box<str>, Arc<Known>>>);
+pub struct AggregationParseCache(RwLock<HashMap<Box<str>, Arc<CachedAggregations>>>);
 
 /// The `aggs` of a body.
 #[derive(Debug)]
-pub(crate) struct Known {
+pub(crate) struct CachedAggregations {
     pub text: Box<RawValue>,
     pub tree: Value,
-    bound: Mutex<Option<Arc<Bound>>>,
+    bound: Mutex<Option<Arc<BoundAggregations>>>,
 }
 
 /// Aggregations, and all that went into reading them.
 #[derive(Debug)]
-pub(crate) struct Bound {
+pub(crate) struct BoundAggregations {
     pub mapping: Mapping,
     pub typed_keys: bool,
     /// What they use of the request's allowance.
@@ -40,7 +40,7 @@ pub(crate) struct Bound {
     pub aggregations: Arc<[Aggregation]>,
 }
 
-impl Memo {
+impl AggregationParseCache {
     /// As [`Body::parse`].
     pub fn parse(&self, text: &str) -> Result<Body> {
         self.parse_if_usual(text).map_or_else(|| Body::parse(text), Ok)
@@ -56,7 +56,7 @@ impl Memo {
         Some(Body { members, known })
     }
 
-    fn find(&self, aggs: &RawValue) -> Option<Arc<Known>> {
+    fn find(&self, aggs: &RawValue) -> Option<Arc<CachedAggregations>> {
         let text = aggs.get();
         if let Some(known) = self.0.read().get(text) {
             return Some(known.clone());
@@ -66,7 +66,8 @@ impl Memo {
             return None;
         }
         let tree = read_member(text).filter(Value::is_object)?;
-        let known = Arc::new(Known { text: aggs.to_owned(), tree, bound: Mutex::default() });
+        let known =
+            Arc::new(CachedAggregations { text: aggs.to_owned(), tree, bound: Mutex::default() });
         let mut entries = self.0.write();
         if entries.len() >= MAX_ENTRIES {
             entries.clear();
@@ -76,19 +77,19 @@ impl Memo {
     }
 }
 
-impl Known {
-    pub fn bound_to(&self, mapping: &Mapping, typed_keys: bool) -> Option<Arc<Bound>> {
+impl CachedAggregations {
+    pub fn bound_to(&self, mapping: &Mapping, typed_keys: bool) -> Option<Arc<BoundAggregations>> {
         let bound = self.bound.lock().clone()?;
         (bound.typed_keys == typed_keys && bound.mapping == *mapping).then_some(bound)
     }
 
-    pub fn keep(&self, bound: Bound) {
+    pub fn keep(&self, bound: BoundAggregations) {
         *self.bound.lock() = Some(Arc::new(bound));
     }
 }
 
-impl PartialEq for Known {
-    fn eq(&self, other: &Known) -> bool {
+impl PartialEq for CachedAggregations {
+    fn eq(&self, other: &CachedAggregations) -> bool {
         self.tree == other.tree
     }
 }

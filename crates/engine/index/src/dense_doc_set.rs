@@ -8,17 +8,17 @@ use snapdex_segment::{Doc, Part, View};
 
 /// Some of the docs of a part.
 #[derive(Serialize, Deserialize)]
-pub struct DocSet(Vec<u64>);
+pub struct DenseDocSet(Vec<u64>);
 
-impl DocSet {
+impl DenseDocSet {
     /// The empty set, with room for a part of `docs` docs.
     pub fn none(docs: u32) -> Self {
-        DocSet(vec![0; docs.div_ceil(64) as usize])
+        DenseDocSet(vec![0; docs.div_ceil(64) as usize])
     }
 
     /// The docs that `view` shows.
     pub fn of(view: &View) -> Self {
-        DocSet(view.words().collect())
+        DenseDocSet(view.words().collect())
     }
 
     /// Whether this could be a set of the docs of a part that has `docs` of them.

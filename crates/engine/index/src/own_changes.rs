@@ -6,8 +6,8 @@
 //! - the committed version is ended if the first change is a side record;
 //! - one of the writer's own versions is ended if the next change is a side record.
 //!
-//! This is the rule by which [`replay`](crate::replay) commits, read forwards. It depends only on
-//! the changes, and not on the snapshot or on how versions are spread over parts. So an [`Overlay`]
+//! This is the rule by which [`replay`](crate::commit_replay) commits, read forwards. It depends only on
+//! the changes, and not on the snapshot or on how versions are spread over parts. So an [`OwnChangesOverlay`]
 //! is kept between a writer's searches, and each search pays only for what is different:
 //!
 //! | what is different | what it costs |
@@ -25,43 +25,43 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use indexmap::IndexMap;
 use indexmap::map::Entry;
-use snapdex_mvcc::{Command, Own, Writer};
+use snapdex_mvcc::{Command, OwnChanges, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
+use crate::commit_replay::find_guessed;
 use crate::folder::FileId;
-use crate::ledger::Ledger;
-use crate::policy::Limits;
-use crate::replay::find_guessed;
-use crate::unresolved::{Address, Pending};
+use crate::merge_policy::ReplicaLimits;
+use crate::part_state::PartState;
+use crate::unresolved::{DocAddress, PendingChange};
 
 /// The overlays of the writers that have the most changes. All states of a replica share them.
 #[derive(Clone, Default)]
-pub struct Overlays(Arc<Mutex<BTreeMap<Writer, CachedOverlay>>>);
+pub struct OverlayCache(Arc<Mutex<BTreeMap<Writer, CachedOverlay>>>);
 
 #[derive(Default)]
 struct CachedOverlay {
     /// How many changes the writer had at its last search.
     changes: usize,
-    overlay: Arc<Mutex<Overlay>>,
+    overlay: Arc<Mutex<OwnChangesOverlay>>,
 }
 
 /// The result of a writer's first changes.
 #[derive(Default)]
-struct Overlay {
+struct OwnChangesOverlay {
     /// What decided which of those changes count.
-    own: Option<Own>,
+    own: Option<OwnChanges>,
     /// One for each change, in the order of the stream.
-    steps: Vec<Step>,
+    steps: Vec<AppliedChange>,
     /// The keys of the changes that count, in the order of their first changes.
-    keys: IndexMap<Key, KeyState, foldhash::fast::RandomState>,
+    keys: IndexMap<Key, OverlayKeyState, foldhash::fast::RandomState>,
     /// One for each part of the state that was last searched, in the same order.
     parts: Vec<PartViews>,
 }
 
 /// What one change did, and what it takes to undo it.
 #[derive(Clone, Copy)]
-struct Step {
+struct AppliedChange {
     /// The highest command so far. Commands need not ascend: a trigger's may come before those of
     /// the statement that fired it.
     max_command: Command,
@@ -70,11 +70,11 @@ struct Step {
     /// The step of that key before this one.
     previous: Option<u32>,
     /// Where the version is, if the change is one and counts.
-    version: Option<Address>,
+    version: Option<DocAddress>,
     is_ended: bool,
 }
 
-struct KeyState {
+struct OverlayKeyState {
     ends_committed: bool,
     last_step: u32,
 }
@@ -87,30 +87,31 @@ struct PartViews {
 }
 
 /// Docs to show, and then docs to hide, in each part.
-struct Flips(Vec<(Vec<Doc>, Vec<Doc>)>);
+struct VisibilityChanges(Vec<(Vec<Doc>, Vec<Doc>)>);
 
-impl Overlays {
-    /// What a writer sees, given the committed versions that its snapshot sees in each of `ledgers`.
+impl OverlayCache {
+    /// What a writer sees, given the committed versions that its snapshot sees in each of `part_states`.
     pub fn views(
         &self,
-        ledgers: &[Arc<Ledger>],
+        part_states: &[Arc<PartState>],
         committed: Vec<View>,
-        own: &Own,
-        limits: &Limits,
+        own: &OwnChanges,
+        limits: &ReplicaLimits,
     ) -> Vec<View> {
-        let changes = ledgers.iter().map(|ledger| ledger.unresolved.count_of(own.writer)).sum();
+        let changes =
+            part_states.iter().map(|part_state| part_state.unresolved.count_of(own.writer)).sum();
         let Some(cached) = self.find(own.writer, changes, limits) else {
-            return Overlay::default().views(ledgers, committed, own, changes);
+            return OwnChangesOverlay::default().views(part_states, committed, own, changes);
         };
         let mut cached = lock(&cached);
         if cached.steps.len() > changes {
             // This state is older than the overlay, and cannot say where its last versions are.
             drop(cached);
-            return Overlay::default().views(ledgers, committed, own, changes);
+            return OwnChangesOverlay::default().views(part_states, committed, own, changes);
         }
         // The overlay is taken out while it changes, so that a panic cannot leave half of a change.
         let mut overlay = std::mem::take(&mut *cached);
-        let views = overlay.views(ledgers, committed, own, changes);
+        let views = overlay.views(part_states, committed, own, changes);
         *cached = overlay;
         views
     }
@@ -120,20 +121,27 @@ impl Overlays {
         lock(&self.0).remove(&writer);
     }
 
-    /// Forgets the writers and the parts that are not in `ledgers`, which are the replica's newest.
+    /// Forgets the writers and the parts that are not in `part_states`, which are the replica's newest.
     /// A search of an older state may have brought them back.
-    pub fn trim(&self, ledgers: &[Arc<Ledger>]) {
+    pub fn trim(&self, part_states: &[Arc<PartState>]) {
         lock(&self.0).retain(|&writer, cached| {
             // An overlay that is in use is left for the next time, since a search may hold it long.
             if let Ok(mut overlay) = cached.overlay.try_lock() {
-                overlay.parts.retain(|part| ledgers.iter().any(|ledger| ledger.id == part.id));
+                overlay
+                    .parts
+                    .retain(|part| part_states.iter().any(|part_state| part_state.id == part.id));
             }
-            ledgers.iter().any(|ledger| ledger.unresolved.contains(writer))
+            part_states.iter().any(|part_state| part_state.unresolved.contains(writer))
         });
     }
 
     /// The writer's overlay, if it has enough changes to be worth keeping one.
-    fn find(&self, writer: Writer, changes: usize, limits: &Limits) -> Option<Arc<Mutex<Overlay>>> {
+    fn find(
+        &self,
+        writer: Writer,
+        changes: usize,
+        limits: &ReplicaLimits,
+    ) -> Option<Arc<Mutex<OwnChangesOverlay>>> {
         if changes as u64 <= limits.undone_versions {
             return None;
         }
@@ -154,36 +162,36 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Overlay {
-    /// Brings the overlay up to date. The writer has so many `changes` in `ledgers`.
+impl OwnChangesOverlay {
+    /// Brings the overlay up to date. The writer has so many `changes` in `part_states`.
     fn views(
         &mut self,
-        ledgers: &[Arc<Ledger>],
+        part_states: &[Arc<PartState>],
         committed: Vec<View>,
-        own: &Own,
+        own: &OwnChanges,
         changes: usize,
     ) -> Vec<View> {
         assert!(self.steps.len() <= changes, "the state must have all that has been applied");
-        self.rebase(ledgers, committed, own.writer);
+        self.rebase(part_states, committed, own.writer);
         if let Some(command) = self.own.as_ref().and_then(|before| before.first_difference(own)) {
-            self.undo_from(ledgers, command);
+            self.undo_from(part_states, command);
         }
         self.own = Some(own.clone());
-        self.apply(ledgers, own, changes);
+        self.apply(part_states, own, changes);
         self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed).clone()).collect()
     }
 
     /// Lays the same steps over other committed views, which may be of other parts.
-    fn rebase(&mut self, ledgers: &[Arc<Ledger>], committed: Vec<View>, writer: Writer) {
+    fn rebase(&mut self, part_states: &[Arc<PartState>], committed: Vec<View>, writer: Writer) {
         let mut old_parts = std::mem::take(&mut self.parts);
         let mut first_step = 0;
-        for (ledger, committed) in ledgers.iter().zip(committed) {
-            let old = old_parts.extract_if(.., |part| part.id == ledger.id).next();
+        for (part_state, committed) in part_states.iter().zip(committed) {
+            let old = old_parts.extract_if(.., |part| part.id == part_state.id).next();
             let part = old.and_then(|old| self.moved(old, &committed));
             let part =
-                part.unwrap_or_else(|| self.laid_over(ledger, committed, writer, first_step));
+                part.unwrap_or_else(|| self.laid_over(part_state, committed, writer, first_step));
             self.parts.push(part);
-            first_step += ledger.unresolved.count_of(writer);
+            first_step += part_state.unresolved.count_of(writer);
         }
     }
 
@@ -209,19 +217,19 @@ impl Overlay {
     /// A part's views from nothing. The writer's changes in it begin with `first_step`.
     fn laid_over(
         &mut self,
-        ledger: &Ledger,
+        part_state: &PartState,
         committed: View,
         writer: Writer,
         first_step: usize,
     ) -> PartViews {
         let mut shown = Vec::new();
         let steps = self.steps.iter_mut().skip(first_step);
-        for (step, (_, change)) in steps.zip(ledger.unresolved.oldest_first(writer)) {
+        for (step, (_, change)) in steps.zip(part_state.unresolved.oldest_first(writer)) {
             if let Some(address) = &mut step.version {
-                let &Pending::Version(doc) = change else {
+                let &PendingChange::Version(doc) = change else {
                     panic!("a writer's changes were reordered")
                 };
-                *address = Address { part: ledger.id, doc };
+                *address = DocAddress { part: part_state.id, doc };
                 shown.extend((!step.is_ended).then_some(doc));
             }
         }
@@ -239,7 +247,7 @@ impl Overlay {
                     .find(key, |doc| hidden.extend(committed.contains(doc).then_some(doc)));
             }
         }
-        let mut part = PartViews { id: ledger.id, committed, own: None };
+        let mut part = PartViews { id: part_state.id, committed, own: None };
         part.flip(shown, hidden);
         part
     }
@@ -249,16 +257,16 @@ impl Overlay {
     }
 
     /// Undoes every step from the first whose command is `command` or later, newest first.
-    fn undo_from(&mut self, ledgers: &[Arc<Ledger>], command: Command) {
-        let mut flips = Flips::new(ledgers);
+    fn undo_from(&mut self, part_states: &[Arc<PartState>], command: Command) {
+        let mut flips = VisibilityChanges::new(part_states);
         while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
             let Some(place) = step.key else { continue };
-            step.version.into_iter().for_each(|version| flips.hide(ledgers, version));
+            step.version.into_iter().for_each(|version| flips.hide(part_states, version));
             if let Some(previous) = step.previous {
                 self.keys[place as usize].last_step = previous;
                 let previous = &mut self.steps[previous as usize];
                 if std::mem::take(&mut previous.is_ended) {
-                    flips.show(ledgers, previous.version.expect("only a version can be ended"));
+                    flips.show(part_states, previous.version.expect("only a version can be ended"));
                 }
                 continue;
             }
@@ -269,39 +277,47 @@ impl Overlay {
                 "keys go in the opposite order to which they came"
             );
             if state.ends_committed {
-                let committed = self.find_committed(ledgers, &key, None);
-                committed.into_iter().for_each(|version| flips.show(ledgers, version));
+                let committed = self.find_committed(part_states, &key, None);
+                committed.into_iter().for_each(|version| flips.show(part_states, version));
             }
         }
         flips.apply(&mut self.parts);
     }
 
     /// Applies the changes that have no step yet, as far as the last that `own` may count.
-    fn apply(&mut self, ledgers: &[Arc<Ledger>], own: &Own, changes: usize) {
-        let newest_first = ledgers.iter().rev().flat_map(|ledger| {
-            ledger.unresolved.of(own.writer).map(|(command, change)| (&**ledger, *command, change))
+    fn apply(&mut self, part_states: &[Arc<PartState>], own: &OwnChanges, changes: usize) {
+        let newest_first = part_states.iter().rev().flat_map(|part_state| {
+            part_state
+                .unresolved
+                .of(own.writer)
+                .map(|(command, change)| (&**part_state, *command, change))
         });
         let new = newest_first.take(changes - self.steps.len());
         let new: Vec<_> = new.skip_while(|&(_, command, _)| command >= own.command).collect();
         self.steps.reserve(new.len());
         self.keys.reserve(new.len() / 2);
 
-        let mut flips = Flips::new(ledgers);
+        let mut flips = VisibilityChanges::new(part_states);
         let mut ended_keys = Vec::new();
-        for (ledger, command, change) in new.into_iter().rev() {
+        for (part_state, command, change) in new.into_iter().rev() {
             let max_command =
                 self.steps.last().map_or(command, |last| last.max_command.max(command));
-            let mut step =
-                Step { max_command, key: None, previous: None, version: None, is_ended: false };
+            let mut step = AppliedChange {
+                max_command,
+                key: None,
+                previous: None,
+                version: None,
+                is_ended: false,
+            };
             match change {
                 _ if !own.includes(command) => {}
-                &Pending::Version(doc) => {
-                    let version = Address { part: ledger.id, doc };
-                    self.link(&mut step, ledger.part().key(doc), false);
+                &PendingChange::Version(doc) => {
+                    let version = DocAddress { part: part_state.id, doc };
+                    self.link(&mut step, part_state.part().key(doc), false);
                     step.version = Some(version);
-                    flips.show(ledgers, version);
+                    flips.show(part_states, version);
                 }
-                Pending::SideRecord { key, guess } => {
+                PendingChange::SideRecord { key, guess } => {
                     self.link(&mut step, key.clone(), true);
                     match step.previous {
                         None => ended_keys.push((key, *guess)),
@@ -311,7 +327,7 @@ impl Overlay {
                             previous
                                 .version
                                 .into_iter()
-                                .for_each(|version| flips.hide(ledgers, version));
+                                .for_each(|version| flips.hide(part_states, version));
                         }
                     }
                 }
@@ -321,21 +337,21 @@ impl Overlay {
 
         // A key that is not found has a version that is newer than the snapshot.
         for (key, guess) in ended_keys {
-            let committed = self.find_committed(ledgers, key, guess);
-            committed.into_iter().for_each(|version| flips.hide(ledgers, version));
+            let committed = self.find_committed(part_states, key, guess);
+            committed.into_iter().for_each(|version| flips.hide(part_states, version));
         }
         flips.apply(&mut self.parts);
     }
 
     /// Makes `step`, which is about to be pushed, the last of its key.
-    fn link(&mut self, step: &mut Step, key: Key, is_side_record: bool) {
+    fn link(&mut self, step: &mut AppliedChange, key: Key, is_side_record: bool) {
         let last_step =
             u32::try_from(self.steps.len()).expect("memory cannot hold so many changes");
         let entry = self.keys.entry(key);
         step.key = Some(entry.index() as u32);
         match entry {
             Entry::Vacant(new) => {
-                _ = new.insert(KeyState { ends_committed: is_side_record, last_step })
+                _ = new.insert(OverlayKeyState { ends_committed: is_side_record, last_step })
             }
             Entry::Occupied(mut known) => {
                 step.previous = Some(std::mem::replace(&mut known.get_mut().last_step, last_step));
@@ -345,12 +361,13 @@ impl Overlay {
 
     fn find_committed(
         &self,
-        ledgers: &[Arc<Ledger>],
+        part_states: &[Arc<PartState>],
         key: &Key,
-        guess: Option<Address>,
-    ) -> Option<Address> {
-        let (place, doc) = find_guessed(ledgers, |place| &self.parts[place].committed, key, guess)?;
-        Some(Address { part: ledgers[place].id, doc })
+        guess: Option<DocAddress>,
+    ) -> Option<DocAddress> {
+        let (place, doc) =
+            find_guessed(part_states, |place| &self.parts[place].committed, key, guess)?;
+        Some(DocAddress { part: part_states[place].id, doc })
     }
 }
 
@@ -368,21 +385,25 @@ impl PartViews {
     }
 }
 
-impl Flips {
-    fn new(ledgers: &[Arc<Ledger>]) -> Self {
-        Flips(vec![Default::default(); ledgers.len()])
+impl VisibilityChanges {
+    fn new(part_states: &[Arc<PartState>]) -> Self {
+        VisibilityChanges(vec![Default::default(); part_states.len()])
     }
 
-    fn show(&mut self, ledgers: &[Arc<Ledger>], version: Address) {
-        self.of(ledgers, version).0.push(version.doc);
+    fn show(&mut self, part_states: &[Arc<PartState>], version: DocAddress) {
+        self.of(part_states, version).0.push(version.doc);
     }
 
-    fn hide(&mut self, ledgers: &[Arc<Ledger>], version: Address) {
-        self.of(ledgers, version).1.push(version.doc);
+    fn hide(&mut self, part_states: &[Arc<PartState>], version: DocAddress) {
+        self.of(part_states, version).1.push(version.doc);
     }
 
-    fn of(&mut self, ledgers: &[Arc<Ledger>], version: Address) -> &mut (Vec<Doc>, Vec<Doc>) {
-        let place = ledgers.iter().position(|ledger| ledger.id == version.part);
+    fn of(
+        &mut self,
+        part_states: &[Arc<PartState>],
+        version: DocAddress,
+    ) -> &mut (Vec<Doc>, Vec<Doc>) {
+        let place = part_states.iter().position(|part_state| part_state.id == version.part);
         &mut self.0[place.expect("rebasing gave every version an address in this state")]
     }
 

@@ -16,14 +16,14 @@ use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long the cluster may make no progress before whoever waits for it is failed.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a node may be silent before another is asked as well.
-const SILENCE: Duration = Duration::from_millis(150);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// The connections to the nodes, and a copy of their map.
-pub struct Nodes {
+pub struct NodeClient {
     pub network: Network,
     /// The same peers, on the channel for searches.
     searches: Network,
@@ -32,14 +32,14 @@ pub struct Nodes {
 }
 
 /// Finds, and then remembers, the leader of a Raft group, whose members may change.
-pub struct Leader {
+pub struct LeaderClient {
     subject: ReplicaGroup,
     guess: Mutex<Option<MemberId>>,
 }
 
-impl Nodes {
+impl NodeClient {
     pub fn new(network: Network) -> Self {
-        Nodes {
+        NodeClient {
             searches: network.on(Channel::Search),
             network,
             map: CachedMap::default(),
@@ -60,8 +60,8 @@ impl Nodes {
 
     /// Has the map's leader make a change, and returns a map from after it.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
-        let leader = Leader::of(ReplicaGroup::Map);
-        let map = timeout(PATIENCE, leader.call(self, change)).await.map_err(|_| {
+        let leader = LeaderClient::of(ReplicaGroup::Map);
+        let map = timeout(PROGRESS_TIMEOUT, leader.call(self, change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
                  are down",
@@ -73,7 +73,7 @@ impl Nodes {
 
     /// Has the next node that is up coordinate a search. If it falls silent, another does too.
     pub async fn search(&self, search: &SearchAtSnapshot) -> Result<String> {
-        let give_up = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + PROGRESS_TIMEOUT;
         let ask = |node| async move { (node, self.searches.call(node, search).await) };
         let mut asked = Vec::new();
         let mut calls = FuturesUnordered::new();
@@ -92,7 +92,7 @@ impl Nodes {
             asked.retain(|&other| other != node);
             match reply {
                 Ok(answer) => return answer,
-                Err(error) if asked.is_empty() && Instant::now() >= give_up => {
+                Err(error) if asked.is_empty() && Instant::now() >= deadline => {
                     return Err(ErrorKind::Unavailable
                         .because(format!("no search node can be reached: {error}")));
                 }
@@ -115,20 +115,20 @@ impl Nodes {
     }
 
     async fn falls_silent(&self, node: MemberId) {
-        sleep(SILENCE).await;
-        while timeout(SILENCE, self.network.call(node, &Ping)).await.is_ok() {
-            sleep(SILENCE).await;
+        sleep(SILENCE_TIMEOUT).await;
+        while timeout(SILENCE_TIMEOUT, self.network.call(node, &Ping)).await.is_ok() {
+            sleep(SILENCE_TIMEOUT).await;
         }
     }
 }
 
-impl Leader {
+impl LeaderClient {
     pub fn of(subject: ReplicaGroup) -> Self {
-        Leader { subject, guess: Mutex::default() }
+        LeaderClient { subject, guess: Mutex::default() }
     }
 
     /// Repeats `request` until a leader answers it, however long that takes.
-    pub async fn call<R, T>(&self, nodes: &Nodes, request: &R) -> T
+    pub async fn call<R, T>(&self, nodes: &NodeClient, request: &R) -> T
     where
         R: Request<Reply = Result<T, NotLeader>>,
     {
@@ -138,7 +138,8 @@ impl Leader {
             let members = maps.borrow().member_nodes(subject);
             let guess = self.guess.lock().filter(|guess| members.contains(guess));
             let canvass = guess.or(members.first().copied()).map(async |guess| {
-                let canvass = LeaderLookup { members: &members, guess, hedge_after: SILENCE };
+                let canvass =
+                    LeaderLookup { members: &members, guess, hedge_after: SILENCE_TIMEOUT };
                 canvass.call(&nodes.network, request, |reply| reply).await
             });
             let moved =

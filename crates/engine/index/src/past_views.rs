@@ -22,10 +22,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_segment::View;
 
-use crate::doc_set::DocSet;
-use crate::docs::Docs;
-use crate::history::{Effect, History};
-use crate::policy::Limits;
+use crate::dense_doc_set::DenseDocSet;
+use crate::merge_policy::ReplicaLimits;
+use crate::sparse_doc_set::SparseDocSet;
+use crate::undo_log::{UndoLog, UndoRecord};
 
 /// Once one doc in this many changes, counting a view's totals afresh beats correcting them.
 const BULK_RATIO: u64 = 16;
@@ -57,9 +57,9 @@ struct CachedView {
 
 /// A part's newest view, and its history as far as `horizon` keeps it.
 #[derive(Clone, Copy)]
-pub struct Present<'a> {
+pub struct CurrentPartState<'a> {
     pub newest: &'a View,
-    pub history: &'a History,
+    pub undo_log: &'a UndoLog,
     pub horizon: &'a Horizon,
 }
 
@@ -69,12 +69,17 @@ impl PastViews {
     /// With running writers the commits left out are not a suffix, so each is asked about. They are
     /// undone newest first: a version that both began and ended outside the snapshot is shown and
     /// then hidden, and stays hidden.
-    pub fn rewind(&self, present: Present, snapshot: &Snapshot, limits: &Limits) -> View {
-        let mut view = self.at(present, snapshot.position, limits);
+    pub fn rewind(
+        &self,
+        current: CurrentPartState,
+        snapshot: &Snapshot,
+        limits: &ReplicaLimits,
+    ) -> View {
+        let mut view = self.at(current, snapshot.position, limits);
         if snapshot.running.is_some() {
-            (present.history.between(snapshot.settled(), snapshot.position))
-                .filter(|effect| !snapshot.includes(effect.writer, effect.position))
-                .for_each(|effect| effect.delta.undo(&mut view));
+            (current.undo_log.between(snapshot.settled(), snapshot.position))
+                .filter(|record| !snapshot.includes(record.writer, record.position))
+                .for_each(|record| record.delta.undo(&mut view));
         }
         view
     }
@@ -88,9 +93,9 @@ impl PastViews {
         cache.last.take_if(|(position, _)| is_closed(position));
     }
 
-    fn at(&self, present: Present, position: Position, limits: &Limits) -> View {
-        let Present { newest, history, horizon } = present;
-        if history.after(position).next().is_none() {
+    fn at(&self, current: CurrentPartState, position: Position, limits: &ReplicaLimits) -> View {
+        let CurrentPartState { newest, undo_log, horizon } = current;
+        if undo_log.after(position).next().is_none() {
             return newest.clone();
         }
         let (earlier, later) = {
@@ -102,7 +107,7 @@ impl PastViews {
             // only if this state's history has reached its position, and has not joined the commits
             // on either side of it into one effect.
             let is_usable = |&(&at, _): &(&Position, &CachedView)| {
-                horizon.keeps(&Snapshot::at(at)) && history.after(at).next().is_some()
+                horizon.keeps(&Snapshot::at(at)) && undo_log.after(at).next().is_some()
             };
             let start = |(&at, cached): (&Position, &CachedView)| (at, cached.view.clone());
             let earlier = cache.views.range(..position).rev().find(is_usable).map(start);
@@ -111,20 +116,20 @@ impl PastViews {
 
         let is_near_cached = later.is_some();
         let (end, later) = later.unwrap_or_else(|| (Position(u64::MAX), newest.clone()));
-        let to_undo = || history.between(position, end);
+        let to_undo = || undo_log.between(position, end);
         let redo =
-            earlier.filter(|(start, _)| is_shorter(history.between(*start, position), to_undo()));
+            earlier.filter(|(start, _)| is_shorter(undo_log.between(*start, position), to_undo()));
         let is_near_cached = is_near_cached || redo.is_some();
         let (view, cost) = match redo {
             Some((start, mut earlier)) => {
                 earlier.catch_up(newest.part());
-                let mut effects: Vec<_> = history.between(start, position).collect();
-                effects.reverse();
-                flip(earlier, effects.iter().map(|it| (&it.delta.began, &it.delta.ended)), limits)
+                let mut records: Vec<_> = undo_log.between(start, position).collect();
+                records.reverse();
+                flip(earlier, records.iter().map(|it| (&it.delta.began, &it.delta.ended)), limits)
             }
             None => {
-                let effects: Vec<_> = to_undo().collect();
-                flip(later, effects.iter().map(|it| (&it.delta.ended, &it.delta.began)), limits)
+                let records: Vec<_> = to_undo().collect();
+                flip(later, records.iter().map(|it| (&it.delta.ended, &it.delta.began)), limits)
             }
         };
 
@@ -198,18 +203,18 @@ impl ViewCache {
 /// Whether the first effects name fewer versions than the second. It reads about as much of the
 /// longer list as of the shorter.
 fn is_shorter<'a>(
-    mut first: impl Iterator<Item = &'a Arc<Effect>>,
-    mut second: impl Iterator<Item = &'a Arc<Effect>>,
+    mut first: impl Iterator<Item = &'a Arc<UndoRecord>>,
+    mut second: impl Iterator<Item = &'a Arc<UndoRecord>>,
 ) -> bool {
     // How many more versions have been counted in the first than in the second.
     let mut lead = 0;
     loop {
         if lead < 0 {
-            let Some(effect) = first.next() else { return true };
-            lead += effect.delta.len() as i64;
+            let Some(record) = first.next() else { return true };
+            lead += record.delta.len() as i64;
         } else {
-            let Some(effect) = second.next() else { return false };
-            lead -= effect.delta.len() as i64;
+            let Some(record) = second.next() else { return false };
+            lead -= record.delta.len() as i64;
         }
     }
 }
@@ -218,8 +223,8 @@ fn is_shorter<'a>(
 /// steps name.
 fn flip<'a>(
     mut view: View,
-    steps: impl Iterator<Item = (&'a Docs, &'a Docs)> + Clone,
-    limits: &Limits,
+    steps: impl Iterator<Item = (&'a SparseDocSet, &'a SparseDocSet)> + Clone,
+    limits: &ReplicaLimits,
 ) -> (View, u64) {
     let versions = steps.clone().map(|(shown, hidden)| shown.len() + hidden.len()).sum();
     if versions <= limits.undone_versions || versions * BULK_RATIO < view.part().len().into() {
@@ -229,7 +234,7 @@ fn flip<'a>(
         }
         return (view, versions);
     }
-    let mut visible = DocSet::of(&view);
+    let mut visible = DenseDocSet::of(&view);
     for (shown, hidden) in steps {
         visible.extend(shown.iter());
         visible.remove(hidden.iter());

@@ -22,33 +22,33 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 /// The spacing behind a batch, for each item beyond its first, and at most.
-const SPACING_AN_ITEM: Duration = Duration::from_micros(500);
-const MOST_SPACING: Duration = Duration::from_millis(2);
+const SPACING_PER_ITEM: Duration = Duration::from_micros(500);
+const MAX_SPACING: Duration = Duration::from_millis(2);
 
 /// Items from many callers, for one taker. Each caller waits for the outcome of its item, which is
 /// what bounds the queue.
-pub struct Gathering<T> {
-    longest_wait: Duration,
+pub struct Batcher<T> {
+    max_wait: Duration,
     /// Where the wait of each batch's first item is counted.
     stage: CommitStage,
-    waiting: Mutex<Waiting<T>>,
-    stirred: Arc<Notify>,
+    waiting: Mutex<BatcherState<T>>,
+    wakeup: Arc<Notify>,
 }
 
 /// Holds the next batch back. Keep it until the item's outcome is known.
 #[must_use]
-pub struct Presence {
-    _batch: Arc<Batch>,
+pub struct BatchGuard {
+    _batch: Arc<BatchCompletion>,
 }
 
 /// Lives until all of a batch's callers have their outcomes.
-struct Batch(Arc<Notify>);
+struct BatchCompletion(Arc<Notify>);
 
-struct Waiting<T> {
+struct BatcherState<T> {
     items: VecDeque<T>,
     /// The batch that `items` will be, and the last that left.
-    next: Arc<Batch>,
-    ahead: Weak<Batch>,
+    next: Arc<BatchCompletion>,
+    ahead: Weak<BatchCompletion>,
     /// When the next batch may leave if `ahead` is back, and when even if it is not.
     earliest: Instant,
     latest: Instant,
@@ -57,26 +57,26 @@ struct Waiting<T> {
     is_closed: bool,
 }
 
-impl<T> Gathering<T> {
-    /// An empty queue, in which no batch is waited for longer than `longest_wait` after it left.
-    pub fn new(longest_wait: Duration, stage: CommitStage) -> Self {
-        let stirred = Arc::new(Notify::new());
-        let waiting = Waiting {
+impl<T> Batcher<T> {
+    /// An empty queue, in which no batch is waited for longer than `max_wait` after it left.
+    pub fn new(max_wait: Duration, stage: CommitStage) -> Self {
+        let wakeup = Arc::new(Notify::new());
+        let waiting = BatcherState {
             items: VecDeque::new(),
-            next: Arc::new(Batch(stirred.clone())),
+            next: Arc::new(BatchCompletion(wakeup.clone())),
             ahead: Weak::new(),
             latest: Instant::now(),
             earliest: Instant::now(),
             oldest: Instant::now(),
             is_closed: false,
         };
-        Gathering { longest_wait, stage, waiting: Mutex::new(waiting), stirred }
+        Batcher { max_wait, stage, waiting: Mutex::new(waiting), wakeup }
     }
 
     /// Queues `item`, or drops it if the queue is closed.
-    pub fn push(&self, item: T) -> Presence {
+    pub fn push(&self, item: T) -> BatchGuard {
         let mut waiting = self.waiting.lock();
-        let presence = Presence { _batch: waiting.next.clone() };
+        let guard = BatchGuard { _batch: waiting.next.clone() };
         let is_first = waiting.items.is_empty();
         if !waiting.is_closed {
             waiting.items.push_back(item);
@@ -86,9 +86,9 @@ impl<T> Gathering<T> {
         }
         drop(waiting);
         if is_first {
-            self.stirred.notify_one();
+            self.wakeup.notify_one();
         }
-        presence
+        guard
     }
 
     /// Waits until some items are due, and takes them in order until one `fills` the batch. The
@@ -104,8 +104,8 @@ impl<T> Gathering<T> {
                 }
             };
             match due {
-                Some(due) => drop(timeout_at(due, self.stirred.notified()).await),
-                None => self.stirred.notified().await,
+                Some(due) => drop(timeout_at(due, self.wakeup.notified()).await),
+                None => self.wakeup.notified().await,
             }
         }
     }
@@ -118,24 +118,26 @@ impl<T> Gathering<T> {
 
     fn take(
         &self,
-        waiting: &mut Waiting<T>,
+        waiting: &mut BatcherState<T>,
         fills: impl FnMut(&T) -> bool,
         now: Instant,
     ) -> Vec<T> {
         self.stage.record(now - waiting.oldest);
-        let Waiting { items, next, ahead, earliest, latest, .. } = waiting;
+        let BatcherState { items, next, ahead, earliest, latest, .. } = waiting;
         let count = items.iter().position(fills).map_or(items.len(), |at| at + 1);
         if count == items.len() {
-            *ahead =
-                Arc::downgrade(&std::mem::replace(next, Arc::new(Batch(self.stirred.clone()))));
-            let spacing = SPACING_AN_ITEM.saturating_mul(count as u32 - 1).min(MOST_SPACING);
-            (*earliest, *latest) = (now + spacing.min(self.longest_wait), now + self.longest_wait);
+            *ahead = Arc::downgrade(&std::mem::replace(
+                next,
+                Arc::new(BatchCompletion(self.wakeup.clone())),
+            ));
+            let spacing = SPACING_PER_ITEM.saturating_mul(count as u32 - 1).min(MAX_SPACING);
+            (*earliest, *latest) = (now + spacing.min(self.max_wait), now + self.max_wait);
         }
         items.drain(..count).collect()
     }
 }
 
-impl<T> Waiting<T> {
+impl<T> BatcherState<T> {
     /// When the items are to go, as things stand, if there are any.
     fn due(&self) -> Option<Instant> {
         let due = if self.ahead.strong_count() == 0 { self.earliest } else { self.latest };
@@ -143,7 +145,7 @@ impl<T> Waiting<T> {
     }
 }
 
-impl Drop for Batch {
+impl Drop for BatchCompletion {
     fn drop(&mut self) {
         self.0.notify_one();
     }
@@ -155,66 +157,66 @@ mod tests {
 
     use super::*;
 
-    const LONGEST_WAIT: Duration = Duration::from_millis(3);
+    const MAX_WAIT: Duration = Duration::from_millis(3);
 
-    fn at_once(gathering: &Gathering<usize>) -> Option<Vec<usize>> {
-        gathering.next(|_| false).now_or_never()
+    fn at_once(batcher: &Batcher<usize>) -> Option<Vec<usize>> {
+        batcher.next(|_| false).now_or_never()
     }
 
     /// A queue from which a batch of two has just left.
-    fn behind_a_batch() -> (Gathering<usize>, [Presence; 2]) {
-        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
-        let present = [0, 1].map(|item| gathering.push(item));
-        assert_eq!(at_once(&gathering), Some(vec![0, 1]));
-        (gathering, present)
+    fn behind_a_batch() -> (Batcher<usize>, [BatchGuard; 2]) {
+        let batcher = Batcher::new(MAX_WAIT, CommitStage::LogQueue);
+        let guard = [0, 1].map(|item| batcher.push(item));
+        assert_eq!(at_once(&batcher), Some(vec![0, 1]));
+        (batcher, guard)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_caller_never_waits() {
-        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
+        let batcher = Batcher::new(MAX_WAIT, CommitStage::LogQueue);
         for item in 0..3 {
-            let _present = gathering.push(item);
-            assert_eq!(at_once(&gathering), Some(vec![item]));
+            let _guard = batcher.push(item);
+            assert_eq!(at_once(&batcher), Some(vec![item]));
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_batch_leaves_when_all_of_the_last_are_back() {
-        let (gathering, [first, second]) = behind_a_batch();
-        tokio::time::advance(SPACING_AN_ITEM).await;
+        let (batcher, [first, second]) = behind_a_batch();
+        tokio::time::advance(SPACING_PER_ITEM).await;
         let began = Instant::now();
-        let _present = [7, 8].map(|item| gathering.push(item));
+        let _guard = [7, 8].map(|item| batcher.push(item));
         drop(first);
-        assert_eq!(at_once(&gathering), None);
-        let (batch, ()) = tokio::join!(biased; gathering.next(|_| false), async { drop(second) });
+        assert_eq!(at_once(&batcher), None);
+        let (batch, ()) = tokio::join!(biased; batcher.next(|_| false), async { drop(second) });
         assert_eq!((batch, began.elapsed()), (vec![7, 8], Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_quick_batch_of_several_is_followed_by_spacing() {
-        let (gathering, _) = behind_a_batch();
-        let _present = gathering.push(7);
-        assert_eq!(at_once(&gathering), None);
-        tokio::time::advance(SPACING_AN_ITEM).await;
-        assert_eq!(at_once(&gathering), Some(vec![7]));
+        let (batcher, _) = behind_a_batch();
+        let _guard = batcher.push(7);
+        assert_eq!(at_once(&batcher), None);
+        tokio::time::advance(SPACING_PER_ITEM).await;
+        assert_eq!(at_once(&batcher), Some(vec![7]));
     }
 
     #[tokio::test(start_paused = true)]
     async fn one_that_is_stuck_holds_up_one_batch_and_not_for_long() {
-        let ((gathering, _stuck), began) = (behind_a_batch(), Instant::now());
-        let present = gathering.push(7);
-        assert_eq!(gathering.next(|_| false).await, [7]);
-        assert_eq!(began.elapsed(), LONGEST_WAIT);
-        drop(present);
-        let _present = gathering.push(8);
-        assert_eq!(at_once(&gathering), Some(vec![8]));
+        let ((batcher, _stuck), began) = (behind_a_batch(), Instant::now());
+        let guard = batcher.push(7);
+        assert_eq!(batcher.next(|_| false).await, [7]);
+        assert_eq!(began.elapsed(), MAX_WAIT);
+        drop(guard);
+        let _guard = batcher.push(8);
+        assert_eq!(at_once(&batcher), Some(vec![8]));
     }
 
     #[tokio::test(start_paused = true)]
     async fn what_does_not_fit_follows_at_once() {
-        let gathering = Gathering::new(LONGEST_WAIT, CommitStage::LogQueue);
-        let _present: Vec<_> = (0..5).map(|item| gathering.push(item)).collect();
-        assert_eq!(gathering.next(|item| *item == 2).now_or_never(), Some(vec![0, 1, 2]));
-        assert_eq!(at_once(&gathering), Some(vec![3, 4]));
+        let batcher = Batcher::new(MAX_WAIT, CommitStage::LogQueue);
+        let _guard: Vec<_> = (0..5).map(|item| batcher.push(item)).collect();
+        assert_eq!(batcher.next(|item| *item == 2).now_or_never(), Some(vec![0, 1, 2]));
+        assert_eq!(at_once(&batcher), Some(vec![3, 4]));
     }
 }

@@ -3,11 +3,12 @@
 use serde_json::Value;
 use snapdex_schema::Result;
 
-use super::field::{Context, Field};
+use super::field::{ParseContext, ResolvedField};
 use super::order;
-use crate::options::{Options, count, finite, text};
+use crate::options::{JsonOptions, count, finite, text};
 use crate::{
-    Aggregation, CalendarUnit, DateInterval, DateSteps, Histogram, Scalar, Steps, parse_duration,
+    Aggregation, CalendarUnit, DateBucketing, DateInterval, Histogram, HistogramInterval, Scalar,
+    parse_duration,
 };
 
 /// The options that [`steps`] reads for this kind of aggregation.
@@ -19,14 +20,14 @@ pub fn known(kind: &str) -> &'static str {
 }
 
 pub fn histogram(
-    context: &Context,
+    context: &ParseContext,
     kind: &str,
     body: &Value,
     subs: &[Aggregation],
 ) -> Result<Histogram> {
     let known =
         format!("field missing format min_doc_count extended_bounds order keyed {}", known(kind));
-    let options = Options::new(kind, body, &known)?;
+    let options = JsonOptions::new(kind, body, &known)?;
     let (field, values) = context.values(options)?;
     let steps = steps(kind, &field, options)?;
     let min_doc_count = options.read("min_doc_count", count)?.unwrap_or(0) as u64;
@@ -43,9 +44,9 @@ pub fn histogram(
     })
 }
 
-pub fn steps(kind: &str, field: &Field, options: Options) -> Result<Steps> {
+pub fn steps(kind: &str, field: &ResolvedField, options: JsonOptions) -> Result<HistogramInterval> {
     if let ("date_histogram", Some(format)) = (kind, field.date_format()) {
-        return Ok(Steps::Dates(DateSteps {
+        return Ok(HistogramInterval::Dates(DateBucketing {
             interval: date_interval(options)?,
             zone: format.zone.clone(),
             offset_micros: options.read("offset", date_offset_micros)?.unwrap_or(0),
@@ -56,10 +57,13 @@ pub fn steps(kind: &str, field: &Field, options: Options) -> Result<Steps> {
     if interval <= 0.0 {
         refuse!("[interval] must be above 0, not {interval}");
     }
-    Ok(Steps::Numbers { interval, offset: options.read("offset", finite)?.unwrap_or(0.0) })
+    Ok(HistogramInterval::Numbers {
+        interval,
+        offset: options.read("offset", finite)?.unwrap_or(0.0),
+    })
 }
 
-fn date_interval(options: Options) -> Result<DateInterval> {
+fn date_interval(options: JsonOptions) -> Result<DateInterval> {
     let read = |name| options.read(name, text);
     match (read("calendar_interval")?, read("fixed_interval")?, read("interval")?) {
         (Some(name), None, None) => match calendar_interval(name) {
@@ -104,12 +108,16 @@ fn date_offset_micros(name: &str, value: &Value) -> Result<i64> {
     Ok(if given.starts_with('-') { -micros } else { micros })
 }
 
-fn extended_bounds(field: &Field, steps: &Steps, value: &Value) -> Result<Vec<Scalar>> {
-    let options = Options::new("extended_bounds", value, "min max")?;
+fn extended_bounds(
+    field: &ResolvedField,
+    steps: &HistogramInterval,
+    value: &Value,
+) -> Result<Vec<Scalar>> {
+    let options = JsonOptions::new("extended_bounds", value, "min max")?;
     let bound = |name: &str, value| match steps {
-        Steps::Numbers { .. } => finite(name, value).map(Scalar::double),
+        HistogramInterval::Numbers { .. } => finite(name, value).map(Scalar::double),
         // OpenSearch moves these bounds along with the steps.
-        Steps::Dates(steps) => Ok(match field.value(value)? {
+        HistogramInterval::Dates(steps) => Ok(match field.value(value)? {
             Scalar::Int(micros) => {
                 Scalar::Int((micros as i64).saturating_add(steps.offset_micros).into())
             }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 /// What to put up with before merging.
 #[derive(Clone, Copy)]
-pub struct Patience {
+pub struct MergeThresholds {
     /// The most skew in an even run.
     even_skew: f64,
     /// The same for a run of more than [`LARGE_DOCS`].
@@ -21,24 +21,30 @@ pub struct Patience {
 }
 
 /// Nobody searches a build, so it waits for thirteen segments of one size.
-pub const BUILDING: Patience = Patience { even_skew: 0.08, large_skew: 0.08, segments: 48 };
+pub const BUILDING: MergeThresholds =
+    MergeThresholds { even_skew: 0.08, large_skew: 0.08, segments: 48 };
 
 /// Few searches read history segments, so they wait for about four of one size.
-pub const HISTORY: Patience = Patience { even_skew: 0.3, large_skew: 0.3, segments: 8 };
+pub const HISTORY: MergeThresholds =
+    MergeThresholds { even_skew: 0.3, large_skew: 0.3, segments: 8 };
 
 /// Every search reads the live ones: a segment takes in others that come to a third of it.
-pub const RESTING: Patience = Patience { even_skew: 0.75, large_skew: 0.75, ..HISTORY };
+pub const IDLE: MergeThresholds = MergeThresholds { even_skew: 0.75, large_skew: 0.75, ..HISTORY };
 
 /// Beside traffic, a large one waits for its like: a part is not worth half a minute of a core.
-pub const BUSY: Patience = Patience { large_skew: 0.55, ..RESTING };
+pub const BUSY: MergeThresholds = MergeThresholds { large_skew: 0.55, ..IDLE };
 
 const LARGE_DOCS: u64 = 1 << 20;
 
 /// The most inputs to one merge.
-const INPUTS: usize = 16;
+const MAX_MERGE_INPUTS: usize = 16;
 
 /// The run to merge next, given the number of docs in each segment, oldest first.
-pub fn choose_merge(sizes: &[u32], segment_docs: u32, patience: Patience) -> Option<Range<usize>> {
+pub fn choose_merge(
+    sizes: &[u32],
+    segment_docs: u32,
+    thresholds: MergeThresholds,
+) -> Option<Range<usize>> {
     let total = |run: &Range<usize>| sizes[run.clone()].iter().map(|&n| u64::from(n)).sum::<u64>();
     // A segment with only side records has no docs, and counts as having one.
     let skew = |run: &Range<usize>| {
@@ -46,11 +52,14 @@ pub fn choose_merge(sizes: &[u32], segment_docs: u32, patience: Patience) -> Opt
         (f64::from(largest) + 1.0) / (total(run) as f64 + run.len() as f64)
     };
     let runs = (0..sizes.len())
-        .flat_map(|start| (start + 2..=sizes.len().min(start + INPUTS)).map(move |end| start..end))
+        .flat_map(|start| {
+            (start + 2..=sizes.len().min(start + MAX_MERGE_INPUTS)).map(move |end| start..end)
+        })
         .filter(|run| total(run) <= u64::from(segment_docs));
     let crowded =
-        sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > patience.segments;
-    let most_skew = |docs| if docs > LARGE_DOCS { patience.large_skew } else { patience.even_skew };
+        sizes.iter().filter(|&&docs| docs <= segment_docs / 2).count() > thresholds.segments;
+    let most_skew =
+        |docs| if docs > LARGE_DOCS { thresholds.large_skew } else { thresholds.even_skew };
     let even = runs.clone().filter(|run| skew(run) <= most_skew(total(run))).max_by_key(Range::len);
     even.or_else(|| runs.filter(|_| crowded).min_by(|a, b| skew(a).total_cmp(&skew(b))))
 }
@@ -63,7 +72,7 @@ mod tests {
 
     /// Seals segments of these sizes, merging after each. Returns the most segments that there were
     /// at rest, and how often the average version was rewritten.
-    fn simulate(seals: impl Iterator<Item = u32>, patience: Patience) -> (usize, f64) {
+    fn simulate(seals: impl Iterator<Item = u32>, thresholds: MergeThresholds) -> (usize, f64) {
         let mut sizes = Vec::new();
         let mut most = 0;
         let mut sealed = 0.0;
@@ -71,7 +80,7 @@ mod tests {
         for docs in seals {
             sizes.push(docs);
             sealed += f64::from(docs);
-            while let Some(run) = choose_merge(&sizes, CAP, patience) {
+            while let Some(run) = choose_merge(&sizes, CAP, thresholds) {
                 let merged: u32 = sizes[run.clone()].iter().sum();
                 assert!(merged <= CAP);
                 rewritten += f64::from(merged);
@@ -101,8 +110,8 @@ mod tests {
     fn a_large_segment_is_not_rewritten_for_the_sake_of_small_ones() {
         assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100], CAP, HISTORY), None);
         assert_eq!(choose_merge(&[5_000_000, 900, 1000, 1100, 950], CAP, HISTORY), Some(1..5));
-        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, RESTING), None);
-        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, RESTING), Some(0..2));
+        assert_eq!(choose_merge(&[5_000_000, 900_000], CAP, IDLE), None);
+        assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, IDLE), Some(0..2));
         assert_eq!(choose_merge(&[5_000_000, 2_000_000], CAP, BUSY), None);
     }
 

@@ -16,34 +16,34 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 
 /// A new run is as long as the list, within these bounds.
-const LEAST_RUN_ITEMS: usize = 2;
-const MOST_RUN_ITEMS: usize = 1024;
+const MIN_CHUNK_ITEMS: usize = 2;
+const MAX_CHUNK_ITEMS: usize = 1024;
 
 /// Items in the order of their pushing. A clone costs two reference counts.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<T>", into = "Vec<T>")]
-pub struct List<T: Clone> {
-    earlier: Option<Arc<VecDeque<Run<T>>>>,
-    last: Option<Run<T>>,
+pub struct SharedList<T: Clone> {
+    earlier: Option<Arc<VecDeque<SharedChunk<T>>>>,
+    last: Option<SharedChunk<T>>,
     len: usize,
 }
 
 /// Some slots, of which this list has those from `start` up to `end`: at least one.
 #[derive(Clone)]
-struct Run<T> {
+struct SharedChunk<T> {
     slots: Arc<[OnceLock<T>]>,
     start: u32,
     end: u32,
 }
 
-impl<T: Clone> List<T> {
+impl<T: Clone> SharedList<T> {
     pub fn len(&self) -> usize {
         self.len
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         let runs = self.earlier.iter().flat_map(|runs| runs.iter()).chain(&self.last);
-        runs.flat_map(Run::items)
+        runs.flat_map(SharedChunk::items)
     }
 
     /// The last item first.
@@ -54,15 +54,15 @@ impl<T: Clone> List<T> {
     /// The items that `is_early` accepts, last first. They must come before all the others, since
     /// the last is found by binary search.
     pub fn iter_back_from(&self, is_early: impl Fn(&T) -> bool) -> impl Iterator<Item = &T> {
-        let begins_early = |run: &&Run<T>| run.items().next().is_some_and(&is_early);
+        let begins_early = |run: &&SharedChunk<T>| run.items().next().is_some_and(&is_early);
         let earlier = self
             .earlier
             .as_ref()
             .map(|runs| runs.range(..runs.partition_point(|run| begins_early(&run))));
         let mut runs = earlier.into_iter().flatten().chain(self.last.as_ref().filter(begins_early));
-        let slots = runs.next_back().map_or(&[][..], Run::own_slots);
+        let slots = runs.next_back().map_or(&[][..], SharedChunk::own_slots);
         let early = &slots[..slots.partition_point(|slot| slot.get().is_some_and(&is_early))];
-        runs.flat_map(Run::items).chain(early.iter().filter_map(OnceLock::get)).rev()
+        runs.flat_map(SharedChunk::items).chain(early.iter().filter_map(OnceLock::get)).rev()
     }
 
     pub fn push_back(&mut self, item: T) {
@@ -70,15 +70,17 @@ impl<T: Clone> List<T> {
             Some(last) => last.push(item).err(),
             None => Some(item),
         };
-        let items = self.len.clamp(LEAST_RUN_ITEMS, MOST_RUN_ITEMS);
-        if let Some(full) = unplaced.and_then(|item| self.last.replace(Run::new(item, items))) {
+        let items = self.len.clamp(MIN_CHUNK_ITEMS, MAX_CHUNK_ITEMS);
+        if let Some(full) =
+            unplaced.and_then(|item| self.last.replace(SharedChunk::new(item, items)))
+        {
             self.earlier_mut().push_back(full);
         }
         self.len += 1;
     }
 
     pub fn push_front(&mut self, item: T) {
-        self.earlier_mut().push_front(Run::new(item, 1));
+        self.earlier_mut().push_front(SharedChunk::new(item, 1));
         self.len += 1;
     }
 
@@ -88,23 +90,23 @@ impl<T: Clone> List<T> {
         let is_earlier = earliest.is_some();
         let item = earliest.or(self.last.as_ref())?.items().next().filter(|it| wanted(it))?.clone();
         if is_earlier {
-            self.earlier_mut().pop_front_if(Run::advance);
+            self.earlier_mut().pop_front_if(SharedChunk::advance);
         } else {
-            self.last.take_if(Run::advance);
+            self.last.take_if(SharedChunk::advance);
         }
         self.len -= 1;
         Some(item)
     }
 
-    fn earlier_mut(&mut self) -> &mut VecDeque<Run<T>> {
+    fn earlier_mut(&mut self) -> &mut VecDeque<SharedChunk<T>> {
         Arc::make_mut(self.earlier.get_or_insert_default())
     }
 }
 
-impl<T> Run<T> {
+impl<T> SharedChunk<T> {
     fn new(first: T, items: usize) -> Self {
         let slots = [OnceLock::from(first)].into_iter().chain((1..items).map(|_| OnceLock::new()));
-        Run { slots: slots.collect(), start: 0, end: 1 }
+        SharedChunk { slots: slots.collect(), start: 0, end: 1 }
     }
 
     fn items(&self) -> impl DoubleEndedIterator<Item = &T> {
@@ -130,28 +132,28 @@ impl<T> Run<T> {
     }
 }
 
-impl<T: Clone> Default for List<T> {
+impl<T: Clone> Default for SharedList<T> {
     fn default() -> Self {
-        List { earlier: None, last: None, len: 0 }
+        SharedList { earlier: None, last: None, len: 0 }
     }
 }
 
-impl<T: Clone> FromIterator<T> for List<T> {
+impl<T: Clone> FromIterator<T> for SharedList<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        let mut list = List::default();
+        let mut list = SharedList::default();
         items.into_iter().for_each(|item| list.push_back(item));
         list
     }
 }
 
-impl<T: Clone> From<Vec<T>> for List<T> {
+impl<T: Clone> From<Vec<T>> for SharedList<T> {
     fn from(items: Vec<T>) -> Self {
         items.into_iter().collect()
     }
 }
 
-impl<T: Clone> From<List<T>> for Vec<T> {
-    fn from(list: List<T>) -> Self {
+impl<T: Clone> From<SharedList<T>> for Vec<T> {
+    fn from(list: SharedList<T>) -> Self {
         list.iter().cloned().collect()
     }
 }
@@ -165,7 +167,7 @@ mod tests {
     proptest! {
         #[test]
         fn it_and_its_clones_hold_what_a_deque_would(steps in prop::collection::vec(0..8, 0..200)) {
-            let mut list = List::default();
+            let mut list = SharedList::default();
             let mut plain = VecDeque::new();
             let mut clones = Vec::new();
             for (item, step) in steps.into_iter().enumerate() {

@@ -8,14 +8,14 @@ use std::iter::Sum;
 
 /// Versions of a later kind stay with an output that has this many times as many, since a segment
 /// of their own would cost another pass over the inputs.
-const STAY_BELOW: u64 = 128;
+const SEPARATE_SEGMENT_RATIO: u64 = 128;
 
 /// Versions that are about to go stay with this many times as many live ones.
-const PASSING_BELOW: u64 = 8;
+const SOON_REMOVABLE_RATIO: u64 = 8;
 
 /// Who reads a segment, or the versions that belong in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum VersionKind {
     /// Fresh searches do.
     Live,
     /// Only searches at old snapshots: it is a history segment.
@@ -25,11 +25,11 @@ pub enum Kind {
 }
 
 /// The kinds of version that one new segment takes. The first is its own.
-pub type Output = Vec<Kind>;
+pub type OutputVersionKinds = Vec<VersionKind>;
 
 /// The versions of some parts, by kind.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Census {
+pub struct VersionCounts {
     /// The live and the unresolved.
     pub current: u64,
     pub pinned: u64,
@@ -38,20 +38,21 @@ pub struct Census {
     pub awaits_outcomes: bool,
 }
 
-impl Kind {
-    pub const ALL: [Kind; 3] = [Kind::Live, Kind::Pinned, Kind::Removable];
+impl VersionKind {
+    pub const ALL: [VersionKind; 3] =
+        [VersionKind::Live, VersionKind::Pinned, VersionKind::Removable];
 }
 
-impl Census {
-    pub fn kind(&self) -> Kind {
-        Kind::ALL.into_iter().find(|&kind| self.has(kind)).unwrap_or(Kind::Removable)
+impl VersionCounts {
+    pub fn kind(&self) -> VersionKind {
+        VersionKind::ALL.into_iter().find(|&kind| self.has(kind)).unwrap_or(VersionKind::Removable)
     }
 
-    pub fn count(&self, kind: Kind) -> u64 {
+    pub fn count(&self, kind: VersionKind) -> u64 {
         match kind {
-            Kind::Live => self.current,
-            Kind::Pinned => self.pinned,
-            Kind::Removable => self.removable,
+            VersionKind::Live => self.current,
+            VersionKind::Pinned => self.pinned,
+            VersionKind::Removable => self.removable,
         }
     }
 
@@ -62,20 +63,24 @@ impl Census {
     }
 
     /// One segment for all of the `kept` kinds, if there is anything to put in it.
-    pub fn together(&self, kept: &[Kind]) -> Option<Output> {
-        let kinds: Output = kept.iter().copied().filter(|&kind| self.has(kind)).collect();
+    pub fn together(&self, kept: &[VersionKind]) -> Option<OutputVersionKinds> {
+        let kinds: OutputVersionKinds =
+            kept.iter().copied().filter(|&kind| self.has(kind)).collect();
         (!kinds.is_empty()).then_some(kinds)
     }
 
     /// A segment for each of the `kept` kinds of which there is enough, not counting those of the
-    /// pinned that are only `passing`, if they are few.
-    pub fn apart(&self, kept: &[Kind], passing: u64) -> Vec<Output> {
-        let passing = if passing * PASSING_BELOW < self.current { passing } else { 0 };
-        let lasting = Census { pinned: self.pinned.saturating_sub(passing), ..*self };
-        let mut outputs: Vec<Output> = Vec::new();
+    /// pinned that are only `soon_removable`, if they are few.
+    pub fn apart(&self, kept: &[VersionKind], soon_removable: u64) -> Vec<OutputVersionKinds> {
+        let soon_removable =
+            if soon_removable * SOON_REMOVABLE_RATIO < self.current { soon_removable } else { 0 };
+        let lasting = VersionCounts { pinned: self.pinned.saturating_sub(soon_removable), ..*self };
+        let mut outputs: Vec<OutputVersionKinds> = Vec::new();
         for kind in self.together(kept).unwrap_or_default() {
             match outputs.last_mut() {
-                Some(last) if lasting.count(kind) * STAY_BELOW < self.count(last[0]) => {
+                Some(last)
+                    if lasting.count(kind) * SEPARATE_SEGMENT_RATIO < self.count(last[0]) =>
+                {
                     last.push(kind)
                 }
                 _ => outputs.push(vec![kind]),
@@ -84,14 +89,14 @@ impl Census {
         outputs
     }
 
-    fn has(&self, kind: Kind) -> bool {
-        self.count(kind) > 0 || (kind == Kind::Live && self.awaits_outcomes)
+    fn has(&self, kind: VersionKind) -> bool {
+        self.count(kind) > 0 || (kind == VersionKind::Live && self.awaits_outcomes)
     }
 }
 
-impl Sum for Census {
-    fn sum<I: Iterator<Item = Census>>(parts: I) -> Census {
-        parts.fold(Census::default(), |sum, part| Census {
+impl Sum for VersionCounts {
+    fn sum<I: Iterator<Item = VersionCounts>>(parts: I) -> VersionCounts {
+        parts.fold(VersionCounts::default(), |sum, part| VersionCounts {
             current: sum.current + part.current,
             pinned: sum.pinned + part.pinned,
             removable: sum.removable + part.removable,

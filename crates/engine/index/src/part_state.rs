@@ -21,15 +21,15 @@ use snapdex_planted_bugs::Bug;
 use snapdex_segment::{Part, View};
 
 use crate::folder::FileId;
-use crate::history::{Effect, History};
-use crate::list::List;
-use crate::policy::{Census, Limits};
-use crate::rewind::{PastViews, Present};
-use crate::unresolved::Unresolved;
+use crate::merge_policy::{ReplicaLimits, VersionCounts};
+use crate::past_views::{CurrentPartState, PastViews};
+use crate::shared_list::SharedList;
+use crate::undo_log::{UndoLog, UndoRecord};
+use crate::unresolved::UnresolvedChanges;
 
 /// A part and its bookkeeping. A clone costs a few reference counts, whatever the part's size.
 #[derive(Clone)]
-pub struct Ledger {
+pub struct PartState {
     /// Names the part's files. A seal or a merge makes a part with a new id.
     pub id: FileId,
     /// How many versions the part holds.
@@ -37,22 +37,22 @@ pub struct Ledger {
     /// What is visible after every commit applied so far.
     pub newest: View,
     /// How it came to be so, as far as kept snapshots can tell.
-    pub history: History,
+    pub undo_log: UndoLog,
     /// What may yet change it.
-    pub unresolved: Unresolved,
+    pub unresolved: UnresolvedChanges,
     /// The commits that the part's files, or a job that is rewriting it, have yet to hear of. No
     /// horizon trims these.
-    news: List<Arc<Effect>>,
+    unsaved: SharedList<Arc<UndoRecord>>,
     past: PastViews,
 }
 
-impl Ledger {
+impl PartState {
     /// A ledger of which its files know everything.
-    pub fn new(id: FileId, newest: View, history: History, unresolved: Unresolved) -> Self {
+    pub fn new(id: FileId, newest: View, undo_log: UndoLog, unresolved: UnresolvedChanges) -> Self {
         let docs = newest.part().len();
-        let news = List::default();
+        let unsaved = SharedList::default();
         let past = PastViews::default();
-        Ledger { id, docs, newest, history, unresolved, news, past }
+        PartState { id, docs, newest, undo_log, unresolved, unsaved, past }
     }
 
     pub fn part(&self) -> &Part {
@@ -68,44 +68,44 @@ impl Ledger {
         self.docs == 0 && self.unresolved.is_empty()
     }
 
-    pub fn census(&self) -> Census {
+    pub fn version_counts(&self) -> VersionCounts {
         let current = self.newest.count() + self.unresolved.versions();
-        let pinned = self.history.pinned_versions();
+        let pinned = self.undo_log.pinned_versions();
         let removable = u64::from(self.docs).saturating_sub(current + pinned);
-        Census { current, pinned, removable, awaits_outcomes: !self.unresolved.is_empty() }
+        VersionCounts { current, pinned, removable, awaits_outcomes: !self.unresolved.is_empty() }
     }
 
     /// Applies a commit that is later than all before it.
-    pub fn record(&mut self, effect: Arc<Effect>) {
-        effect.delta.apply(&mut self.newest);
-        self.history.push(effect.clone());
-        self.news.push_back(effect);
+    pub fn record(&mut self, record: Arc<UndoRecord>) {
+        record.delta.apply(&mut self.newest);
+        self.undo_log.push(record.clone());
+        self.unsaved.push_back(record);
     }
 
     /// The commits after `position`, oldest first.
-    pub fn news_after(&self, position: Position) -> impl Iterator<Item = &Arc<Effect>> {
-        self.news.iter().skip_while(move |effect| effect.position <= position)
+    pub fn unsaved_after(&self, position: Position) -> impl Iterator<Item = &Arc<UndoRecord>> {
+        self.unsaved.iter().skip_while(move |record| record.position <= position)
     }
 
     /// Nobody will ask for the news up to `position` again.
-    pub fn forget_news(&mut self, position: Position) {
-        self.news = self.news_after(position).cloned().collect();
+    pub fn mark_saved(&mut self, position: Position) {
+        self.unsaved = self.unsaved_after(position).cloned().collect();
     }
 
     /// Makes removable every version that no snapshot which `horizon` keeps can see.
     pub fn trim(&mut self, horizon: &Horizon) {
         self.past.trim(horizon);
-        self.history.trim(horizon);
+        self.undo_log.trim(horizon);
         if Bug::HorizonOffByOne.is_planted() {
             let later = Position(horizon.position().0 + 1);
-            self.history.trim(&Horizon::new(later, horizon.open().iter().cloned()));
+            self.undo_log.trim(&Horizon::new(later, horizon.open().iter().cloned()));
         }
     }
 
     /// The committed versions that `snapshot` sees, which must be kept and must have been reached.
-    pub fn view_at(&self, snapshot: &Snapshot, horizon: &Horizon, limits: &Limits) -> View {
-        let present = Present { newest: &self.newest, history: &self.history, horizon };
-        let mut view = self.past.rewind(present, snapshot, limits);
+    pub fn view_at(&self, snapshot: &Snapshot, horizon: &Horizon, limits: &ReplicaLimits) -> View {
+        let current = CurrentPartState { newest: &self.newest, undo_log: &self.undo_log, horizon };
+        let mut view = self.past.rewind(current, snapshot, limits);
         // A view that was cached may be of a tail that does not yet have the caller's own versions.
         view.catch_up(self.part());
         view

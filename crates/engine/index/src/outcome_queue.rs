@@ -10,47 +10,53 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    Event, FeedBatch, Horizon, Position, RolledBack, Serial, ShardId, Succession, Writer,
+    FeedBatch, FeedEvent, Horizon, IncarnationStart, Position, RolledBackCommands, Serial, ShardId,
+    Writer,
 };
 use snapdex_planted_bugs::Bug;
 
-use crate::error::Gap;
-use crate::streams::Streams;
+use crate::error::FeedGap;
+use crate::stream_progress::StreamProgress;
 
 /// The records that concern a shard, received and not yet applied.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Outcomes {
+pub struct OutcomeQueue {
     received: Position,
-    queue: VecDeque<(Position, Outcome)>,
+    queue: VecDeque<(Position, ShardFeedEvent)>,
 }
 
 /// A record of the feed, cut down to one shard.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Outcome {
+pub enum ShardFeedEvent {
     /// A writer committed, and its changes here end at `mark`.
-    Commit { writer: Writer, rolled_back: RolledBack, mark: Serial },
+    Commit { writer: Writer, rolled_back: RolledBackCommands, mark: Serial },
     /// Writers of earlier incarnations that have not committed never will.
-    Incarnation(Succession),
+    Incarnation(IncarnationStart),
     /// No other snapshots than these will be asked about.
     Horizon(Arc<Horizon>),
 }
 
-impl Outcomes {
+impl OutcomeQueue {
     /// Nothing at or before `start` concerns the shard.
     pub fn new(start: Position) -> Self {
-        Outcomes { received: start, queue: VecDeque::new() }
+        OutcomeQueue { received: start, queue: VecDeque::new() }
     }
 
     /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.
-    pub fn receive(&mut self, shard: ShardId, batch: &FeedBatch, limit: usize) -> Result<(), Gap> {
+    pub fn receive(
+        &mut self,
+        shard: ShardId,
+        batch: &FeedBatch,
+        limit: usize,
+    ) -> Result<(), FeedGap> {
         let leaves_gap = batch.after > self.received && !Bug::LostBatchTakenAsApplied.is_planted();
         if leaves_gap || self.queue.len() >= limit {
-            return Err(Gap { received: self.received });
+            return Err(FeedGap { received: self.received });
         }
         for record in &batch.records {
             if record.position > self.received {
                 self.received = record.position;
-                let outcome = Outcome::of(shard, &record.event);
+                let outcome = ShardFeedEvent::of(shard, &record.event);
                 self.queue.extend(outcome.map(|outcome| (record.position, outcome)));
             }
         }
@@ -59,10 +65,12 @@ impl Outcomes {
     }
 
     /// Takes the next outcome, if the changes that it speaks of have arrived.
-    pub fn pop_ready(&mut self, streams: &Streams) -> Option<(Position, Outcome)> {
+    pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
         self.queue.pop_front_if(|(_, outcome)| match outcome {
-            Outcome::Commit { writer, mark, .. } => streams.reached(writer.incarnation, *mark),
-            Outcome::Incarnation(_) | Outcome::Horizon(_) => true,
+            ShardFeedEvent::Commit { writer, mark, .. } => {
+                streams.reached(writer.incarnation, *mark)
+            }
+            ShardFeedEvent::Incarnation(_) | ShardFeedEvent::Horizon(_) => true,
         })
     }
 
@@ -77,16 +85,18 @@ impl Outcomes {
     }
 }
 
-impl Outcome {
-    fn of(shard: ShardId, event: &Event) -> Option<Outcome> {
+impl ShardFeedEvent {
+    fn of(shard: ShardId, event: &FeedEvent) -> Option<ShardFeedEvent> {
         Some(match event {
-            Event::Commit(commit) => Outcome::Commit {
+            FeedEvent::Commit(commit) => ShardFeedEvent::Commit {
                 mark: commit.marks.get(shard)?,
                 writer: commit.writer,
                 rolled_back: commit.rolled_back.clone(),
             },
-            Event::Incarnation(succession) => Outcome::Incarnation(*succession),
-            Event::Horizon(horizon) => Outcome::Horizon(Arc::new(horizon.clone())),
+            FeedEvent::Incarnation(incarnation_start) => {
+                ShardFeedEvent::Incarnation(*incarnation_start)
+            }
+            FeedEvent::Horizon(horizon) => ShardFeedEvent::Horizon(Arc::new(horizon.clone())),
         })
     }
 }

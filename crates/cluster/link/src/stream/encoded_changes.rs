@@ -10,20 +10,20 @@ use snapdex_mvcc::{Change, Incarnation, Serial};
 /// The most that a batch's head takes.
 const HEAD_BYTES: usize = 32;
 const USUAL_CHANGE_BYTES: usize = 256;
-/// The tag that postcard gives [`Change::Base`].
-const BASE_TAG: u8 = 3;
+/// The tag that postcard gives [`Change::Backfill`].
+const BACKFILL_TAG: u8 = 3;
 
 /// Consecutive changes of one stream.
 #[derive(Default)]
-pub struct Run {
+pub struct EncodedChanges {
     encoded: Vec<u8>,
     changes: u64,
 }
 
-impl Run {
+impl EncodedChanges {
     /// An empty run with room for so many bytes.
-    pub fn with_capacity(bytes: usize) -> Run {
-        Run { encoded: Vec::with_capacity(bytes), changes: 0 }
+    pub fn with_capacity(bytes: usize) -> EncodedChanges {
+        EncodedChanges { encoded: Vec::with_capacity(bytes), changes: 0 }
     }
 
     /// Adds a change at the end.
@@ -33,15 +33,15 @@ impl Run {
         self.changes += 1;
     }
 
-    /// Adds a [`Change::Base`], whose row `append_row` encodes.
-    pub fn push_base(&mut self, append_row: impl FnOnce(&mut Vec<u8>)) {
-        self.encoded.push(BASE_TAG);
+    /// Adds a [`Change::Backfill`], whose row `append_row` encodes.
+    pub fn push_backfill(&mut self, append_row: impl FnOnce(&mut Vec<u8>)) {
+        self.encoded.push(BACKFILL_TAG);
         append_row(&mut self.encoded);
         self.changes += 1;
     }
 
     /// Moves all of `later` to the end.
-    pub fn append(&mut self, later: &mut Run) {
+    pub fn append(&mut self, later: &mut EncodedChanges) {
         self.encoded.append(&mut later.encoded);
         self.changes += std::mem::take(&mut later.changes);
     }
@@ -56,7 +56,7 @@ impl Run {
         self.encoded.len()
     }
 
-    /// The encoding of a [`snapdex_mvcc::Batch`] of these changes.
+    /// The encoding of a [`snapdex_mvcc::ChangeBatch`] of these changes.
     pub(super) fn to_batch(&self, incarnation: Incarnation, first: Serial) -> Bytes {
         let room = Vec::with_capacity(HEAD_BYTES + self.encoded.len());
         let mut batch = postcard::to_extend(&(incarnation, first, self.changes), room)
@@ -71,9 +71,9 @@ pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("plain data always encodes");
 }
 
-impl<const N: usize> From<[Change; N]> for Run {
-    fn from(changes: [Change; N]) -> Run {
-        let mut run = Run::default();
+impl<const N: usize> From<[Change; N]> for EncodedChanges {
+    fn from(changes: [Change; N]) -> EncodedChanges {
+        let mut run = EncodedChanges::default();
         changes.iter().for_each(|change| run.push(change));
         run
     }
@@ -82,7 +82,7 @@ impl<const N: usize> From<[Change; N]> for Run {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use snapdex_mvcc::Batch;
+    use snapdex_mvcc::ChangeBatch;
     use snapdex_schema::{Key, Row, Value};
 
     use super::*;
@@ -94,18 +94,18 @@ mod tests {
             incarnation in any::<u32>().prop_map(Incarnation),
             first in any::<u64>().prop_map(Serial),
         ) {
-            let mut joined = Run::default();
+            let mut joined = EncodedChanges::default();
             let mut changes = Vec::new();
             for rows in runs {
-                let mut run = Run::default();
+                let mut run = EncodedChanges::default();
                 for (key, text) in rows {
                     let row = Row { key: Key::Int(key), values: vec![Value::Text(text)] };
-                    if key % 2 == 0 { run.push_base(|out| encode(&row, out)) } else { run.push(&Change::Base(row.clone())) }
-                    changes.push(Change::Base(row));
+                    if key % 2 == 0 { run.push_backfill(|out| encode(&row, out)) } else { run.push(&Change::Backfill(row.clone())) }
+                    changes.push(Change::Backfill(row));
                 }
                 joined.append(&mut run);
             }
-            let plain = postcard::to_stdvec(&Batch { incarnation, first, changes }).unwrap();
+            let plain = postcard::to_stdvec(&ChangeBatch { incarnation, first, changes }).unwrap();
             prop_assert_eq!(joined.to_batch(incarnation, first), plain);
         }
     }

@@ -7,19 +7,19 @@
 use serde::{Deserialize, Serialize};
 use snapdex_segment::{Doc, View};
 
-use crate::docs::Docs;
+use crate::sparse_doc_set::SparseDocSet;
 
 /// Up to this many docs, adding them one by one beats going through both bitmaps.
 const FEW_DOCS: u64 = 256;
 
 /// The versions in one part that began and ended. None is in both lists.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Delta {
-    pub began: Docs,
-    pub ended: Docs,
+pub struct VisibilityDelta {
+    pub began: SparseDocSet,
+    pub ended: SparseDocSet,
 }
 
-impl Delta {
+impl VisibilityDelta {
     pub fn is_empty(&self) -> bool {
         self.began.is_empty() && self.ended.is_empty()
     }
@@ -29,7 +29,7 @@ impl Delta {
     }
 
     /// Adds what happened next.
-    pub fn add(&mut self, later: &Delta) {
+    pub fn add(&mut self, later: &VisibilityDelta) {
         let began = self.began.bitmap_mut();
         let ended = self.ended.bitmap_mut();
         if later.len() <= FEW_DOCS {
@@ -47,9 +47,9 @@ impl Delta {
     }
 
     /// The same for another numbering, without the docs that have no place in it.
-    pub fn renumbered(&self, place: impl Fn(Doc) -> Option<Doc>) -> Delta {
-        let docs = |docs: &Docs| docs.iter().filter_map(&place).collect();
-        Delta { began: docs(&self.began), ended: docs(&self.ended) }
+    pub fn renumbered(&self, place: impl Fn(Doc) -> Option<Doc>) -> VisibilityDelta {
+        let docs = |docs: &SparseDocSet| docs.iter().filter_map(&place).collect();
+        VisibilityDelta { began: docs(&self.began), ended: docs(&self.ended) }
     }
 
     pub fn apply(&self, view: &mut View) {
@@ -75,9 +75,9 @@ mod tests {
     #[test]
     fn a_sum_leaves_out_what_began_and_ended_within_it() {
         for n in [10, 10 * FEW_DOCS as u32] {
-            let docs = |from: u32, to: u32| (from * n..to * n).map(Doc).collect::<Docs>();
-            let mut sum = Delta { began: docs(2, 4), ended: docs(0, 1) };
-            sum.add(&Delta { began: docs(4, 5), ended: docs(1, 3) });
+            let docs = |from: u32, to: u32| (from * n..to * n).map(Doc).collect::<SparseDocSet>();
+            let mut sum = VisibilityDelta { began: docs(2, 4), ended: docs(0, 1) };
+            sum.add(&VisibilityDelta { began: docs(4, 5), ended: docs(1, 3) });
             assert!(
                 sum.began.iter().eq(docs(3, 5).iter()) && sum.ended.iter().eq(docs(0, 2).iter())
             );

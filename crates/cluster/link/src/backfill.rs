@@ -7,24 +7,24 @@
 use snapdex_schema::{Result, Row, Value};
 
 use crate::Index;
-use crate::stream::{Run, encode};
+use crate::stream::{EncodedChanges, encode};
 
 const RUN_BYTES: usize = 32 << 10;
 const FLUSH_BYTES: usize = 512 << 10;
 
 /// One scanner's part of a base. An index may have many at once.
-pub struct BaseSender {
+pub struct BackfillSender {
     index: Index,
     /// The run that is being filled, for each shard.
-    runs: Vec<Run>,
+    runs: Vec<EncodedChanges>,
     /// The runs that are full, with the numbers of their shards.
-    full: Vec<(usize, Run)>,
+    full: Vec<(usize, EncodedChanges)>,
 }
 
-impl BaseSender {
-    pub(crate) fn new(index: Index) -> BaseSender {
-        let runs = index.streams().iter().map(|_| Run::default()).collect();
-        BaseSender { index, runs, full: Vec::new() }
+impl BackfillSender {
+    pub(crate) fn new(index: Index) -> BackfillSender {
+        let runs = index.streams().iter().map(|_| EncodedChanges::default()).collect();
+        BackfillSender { index, runs, full: Vec::new() }
     }
 
     /// Takes one row, whose routing column holds `routing`. It waits if that shard is behind.
@@ -45,9 +45,9 @@ impl BaseSender {
     pub fn add_encoded(&mut self, routing: &Value, append_row: impl FnOnce(&mut Vec<u8>)) {
         let shard = usize::from(self.index.route(routing).shard().number);
         let run = &mut self.runs[shard];
-        run.push_base(append_row);
+        run.push_backfill(append_row);
         if run.size_bytes() >= RUN_BYTES {
-            let next = Run::with_capacity(RUN_BYTES + RUN_BYTES / 8);
+            let next = EncodedChanges::with_capacity(RUN_BYTES + RUN_BYTES / 8);
             self.full.push((shard, std::mem::replace(run, next)));
         }
     }
@@ -66,7 +66,7 @@ impl BaseSender {
         Ok(())
     }
 
-    /// Queues the rows that are left, as must be done before [`Index::complete_base`].
+    /// Queues the rows that are left, as must be done before [`Index::complete_backfill`].
     pub async fn finish(mut self) -> Result<()> {
         self.flush().await?;
         for (stream, run) in self.index.streams().iter().zip(&mut self.runs) {

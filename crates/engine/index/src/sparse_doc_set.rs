@@ -15,39 +15,39 @@ const FEW: usize = 3;
 
 /// A set of docs.
 #[derive(Clone)]
-pub enum Docs {
+pub enum SparseDocSet {
     /// So many of these, in order.
     Few(u8, [u32; FEW]),
     Many(Box<RoaringBitmap>),
 }
 
-impl Docs {
+impl SparseDocSet {
     pub fn len(&self) -> u64 {
         match self {
-            Docs::Few(len, _) => u64::from(*len),
-            Docs::Many(docs) => docs.len(),
+            SparseDocSet::Few(len, _) => u64::from(*len),
+            SparseDocSet::Many(docs) => docs.len(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
         match self {
-            Docs::Few(len, _) => *len == 0,
-            Docs::Many(docs) => docs.is_empty(),
+            SparseDocSet::Few(len, _) => *len == 0,
+            SparseDocSet::Many(docs) => docs.is_empty(),
         }
     }
 
     /// In order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Doc> {
         let docs = match self {
-            Docs::Few(len, docs) => Either::Left(docs[..usize::from(*len)].iter().copied()),
-            Docs::Many(docs) => Either::Right(docs.iter()),
+            SparseDocSet::Few(len, docs) => Either::Left(docs[..usize::from(*len)].iter().copied()),
+            SparseDocSet::Many(docs) => Either::Right(docs.iter()),
         };
         docs.map(Doc)
     }
 
     pub fn insert(&mut self, Doc(doc): Doc) {
         match self {
-            Docs::Few(len, docs) if usize::from(*len) < FEW => {
+            SparseDocSet::Few(len, docs) if usize::from(*len) < FEW => {
                 if let Err(at) = docs[..usize::from(*len)].binary_search(&doc) {
                     docs[at..].rotate_right(1);
                     (docs[at], *len) = (doc, *len + 1);
@@ -59,29 +59,29 @@ impl Docs {
 
     pub fn bitmap(&self) -> Cow<'_, RoaringBitmap> {
         match self {
-            Docs::Few(..) => Cow::Owned(self.iter().map(|doc| doc.0).collect()),
-            Docs::Many(docs) => Cow::Borrowed(docs),
+            SparseDocSet::Few(..) => Cow::Owned(self.iter().map(|doc| doc.0).collect()),
+            SparseDocSet::Many(docs) => Cow::Borrowed(docs),
         }
     }
 
     pub fn bitmap_mut(&mut self) -> &mut RoaringBitmap {
-        if let Docs::Few(..) = self {
-            *self = Docs::Many(Box::new(self.bitmap().into_owned()));
+        if let SparseDocSet::Few(..) = self {
+            *self = SparseDocSet::Many(Box::new(self.bitmap().into_owned()));
         }
-        let Docs::Many(docs) = self else { unreachable!("it has just been made so") };
+        let SparseDocSet::Many(docs) = self else { unreachable!("it has just been made so") };
         docs
     }
 }
 
-impl Default for Docs {
+impl Default for SparseDocSet {
     fn default() -> Self {
-        Docs::Few(0, [0; FEW])
+        SparseDocSet::Few(0, [0; FEW])
     }
 }
 
-impl FromIterator<Doc> for Docs {
+impl FromIterator<Doc> for SparseDocSet {
     fn from_iter<I: IntoIterator<Item = Doc>>(docs: I) -> Self {
-        let mut all = Docs::default();
+        let mut all = SparseDocSet::default();
         let mut docs = docs.into_iter().peekable();
         docs.by_ref().take(FEW).for_each(|doc| all.insert(doc));
         if docs.peek().is_some() {
@@ -95,7 +95,7 @@ impl FromIterator<Doc> for Docs {
 }
 
 /// As the gaps between docs, which for one doc or for a dense list take fewer bytes than the docs.
-impl Serialize for Docs {
+impl Serialize for SparseDocSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut gaps = serializer.serialize_seq(Some(self.len() as usize))?;
         let mut last = 0;
@@ -106,7 +106,7 @@ impl Serialize for Docs {
     }
 }
 
-impl<'de> Deserialize<'de> for Docs {
+impl<'de> Deserialize<'de> for SparseDocSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let gaps = Vec::<u32>::deserialize(deserializer)?;
         let docs = gaps.into_iter().scan(0_u32, |doc, gap| {
@@ -129,10 +129,10 @@ mod tests {
         #[test]
         fn it_holds_what_a_set_would(docs in prop::collection::vec((0..9_u32).prop_map(Doc), 0..9)) {
             let plain = BTreeSet::from_iter(docs.clone());
-            let mut inserted = Docs::default();
+            let mut inserted = SparseDocSet::default();
             docs.iter().for_each(|&doc| inserted.insert(doc));
             let read = postcard::from_bytes(&postcard::to_stdvec(&inserted).unwrap()).unwrap();
-            for docs in [inserted, read, Docs::from_iter(docs)] {
+            for docs in [inserted, read, SparseDocSet::from_iter(docs)] {
                 prop_assert!(docs.iter().eq(plain.iter().copied()));
                 prop_assert_eq!((docs.len(), docs.is_empty()), (plain.len() as u64, plain.is_empty()));
             }

@@ -10,21 +10,21 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Batch, Change, Incarnation, Serial};
+use snapdex_mvcc::{Change, ChangeBatch, Incarnation, Serial};
 
 /// The last change applied from each incarnation whose commits may still be on their way.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Streams(BTreeMap<Incarnation, Serial>);
+pub struct StreamProgress(BTreeMap<Incarnation, Serial>);
 
-impl Streams {
+impl StreamProgress {
     /// A filter that goes on as one would whose [`newest`](Self::newest) is this.
-    pub fn at(incarnation: Incarnation, serial: Serial) -> Streams {
-        Streams(BTreeMap::from([(incarnation, serial)]))
+    pub fn at(incarnation: Incarnation, serial: Serial) -> StreamProgress {
+        StreamProgress(BTreeMap::from([(incarnation, serial)]))
     }
 
     /// Advances past `batch`, and returns those of its changes that are new.
-    pub fn admit(&mut self, batch: Batch) -> impl Iterator<Item = Change> + use<> {
-        let Batch { incarnation, first, changes } = batch;
+    pub fn admit(&mut self, batch: ChangeBatch) -> impl Iterator<Item = Change> + use<> {
+        let ChangeBatch { incarnation, first, changes } = batch;
         let repeats = self.advance(incarnation, first, changes.len()).unwrap_or(changes.len());
         changes.into_iter().skip(repeats)
     }

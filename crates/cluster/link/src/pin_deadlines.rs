@@ -16,10 +16,10 @@ const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// When each open pin expires.
 #[derive(Default)]
-pub struct Deadlines(Mutex<HashMap<Token, Instant>>);
+pub struct PinDeadlines(Mutex<HashMap<Token, Instant>>);
 
-impl Deadlines {
-    /// Draws a token for a new pin, and holds a place for it until [`Deadlines::start`].
+impl PinDeadlines {
+    /// Draws a token for a new pin, and holds a place for it until [`PinDeadlines::start`].
     pub fn reserve(&self, keep_alive: Duration) -> Result<Token> {
         check(keep_alive)?;
         let token = Token::random()?;

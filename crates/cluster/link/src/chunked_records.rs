@@ -12,12 +12,12 @@ use snapdex_mvcc::{FeedRecord, Position};
 const RECORDS_PER_CHUNK: usize = if cfg!(test) { 4 } else { 512 };
 
 /// A chunk is never empty.
-pub type Chunk = Arc<Vec<Arc<FeedRecord>>>;
+pub type RecordChunk = Arc<Vec<Arc<FeedRecord>>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Records(VecDeque<Chunk>);
+pub struct ChunkedRecords(VecDeque<RecordChunk>);
 
-impl Records {
+impl ChunkedRecords {
     pub fn push(&mut self, record: FeedRecord) {
         match self.0.back_mut().filter(|last| last.len() < RECORDS_PER_CHUNK) {
             Some(last) => Arc::make_mut(last).push(Arc::new(record)),
@@ -54,11 +54,11 @@ impl Records {
         after: Position,
         through: Position,
         keep: impl Fn(&FeedRecord) -> bool,
-    ) -> Vec<Chunk> {
+    ) -> Vec<RecordChunk> {
         let start = self.chunks_through(after);
         let end = self.0.len().min(self.chunks_through(through) + 1).max(start);
         let mut later = self.0.split_off(end);
-        let replaced: Vec<Chunk> = self.0.drain(start..).collect();
+        let replaced: Vec<RecordChunk> = self.0.drain(start..).collect();
         for chunk in &replaced {
             let inside = count_through(chunk, after)..count_through(chunk, through);
             let places = chunk.iter().enumerate();

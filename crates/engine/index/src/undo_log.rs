@@ -21,39 +21,39 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Writer};
 use snapdex_segment::Doc;
 
-use crate::delta::Delta;
-use crate::list::List;
+use crate::shared_list::SharedList;
+use crate::visibility_delta::VisibilityDelta;
 
 /// What one commit did to one part, or a run of commits that every kept snapshot includes all or
 /// none of. A run goes by the position and the writer of its last.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Effect {
+pub struct UndoRecord {
     pub position: Position,
     pub writer: Writer,
-    pub delta: Delta,
+    pub delta: VisibilityDelta,
 }
 
 /// The effects on one part, in the order of the feed. Clones share their contents.
 #[derive(Clone, Default)]
-pub struct History {
-    effects: List<Arc<Effect>>,
+pub struct UndoLog {
+    records: SharedList<Arc<UndoRecord>>,
     /// How many versions they end.
     ended: u64,
 }
 
-impl History {
-    pub fn push(&mut self, effect: Arc<Effect>) {
-        self.ended += effect.delta.ended.len();
-        self.effects.push_back(effect);
+impl UndoLog {
+    pub fn push(&mut self, record: Arc<UndoRecord>) {
+        self.ended += record.delta.ended.len();
+        self.records.push_back(record);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Effect>> {
-        self.effects.iter()
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<UndoRecord>> {
+        self.records.iter()
     }
 
     /// The effects after `position`, newest first.
-    pub fn after(&self, position: Position) -> impl Iterator<Item = &Arc<Effect>> {
-        self.effects.iter_back().take_while(move |effect| effect.position > position)
+    pub fn after(&self, position: Position) -> impl Iterator<Item = &Arc<UndoRecord>> {
+        self.records.iter_back().take_while(move |record| record.position > position)
     }
 
     /// The effects after one position and through another, newest first.
@@ -61,14 +61,14 @@ impl History {
         &self,
         after: Position,
         through: Position,
-    ) -> impl Iterator<Item = &Arc<Effect>> {
-        let effects = self.effects.iter_back_from(move |effect| effect.position <= through);
-        effects.take_while(move |effect| effect.position > after)
+    ) -> impl Iterator<Item = &Arc<UndoRecord>> {
+        let records = self.records.iter_back_from(move |record| record.position <= through);
+        records.take_while(move |record| record.position > after)
     }
 
     /// The versions that have ended, and that a kept snapshot may see.
     pub fn pinned(&self) -> impl Iterator<Item = Doc> {
-        self.iter().flat_map(|effect| effect.delta.ended.iter())
+        self.iter().flat_map(|record| record.delta.ended.iter())
     }
 
     /// How many are [`pinned`](Self::pinned).
@@ -79,35 +79,35 @@ impl History {
     /// Forgets what no snapshot that `horizon` keeps could notice. This costs a step for each
     /// effect that the horizon has newly passed, and one for each open snapshot.
     pub fn trim(&mut self, horizon: &Horizon) {
-        let mut kept: Vec<Arc<Effect>> = Vec::new();
-        while let Some(effect) = self.pop_through(horizon.position()) {
+        let mut kept: Vec<Arc<UndoRecord>> = Vec::new();
+        while let Some(record) = self.pop_through(horizon.position()) {
             match kept.last_mut() {
-                Some(run) if !horizon.needs(run.position, effect.position) => {
+                Some(run) if !horizon.needs(run.position, record.position) => {
                     let run = Arc::make_mut(run);
-                    run.delta.add(&effect.delta);
-                    (run.position, run.writer) = (effect.position, effect.writer);
+                    run.delta.add(&record.delta);
+                    (run.position, run.writer) = (record.position, record.writer);
                 }
-                None if !horizon.needs(Position(0), effect.position) => {}
-                _ => kept.push(effect),
+                None if !horizon.needs(Position(0), record.position) => {}
+                _ => kept.push(record),
             }
         }
-        for effect in kept.into_iter().rev().filter(|effect| !effect.delta.is_empty()) {
-            self.ended += effect.delta.ended.len();
-            self.effects.push_front(effect);
+        for record in kept.into_iter().rev().filter(|record| !record.delta.is_empty()) {
+            self.ended += record.delta.ended.len();
+            self.records.push_front(record);
         }
     }
 
     /// Takes the oldest effect, unless it is after `position`.
-    fn pop_through(&mut self, position: Position) -> Option<Arc<Effect>> {
-        let oldest = self.effects.pop_front_if(|effect| effect.position <= position);
-        oldest.inspect(|effect| self.ended -= effect.delta.ended.len())
+    fn pop_through(&mut self, position: Position) -> Option<Arc<UndoRecord>> {
+        let oldest = self.records.pop_front_if(|record| record.position <= position);
+        oldest.inspect(|record| self.ended -= record.delta.ended.len())
     }
 }
 
-impl FromIterator<Arc<Effect>> for History {
-    fn from_iter<I: IntoIterator<Item = Arc<Effect>>>(effects: I) -> Self {
-        let mut history = History::default();
-        effects.into_iter().for_each(|effect| history.push(effect));
-        history
+impl FromIterator<Arc<UndoRecord>> for UndoLog {
+    fn from_iter<I: IntoIterator<Item = Arc<UndoRecord>>>(records: I) -> Self {
+        let mut undo_log = UndoLog::default();
+        records.into_iter().for_each(|record| undo_log.push(record));
+        undo_log
     }
 }

@@ -1,7 +1,7 @@
 //! What each change and each outcome does to a replica's state.
 //!
 //! The stream only ever adds invisible things: versions and side records, filed under their writer.
-//! Visibility changes in one place, [`State::commit`], when the feed says so. A writer that the
+//! Visibility changes in one place, [`ReplicaState::commit`], when the feed says so. A writer that the
 //! feed never mentions therefore never becomes visible, whatever became of its abort.
 //!
 //! A build is the exception. Its rows are visible from the beginning of time, and changes made
@@ -12,22 +12,24 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Change, Horizon, Position, RolledBack, Stamp, Succession, Writer};
+use snapdex_mvcc::{
+    Change, Horizon, IncarnationStart, Position, RolledBackCommands, Stamp, Writer,
+};
 use snapdex_schema::{Key, Mapping, Row};
 use snapdex_segment::Doc;
 
-use crate::history::Effect;
-use crate::ledger::Ledger;
-use crate::lineage::Lineage;
-use crate::outcomes::{Outcome, Outcomes};
-use crate::replay::{Replay, find, replay};
-use crate::state::{Phase, RESTORED, State};
-use crate::unresolved::{Address, Pending};
+use crate::commit_replay::{CommitDeltas, find, replay};
+use crate::incarnation_chain::IncarnationChain;
+use crate::outcome_queue::{OutcomeQueue, ShardFeedEvent};
+use crate::part_state::PartState;
+use crate::state::{RESTORED, ReplicaPhase, ReplicaState};
+use crate::undo_log::UndoRecord;
+use crate::unresolved::{DocAddress, PendingChange};
 
 /// What was impossible about a change or an outcome.
-type Fault = String;
+type ApplyError = String;
 
-impl State {
+impl ReplicaState {
     /// Takes in the next changes of the stream.
     pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
         if self.failure().is_none() {
@@ -38,18 +40,20 @@ impl State {
     }
 
     /// Applies every outcome that no longer has to wait.
-    pub(crate) fn resolve(&mut self, outcomes: &mut Outcomes) {
+    pub(crate) fn resolve(&mut self, outcomes: &mut OutcomeQueue) {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
             match outcome {
-                Outcome::Commit { writer, rolled_back, .. } => {
+                ShardFeedEvent::Commit { writer, rolled_back, .. } => {
                     let result = self.commit(position, writer, &rolled_back);
                     self.fail_on(result);
                     self.forget(writer);
                 }
-                Outcome::Incarnation(succession) => self.begin_incarnation(&succession),
-                Outcome::Horizon(horizon) => self.narrow(&horizon),
+                ShardFeedEvent::Incarnation(incarnation_start) => {
+                    self.begin_incarnation(&incarnation_start)
+                }
+                ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),
             }
         }
         self.position = outcomes.applied();
@@ -61,25 +65,25 @@ impl State {
             if stamp.writer.incarnation < self.progress.incarnation)
     }
 
-    fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), Fault> {
-        self.warm_keys(&changes);
+    fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), ApplyError> {
+        self.prefetch_keys(&changes);
         let mut docs = self.push_rows(&changes, mapping)?;
         let mut next_doc = || docs.next().map(Doc).expect("each row was pushed");
         for change in changes {
             match change {
                 Change::Version(stamp, _) => {
-                    self.tail().unresolved.push(stamp, Pending::Version(next_doc()));
+                    self.tail().unresolved.push(stamp, PendingChange::Version(next_doc()));
                 }
                 Change::SideRecord(stamp, key) => self.add_side_record(stamp, key),
                 Change::Abort(writer) => self.forget(writer),
-                Change::Base(_) => {
-                    self.expect_base()?;
+                Change::Backfill(_) => {
+                    self.expect_backfill()?;
                     self.tail().newest.show(next_doc());
                 }
-                Change::BaseComplete(base) => {
-                    self.expect_base()?;
-                    self.progress.lineage = Lineage::starting_with(base.signature);
-                    self.progress.phase = Phase::Ready { base: Arc::new(base) };
+                Change::BackfillComplete(backfill) => {
+                    self.expect_backfill()?;
+                    self.progress.incarnations = IncarnationChain::starting_with(backfill.nonce);
+                    self.progress.phase = ReplicaPhase::Ready { backfill: Arc::new(backfill) };
                 }
             }
         }
@@ -87,8 +91,8 @@ impl State {
     }
 
     /// Each side record will look for its key in every part, so all those cache misses are begun now.
-    fn warm_keys(&self, changes: &[Change]) {
-        let live = self.ledgers.iter().filter(|ledger| ledger.newest.count() > 0);
+    fn prefetch_keys(&self, changes: &[Change]) {
+        let live = self.part_states.iter().filter(|part_state| part_state.newest.count() > 0);
         for change in changes {
             if let Change::SideRecord(_, key) = change {
                 live.clone().filter_map(|it| it.part().segment()).for_each(|it| it.warm(key));
@@ -98,30 +102,34 @@ impl State {
 
     /// Appends the changes' rows to the tail, and returns their docs. They go in together because
     /// each append makes a new state of the tail.
-    fn push_rows(&mut self, changes: &[Change], mapping: &Mapping) -> Result<Range<u32>, Fault> {
+    fn push_rows(
+        &mut self,
+        changes: &[Change],
+        mapping: &Mapping,
+    ) -> Result<Range<u32>, ApplyError> {
         let rows = changes.iter().filter_map(row_of);
         if let Some(row) = rows.clone().find(|row| !mapping.fits(row)) {
             return Err(format!("row {} does not fit the mapping", row.key));
         }
-        let ledger = self.tail();
+        let part_state = self.tail();
         let docs = match rows.clone().next() {
-            Some(_) => ledger.newest.append(rows),
-            None => ledger.docs..ledger.docs,
+            Some(_) => part_state.newest.append(rows),
+            None => part_state.docs..part_state.docs,
         };
-        assert_eq!(docs.start, ledger.docs, "something else has appended to the tail");
-        ledger.docs = docs.end;
+        assert_eq!(docs.start, part_state.docs, "something else has appended to the tail");
+        part_state.docs = docs.end;
         Ok(docs)
     }
 
     fn add_side_record(&mut self, stamp: Stamp, key: Key) {
-        let live = find(self.ledgers.len(), |place| &self.ledgers[place].newest, &key);
-        let guess = live.map(|(place, doc)| Address { part: self.ledgers[place].id, doc });
-        self.tail().unresolved.push(stamp, Pending::SideRecord { key, guess });
+        let live = find(self.part_states.len(), |place| &self.part_states[place].newest, &key);
+        let guess = live.map(|(place, doc)| DocAddress { part: self.part_states[place].id, doc });
+        self.tail().unresolved.push(stamp, PendingChange::SideRecord { key, guess });
     }
 
-    fn expect_base(&self) -> Result<(), Fault> {
+    fn expect_backfill(&self) -> Result<(), ApplyError> {
         match self.progress.phase {
-            Phase::Building => Ok(()),
+            ReplicaPhase::Building => Ok(()),
             _ => Err("its build went on after it was complete".into()),
         }
     }
@@ -130,72 +138,74 @@ impl State {
         &mut self,
         position: Position,
         writer: Writer,
-        rolled_back: &RolledBack,
-    ) -> Result<(), Fault> {
+        rolled_back: &RolledBackCommands,
+    ) -> Result<(), ApplyError> {
         match &self.progress.phase {
-            Phase::Ready { base } if !base.includes(writer, position) => {}
+            ReplicaPhase::Ready { backfill } if !backfill.includes(writer, position) => {}
             _ => return Ok(()),
         }
         if !self.is_unresolved(writer) {
             return Err(format!("writer {writer} committed, but its changes are missing"));
         }
-        let newest = |place: usize| &self.ledgers[place].newest;
-        let Replay { deltas, unmatched } =
-            replay(&self.ledgers, newest, writer, |command| !rolled_back.contains(command));
+        let newest = |place: usize| &self.part_states[place].newest;
+        let CommitDeltas { deltas, unmatched } =
+            replay(&self.part_states, newest, writer, |command| !rolled_back.contains(command));
         if let Some(key) = unmatched {
             return Err(format!("writer {writer} ended row {key}, which has no live version"));
         }
-        for (ledger, delta) in self.ledgers.iter_mut().zip(deltas) {
+        for (part_state, delta) in self.part_states.iter_mut().zip(deltas) {
             if !delta.is_empty() {
-                Arc::make_mut(ledger).record(Arc::new(Effect { position, writer, delta }));
+                Arc::make_mut(part_state).record(Arc::new(UndoRecord { position, writer, delta }));
             }
         }
         Ok(())
     }
 
     fn forget(&mut self, writer: Writer) {
-        for ledger in self.ledgers.iter_mut().filter(|ledger| ledger.unresolved.contains(writer)) {
-            Arc::make_mut(ledger).unresolved.forget(writer);
+        for part_state in
+            self.part_states.iter_mut().filter(|part_state| part_state.unresolved.contains(writer))
+        {
+            Arc::make_mut(part_state).unresolved.forget(writer);
         }
         self.overlays.forget(writer);
     }
 
-    fn begin_incarnation(&mut self, succession: &Succession) {
-        match self.progress.lineage.extended(succession) {
-            Some(lineage) => self.progress.lineage = lineage,
+    fn begin_incarnation(&mut self, incarnation_start: &IncarnationStart) {
+        match self.progress.incarnations.extended(incarnation_start) {
+            Some(incarnations) => self.progress.incarnations = incarnations,
             None => self.fail_on(Err(RESTORED.into())),
         }
-        let incarnation = succession.incarnation;
+        let incarnation = incarnation_start.incarnation;
         self.progress.incarnation = self.progress.incarnation.max(incarnation);
         self.progress.streams.forget_before(incarnation);
-        for ledger in &mut self.ledgers {
-            Arc::make_mut(ledger).unresolved.retain(|writer| writer.incarnation >= incarnation);
+        for part_state in &mut self.part_states {
+            Arc::make_mut(part_state).unresolved.retain(|writer| writer.incarnation >= incarnation);
         }
     }
 
     /// The proof's horizon and the ledgers change in one step, so no state admits a snapshot whose
     /// versions it has let go. That holds even if a horizon should keep more than the last did.
-    fn narrow(&mut self, horizon: &Horizon) {
+    fn apply_horizon(&mut self, horizon: &Horizon) {
         let horizon = Arc::new(self.progress.horizon.intersection(horizon));
-        self.ledgers.iter_mut().for_each(|ledger| Arc::make_mut(ledger).trim(&horizon));
+        self.part_states.iter_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));
         self.progress.horizon = horizon;
-        self.overlays.trim(&self.ledgers);
+        self.overlays.trim(&self.part_states);
     }
 
-    fn fail_on(&mut self, result: Result<(), Fault>) {
+    fn fail_on(&mut self, result: Result<(), ApplyError>) {
         if let Err(reason) = result {
-            self.progress.phase = Phase::Failed { reason: reason.into() };
+            self.progress.phase = ReplicaPhase::Failed { reason: reason.into() };
         }
     }
 
-    fn tail(&mut self) -> &mut Ledger {
-        Arc::make_mut(self.ledgers.last_mut().expect("there is always a tail"))
+    fn tail(&mut self) -> &mut PartState {
+        Arc::make_mut(self.part_states.last_mut().expect("there is always a tail"))
     }
 }
 
 fn row_of(change: &Change) -> Option<&Row> {
     match change {
-        Change::Version(_, row) | Change::Base(row) => Some(row),
+        Change::Version(_, row) | Change::Backfill(row) => Some(row),
         _ => None,
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Starting from the newest views, and counting the commands that were not rolled back, which
 //! versions begin and which end? A writer that searches asks the same question again and again, so
-//! [`overlay`](crate::overlay) answers that one incrementally.
+//! [`overlay`](crate::own_changes) answers that one incrementally.
 //!
 //! A side record ends the writer's own latest version of its key if there is one, and otherwise the
 //! committed one. Reading the changes backwards makes that simple, because each side record is then
@@ -24,16 +24,16 @@ use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
-use crate::delta::Delta;
-use crate::ledger::Ledger;
-use crate::unresolved::{Address, Pending};
+use crate::part_state::PartState;
+use crate::unresolved::{DocAddress, PendingChange};
+use crate::visibility_delta::VisibilityDelta;
 
-type Deltas = SmallVec<[Delta; 12]>;
+type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
 
 /// The sum of a writer's changes.
-pub struct Replay {
+pub struct CommitDeltas {
     /// What it does to each part.
-    pub deltas: Deltas,
+    pub deltas: PartDeltas,
     /// A key that it ends, although none of the views shows a version of it.
     pub unmatched: Option<Key>,
 }
@@ -41,22 +41,22 @@ pub struct Replay {
 /// Adds up those changes of `writer` whose command `counts`. Where they end a committed version,
 /// it is the one that `view_of` a part's place shows.
 pub fn replay<'a>(
-    ledgers: &[Arc<Ledger>],
+    part_states: &[Arc<PartState>],
     view_of: impl Fn(usize) -> &'a View,
     writer: Writer,
     counts: impl Fn(Command) -> bool,
-) -> Replay {
-    let mut deltas: Deltas = ledgers.iter().map(|_| Delta::default()).collect();
+) -> CommitDeltas {
+    let mut deltas: PartDeltas = part_states.iter().map(|_| VisibilityDelta::default()).collect();
     let mut ending = HashMap::default();
-    for (ledger, delta) in ledgers.iter().zip(&mut deltas).rev() {
-        let changes = ledger.unresolved.of(writer);
+    for (part_state, delta) in part_states.iter().zip(&mut deltas).rev() {
+        let changes = part_state.unresolved.of(writer);
         for (_, change) in changes.filter(|(command, _)| counts(*command)) {
             match *change {
-                Pending::SideRecord { ref key, guess } => {
+                PendingChange::SideRecord { ref key, guess } => {
                     ending.insert(key, guess);
                 }
-                Pending::Version(doc) => {
-                    if ending.is_empty() || ending.remove(&ledger.part().key(doc)).is_none() {
+                PendingChange::Version(doc) => {
+                    if ending.is_empty() || ending.remove(&part_state.part().key(doc)).is_none() {
                         delta.began.insert(doc);
                     }
                 }
@@ -66,12 +66,12 @@ pub fn replay<'a>(
 
     let mut unmatched = None;
     for (key, guess) in ending {
-        match find_guessed(ledgers, &view_of, key, guess) {
+        match find_guessed(part_states, &view_of, key, guess) {
             Some((place, doc)) => deltas[place].ended.insert(doc),
             None => unmatched = Some(key.clone()),
         }
     }
-    Replay { deltas, unmatched }
+    CommitDeltas { deltas, unmatched }
 }
 
 /// The place of the part, and the doc, of the version of `key` that the views show. Committed views
@@ -97,14 +97,14 @@ pub fn find<'a>(
 /// The same with a guess. A guess is a version of the right key, so if it is visible then it is the
 /// one that [`find`] would find.
 pub fn find_guessed<'a>(
-    ledgers: &[Arc<Ledger>],
+    part_states: &[Arc<PartState>],
     view_of: impl Fn(usize) -> &'a View,
     key: &Key,
-    guess: Option<Address>,
+    guess: Option<DocAddress>,
 ) -> Option<(usize, Doc)> {
     let confirmed = guess.and_then(|guess| {
-        let place = ledgers.iter().position(|ledger| ledger.id == guess.part)?;
+        let place = part_states.iter().position(|part_state| part_state.id == guess.part)?;
         view_of(place).contains(guess.doc).then_some((place, guess.doc))
     });
-    confirmed.or_else(|| find(ledgers.len(), view_of, key))
+    confirmed.or_else(|| find(part_states.len(), view_of, key))
 }

@@ -12,21 +12,21 @@ use std::time::Duration;
 use snapdex_mvcc::Serial;
 use snapdex_protocol::latency::CommitStage;
 
-use crate::gathering::{Gathering, Presence};
-use crate::stream::Stream;
+use crate::batcher::{BatchGuard, Batcher};
+use crate::stream::ChangeStream;
 
-const LONGEST_WAIT: Duration = Duration::from_millis(3);
+const MAX_WAIT: Duration = Duration::from_millis(3);
 
 /// The commits that wait for their changes to be sent.
-pub struct Convoy(Gathering<Vec<(Arc<Stream>, Serial)>>);
+pub struct GroupCommit(Batcher<Vec<(Arc<ChangeStream>, Serial)>>);
 
-impl Convoy {
-    pub fn new() -> Convoy {
-        Convoy(Gathering::new(LONGEST_WAIT, CommitStage::ShardsQueue))
+impl GroupCommit {
+    pub fn new() -> GroupCommit {
+        GroupCommit(Batcher::new(MAX_WAIT, CommitStage::ShardsQueue))
     }
 
     /// Has each stream sent up to its serial with the next convoy.
-    pub fn join(&self, marks: Vec<(Arc<Stream>, Serial)>) -> Presence {
+    pub fn join(&self, marks: Vec<(Arc<ChangeStream>, Serial)>) -> BatchGuard {
         self.0.push(marks)
     }
 
@@ -34,7 +34,7 @@ impl Convoy {
     pub async fn run(&self) {
         loop {
             for (stream, serial) in self.0.next(|_| false).await.into_iter().flatten() {
-                stream.hurry(serial);
+                stream.flush(serial);
             }
         }
     }

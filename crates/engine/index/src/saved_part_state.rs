@@ -1,0 +1,177 @@
+//! A ledger on disk, laid out so that a checkpoint writes little more than what is new.
+//!
+//! Commits keep ending versions in every live segment, however old, so no ledger is ever finished.
+//! But a ledger is a fixed *origin* plus the commits since, and is stored that way:
+//!
+//! ```text
+//!   origin file      history files           in the manifest
+//!   written once,    ████████  ████  █       ▪ the latest effects, and which of the
+//!   with the segment each twice the next       origin's writers are still unresolved
+//! ```
+//!
+//! The latest effects ride in the manifest, so that a quiet part costs a checkpoint no file and no
+//! fsync. When they grow they move to a file, which swallows the files before it that are not much
+//! larger. That keeps both the number of files and the rewrites of each effect small.
+//!
+//! No horizon trims these files. A side record stays in them for just as long as its version stays
+//! in the segment, and the manifest that stops naming the one stops naming the other. They cannot
+//! grow far, because each effect ends a version, and a segment with many dead is rewritten.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdex_mvcc::{Horizon, Position, Writer};
+use snapdex_planted_bugs::Bug;
+use snapdex_schema::Mapping;
+use snapdex_segment::{Part, Segment};
+
+use crate::dense_doc_set::DenseDocSet;
+use crate::error::{IndexError, Result};
+use crate::folder::{FileId, FileName, ReplicaFolder};
+use crate::part_state::PartState;
+use crate::undo_log::UndoRecord;
+use crate::unresolved::UnresolvedChanges;
+
+/// A file with this many effects is swallowed by no other, so that each is cheap to hold in memory.
+const FULL_FILE_RECORDS: usize = 1 << 16;
+
+/// A segment's entry in a manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedPartState {
+    pub id: FileId,
+    /// The origin's writers that are still unresolved, in order.
+    writers: Vec<Writer>,
+    /// The commits since the origin, oldest first.
+    files: Vec<UndoLogFile>,
+    /// The rest of them.
+    latest: Vec<Arc<UndoRecord>>,
+}
+
+/// What all the ledgers of one checkpoint are saved with.
+pub struct SaveContext<'a> {
+    pub folder: &'a ReplicaFolder,
+    pub manifest: FileId,
+    pub horizon: &'a Horizon,
+    /// See [`ReplicaLimits::manifest_docs`](crate::ReplicaLimits::manifest_docs).
+    pub manifest_docs: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct UndoLogFile {
+    /// The checkpoint that wrote it.
+    manifest: FileId,
+    records: usize,
+}
+
+/// A segment's ledger, as it was when the segment was written.
+#[derive(Serialize, Deserialize)]
+struct InitialPartState {
+    visible: DenseDocSet,
+    undo_log: Vec<Arc<UndoRecord>>,
+    unresolved: UnresolvedChanges,
+}
+
+/// Writes the origin of a new segment.
+pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartState) -> Result<()> {
+    let origin = InitialPartState {
+        visible: DenseDocSet::of(&part_state.newest),
+        undo_log: part_state.undo_log.iter().cloned().collect(),
+        unresolved: part_state.unresolved.clone(),
+    };
+    folder.write(&FileName::Origin(part_state.id), &origin)
+}
+
+impl SavedPartState {
+    /// A segment of which only the origin has been saved.
+    pub fn new(id: FileId) -> Self {
+        SavedPartState { id, writers: Vec::new(), files: Vec::new(), latest: Vec::new() }
+    }
+
+    /// Adds what has happened to `part_state` after `position`, which this entry is complete up to.
+    pub fn update(
+        mut self,
+        context: &SaveContext,
+        part_state: &PartState,
+        position: Position,
+    ) -> Result<Self> {
+        self.writers = part_state.unresolved.writers().collect();
+        self.latest.extend(part_state.unsaved_after(position).cloned());
+        if Bug::SideRecordDroppedEarly.is_planted() {
+            let is_needed =
+                |record: &UndoRecord| context.horizon.needs(Position(0), record.position);
+            self.latest.retain(|record| !record.delta.began.is_empty() || is_needed(record));
+        }
+        let docs: u64 = self.latest.iter().map(|record| record.delta.len()).sum();
+        if docs > context.manifest_docs as u64 {
+            self.file_latest(context)?;
+        }
+        Ok(self)
+    }
+
+    /// Reads the segment and its ledger back, and checks them.
+    pub fn load(
+        &self,
+        folder: &ReplicaFolder,
+        mapping: &Arc<Mapping>,
+        horizon: &Horizon,
+    ) -> Result<PartState> {
+        let path = folder.path(&FileName::Segment(self.id));
+        let segment = Segment::open(&path, mapping.clone())
+            .map_err(|error| IndexError::from(error).or_missing())?;
+        let docs = segment.len();
+        let mismatch = || IndexError::damaged(&path, "its ledger is that of another segment");
+        let checked = |records: Vec<Arc<UndoRecord>>| {
+            let fit = records.iter().all(|record| record.delta.fits(docs));
+            fit.then_some(records.into_iter()).ok_or_else(mismatch)
+        };
+
+        let InitialPartState { visible, undo_log, mut unresolved } =
+            folder.read(&FileName::Origin(self.id))?;
+        if !visible.fits(docs) || unresolved.docs().any(|doc| doc.0 >= docs) {
+            return Err(mismatch());
+        }
+        unresolved.retain(|writer| self.writers.binary_search(&writer).is_ok());
+        let visible = visible.into_view(Part::Segment(Arc::new(segment)));
+        let mut part_state =
+            PartState::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
+
+        let filed = self.files.iter().map(|file| self.read(folder, file));
+        for records in filed.chain([Ok(self.latest.clone())]) {
+            checked(records?)?.for_each(|record| part_state.record(record));
+            part_state.mark_saved(Position(u64::MAX));
+            part_state.trim(horizon);
+        }
+        Ok(part_state)
+    }
+
+    /// The files that it needs.
+    pub fn names(&self) -> impl Iterator<Item = FileName> {
+        let undo_log = self.files.iter().map(|file| self.history_name(file));
+        [FileName::Segment(self.id), FileName::Origin(self.id)].into_iter().chain(undo_log)
+    }
+
+    fn file_latest(&mut self, context: &SaveContext) -> Result<()> {
+        let SaveContext { folder, manifest, .. } = *context;
+        let mut records = std::mem::take(&mut self.latest);
+        while let Some(absorbed) =
+            self.files.pop_if(|file| file.records < FULL_FILE_RECORDS.min(2 * records.len()))
+        {
+            records.splice(..0, self.read(folder, &absorbed)?);
+        }
+        self.files.push(UndoLogFile { manifest, records: records.len() });
+        folder.write(&FileName::History { part: self.id, manifest }, &records)
+    }
+
+    fn read(&self, folder: &ReplicaFolder, file: &UndoLogFile) -> Result<Vec<Arc<UndoRecord>>> {
+        let name = self.history_name(file);
+        let records: Vec<Arc<UndoRecord>> = folder.read(&name)?;
+        if records.len() != file.records {
+            return Err(IndexError::damaged(&folder.path(&name), "its length is wrong"));
+        }
+        Ok(records)
+    }
+
+    fn history_name(&self, file: &UndoLogFile) -> FileName {
+        FileName::History { part: self.id, manifest: file.manifest }
+    }
+}
