@@ -95,7 +95,7 @@ impl ReplicaState {
         let live = self.part_states.iter().filter(|part_state| part_state.newest.count() > 0);
         for change in changes {
             if let Change::SideRecord(_, key) = change {
-                live.clone().filter_map(|it| it.part().segment()).for_each(|it| it.warm(key));
+                live.clone().filter_map(|it| it.part().segment()).for_each(|it| it.prefetch(key));
             }
         }
     }

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use snapdex_segment::{Doc, Piece, Sketch, View, push_bits, vectorised};
+use snapdex_segment::{ColumnSketch, Doc, PostingsChunk, View, push_bits, vectorised};
 
 /// Docs as bits. All before and after its words are absent.
 #[derive(Clone, Default)]
@@ -41,7 +41,7 @@ impl Bitmap {
     }
 
     /// The docs of a range that are in some bins of a sketch.
-    pub fn of_bins(sketch: &Sketch, bins: Range<usize>, range: Range<Doc>) -> Self {
+    pub fn of_bins(sketch: &ColumnSketch, bins: Range<usize>, range: Range<Doc>) -> Self {
         let mut bits = Bitmap::all(range);
         sketch.mask(bins, Doc(64 * bits.first as u32), &mut bits.words);
         bits
@@ -49,17 +49,17 @@ impl Bitmap {
 
     /// Adds the docs that it lacks, and takes out those that it has. It ignores those beyond its words.
     #[inline]
-    pub fn toggle(&mut self, piece: Piece) {
+    pub fn toggle(&mut self, piece: PostingsChunk) {
         let Bitmap { first: own_first, words: own } = self;
         let own = &mut own[..];
         let mut toggle = |at: usize, bits: u64| {
             own.get_mut(at.wrapping_sub(*own_first)).into_iter().for_each(|word| *word ^= bits);
         };
         match piece {
-            Piece::Docs(docs) => {
+            PostingsChunk::Docs(docs) => {
                 docs.iter().for_each(|doc| toggle(doc.index() / 64, 1 << (doc.0 % 64)))
             }
-            Piece::Bits { first, words } => {
+            PostingsChunk::Bits { first, words } => {
                 let words = (first.index() / 64..).zip(words);
                 words.for_each(|(at, &word)| toggle(at, u64::from_le_bytes(word)));
             }

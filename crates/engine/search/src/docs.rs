@@ -11,7 +11,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{
-    Bands, Doc, Ordinal, Part, Piece, Postings, Terms, View, push_bits, set_bits,
+    Doc, Ordinal, Part, Postings, PostingsChunk, RangePostings, TermDictionary, View, push_bits,
+    set_bits,
 };
 
 use crate::bitmap::{Bitmap, and, and_not};
@@ -61,13 +62,13 @@ impl DocSet {
     pub fn of_bands(
         part_docs: u32,
         postings: u64,
-        (bands, chosen): (&Bands, impl Iterator<Item = usize>),
+        (bands, chosen): (&RangePostings, impl Iterator<Item = usize>),
         deadline: &Deadline,
     ) -> Result<Self> {
         let is_one_list = chosen.size_hint().1.is_some_and(|lists| lists <= 1);
         let mut docs =
             DocSet::for_union(part_docs, postings, if is_one_list { postings } else { 0 });
-        bands.each_piece(chosen, |piece| deadline.spend(docs.add_piece(piece)))?;
+        bands.each_chunk(chosen, |piece| deadline.spend(docs.add_piece(piece)))?;
         docs.sort();
         Ok(docs)
     }
@@ -76,7 +77,7 @@ impl DocSet {
     pub fn of_terms(
         part_docs: u32,
         postings: u64,
-        (terms, ordinals): (&Terms, impl Iterator<Item = Ordinal>),
+        (terms, ordinals): (&TermDictionary, impl Iterator<Item = Ordinal>),
         deadline: &Deadline,
     ) -> Result<Self> {
         let mut docs = DocSet::for_union(part_docs, postings, 0);
@@ -145,7 +146,7 @@ impl DocSet {
     }
 
     pub fn add_postings(&mut self, mut postings: Postings, deadline: &Deadline) -> Result<()> {
-        postings.try_each_piece(|piece| deadline.spend(self.add_piece(piece)))
+        postings.try_each_chunk(|piece| deadline.spend(self.add_piece(piece)))
     }
 
     /// The same docs and those of a term, without some that are `unwanted`, which ascend.
@@ -156,7 +157,7 @@ impl DocSet {
             DocSet::Listed { docs, .. } => set.extend(&docs),
             bits @ DocSet::Bits(_) => set = bits,
         }
-        postings.each_piece(|piece| _ = set.add_piece(piece));
+        postings.each_chunk(|piece| _ = set.add_piece(piece));
         set.sort();
         match &mut set {
             DocSet::Listed { docs, .. } => remove_all(docs, unwanted),
@@ -168,30 +169,30 @@ impl DocSet {
     /// Adds the docs of some terms.
     pub fn add_terms(
         &mut self,
-        terms: &Terms,
+        terms: &TermDictionary,
         ordinals: impl Iterator<Item = Ordinal>,
         deadline: &Deadline,
     ) -> Result<()> {
-        terms.each_piece(ordinals, |piece| deadline.spend(self.add_piece(piece)))
+        terms.each_chunk(ordinals, |piece| deadline.spend(self.add_piece(piece)))
     }
 
     /// Returns about how much work it was.
     #[inline]
-    fn add_piece(&mut self, piece: Piece) -> usize {
+    fn add_piece(&mut self, piece: PostingsChunk) -> usize {
         match (piece, &mut *self) {
-            (Piece::Docs(docs @ &[first, ..]), DocSet::Bits(bits)) => {
+            (PostingsChunk::Docs(docs @ &[first, ..]), DocSet::Bits(bits)) => {
                 bits.extend_within(docs, first, docs[docs.len() - 1]);
                 docs.len()
             }
-            (Piece::Docs(docs), _) => {
+            (PostingsChunk::Docs(docs), _) => {
                 self.extend(docs);
                 docs.len()
             }
-            (Piece::Bits { first, words }, DocSet::Bits(bits)) => {
+            (PostingsChunk::Bits { first, words }, DocSet::Bits(bits)) => {
                 bits.add_words(first, words);
                 words.len()
             }
-            (piece @ Piece::Bits { .. }, DocSet::Listed { .. }) => {
+            (piece @ PostingsChunk::Bits { .. }, DocSet::Listed { .. }) => {
                 let mut docs = Vec::new();
                 piece.push_to(&mut docs);
                 self.extend(&docs);

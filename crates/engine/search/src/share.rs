@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use snapdex_query::{Query, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::{Reader, View};
+use snapdex_segment::{PartReader, View};
 
 use crate::aggregation::{Context, Matches};
 use crate::cache::{Cache, Recall};
@@ -246,7 +246,7 @@ impl<'a> Share<'a> {
         self.views.iter().filter(|view| view.count() > 0)
     }
 
-    fn compiler<'r>(&'r self, reader: &'r Reader) -> Compiler<'r> {
+    fn compiler<'r>(&'r self, reader: &'r PartReader) -> Compiler<'r> {
         Compiler::new(self.mapping, reader, &self.deadline)
     }
 

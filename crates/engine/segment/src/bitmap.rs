@@ -8,30 +8,30 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 
 use crate::ids::Doc;
-use crate::pages::{PAGE_DOCS, Pages};
+use crate::paged_bitmap::{PAGE_DOCS, PagedBitmap};
 
 /// Appends the docs that some words of a bitmap stand for. The first bit is `first`.
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: the processor has what the function needs.
-        return unsafe { wide::push_bits(docs, first, words) };
+        return unsafe { avx512::push_bits(docs, first, words) };
     }
-    plain::push_bits(docs, first, words);
+    scalar::push_bits(docs, first, words);
 }
 
 /// As [`push_bits`], into room for at most 128 docs. It says whether they filled it exactly.
-pub(crate) fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
+pub(crate) fn decode_bitmap(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
-        return unsafe { wide::spell(docs, first, words) };
+        return unsafe { avx512::decode_bitmap(docs, first, words) };
     }
-    plain::spell(docs, first, words)
+    scalar::decode_bitmap(docs, first, words)
 }
 
-/// As [`spell`], for the docs in `range` of a bitmap that starts at doc 0.
-pub(crate) fn spell_range(
+/// As [`decode_bitmap`], for the docs in `range` of a bitmap that starts at doc 0.
+pub(crate) fn decode_bitmap_range(
     docs: &mut [Doc],
     bitmap: &[[u8; 8]],
     range: RangeInclusive<u32>,
@@ -44,7 +44,7 @@ pub(crate) fn spell_range(
     let last_word = words.len() - 1;
     keep(&mut words[0], u64::MAX << (first % 64));
     keep(&mut words[last_word], u64::MAX >> (63 - last % 64));
-    spell(docs, Doc(first / 64 * 64), &words)
+    decode_bitmap(docs, Doc(first / 64 * 64), &words)
 }
 
 /// Sets the bits of some docs, in words of a bitmap whose first bit is `first`, a multiple of 64.
@@ -61,13 +61,13 @@ pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
 }
 
 /// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
-pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
+pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
     /// If docs lie further apart than this on average, few share a cache line of the bitmap.
     const MIN_SPARSE_GAP: usize = 48;
     const BATCH_DOCS: usize = 128;
-    let &mut [first, .., last] = docs else { return sift_batch(pages, docs) };
+    let &mut [first, .., last] = docs else { return retain_set_batch(pages, docs) };
     if last.index().saturating_sub(first.index()) < MIN_SPARSE_GAP * docs.len() {
-        return sift_batch(pages, docs);
+        return retain_set_batch(pages, docs);
     }
     // Where each doc is stored depends on the words of all before it, which keeps the cache misses from
     // overlapping. Asking for a batch's words first is over twice as fast on a large, cold bitmap.
@@ -75,7 +75,7 @@ pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
     for start in (0..docs.len()).step_by(BATCH_DOCS) {
         let end = docs.len().min(start + BATCH_DOCS);
         docs[start..end].iter().for_each(|doc| pages.prefetch(doc.index() / 64));
-        let more = sift_batch(pages, &mut docs[start..end]);
+        let more = retain_set_batch(pages, &mut docs[start..end]);
         if kept < start {
             docs.copy_within(start..start + more, kept);
         }
@@ -86,7 +86,7 @@ pub(crate) fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
 
 /// How many of some ascending docs have their bits set.
 #[inline]
-pub(crate) fn count_set(pages: &Pages, docs: &[Doc]) -> usize {
+pub(crate) fn count_set(pages: &PagedBitmap, docs: &[Doc]) -> usize {
     // Nothing here waits for a load, so the cache misses overlap.
     let mut count = 0;
     let mut rest = docs;
@@ -109,19 +109,19 @@ pub(crate) fn count_set(pages: &Pages, docs: &[Doc]) -> usize {
     count
 }
 
-fn sift_batch(pages: &Pages, docs: &mut [Doc]) -> usize {
+fn retain_set_batch(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
-        return unsafe { wide::sift(pages, docs) };
+        return unsafe { avx512::retain_set(pages, docs) };
     }
-    plain::sift(pages, docs, 0..docs.len(), 0)
+    scalar::retain_set(pages, docs, 0..docs.len(), 0)
 }
 
-mod plain {
+mod scalar {
     use std::ops::Range;
 
-    use super::{Doc, Pages};
+    use super::{Doc, PagedBitmap};
 
     pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
         for (&word, first) in words.iter().zip(firsts(first)) {
@@ -129,7 +129,7 @@ mod plain {
         }
     }
 
-    pub fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
+    pub fn decode_bitmap(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
         let words = words.iter().map(|&word| u64::from_le_bytes(word));
         let mut all = words.zip(firsts(first)).flat_map(|(word, at)| docs_of(at, word));
         docs.iter_mut().all(|doc| all.next().map(|next| *doc = next).is_some())
@@ -153,7 +153,12 @@ mod plain {
 
     /// Sifts the docs at some places, and puts them behind the `kept` that are at the front.
     #[inline(always)]
-    pub fn sift(pages: &Pages, docs: &mut [Doc], at: Range<usize>, mut kept: usize) -> usize {
+    pub fn retain_set(
+        pages: &PagedBitmap,
+        docs: &mut [Doc],
+        at: Range<usize>,
+        mut kept: usize,
+    ) -> usize {
         for at in at {
             let doc = docs[at];
             let word = pages.word(doc.index() / 64);
@@ -165,14 +170,14 @@ mod plain {
 }
 
 #[cfg(target_arch = "x86_64")]
-mod wide {
+mod avx512 {
     use std::arch::x86_64::*;
     use std::mem::MaybeUninit;
 
     use bytemuck::cast;
 
-    use super::{Doc, Pages, plain};
-    use crate::pages::PAGE_DOCS;
+    use super::{Doc, PagedBitmap, scalar};
+    use crate::paged_bitmap::PAGE_DOCS;
 
     const LANES: usize = 16;
     /// If 64 words have more bits than this, it cannot be predicted which of them have over sixteen.
@@ -239,9 +244,9 @@ mod wide {
     }
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
-    pub fn spell(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
+    pub fn decode_bitmap(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
         let (mut buffer, mut len) = ([MaybeUninit::uninit(); 3 * 64], 0);
-        for (&word, first) in words.iter().zip(plain::firsts(first)) {
+        for (&word, first) in words.iter().zip(scalar::firsts(first)) {
             let word = u64::from_le_bytes(word);
             let Some(room) = buffer.get_mut(len..).and_then(<[_]>::first_chunk_mut) else {
                 return false;
@@ -257,13 +262,13 @@ mod wide {
     }
 
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
-    pub fn sift(pages: &Pages, docs: &mut [Doc]) -> usize {
+    pub fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
         let mut kept = 0;
         let whole = docs.len() / LANES * LANES;
         for at in (0..whole).step_by(LANES) {
             let [first, last] = [docs[at], docs[at + LANES - 1]].map(|doc| doc.index() / PAGE_DOCS);
             let Some(page) = pages.get(first).filter(|_| first == last) else {
-                kept = plain::sift(pages, docs, at..at + LANES, kept);
+                kept = scalar::retain_set(pages, docs, at..at + LANES, kept);
                 continue;
             };
             let all: __m512i =
@@ -278,7 +283,7 @@ mod wide {
             docs[kept..][..LANES].copy_from_slice(&chosen);
             kept += mask.count_ones() as usize;
         }
-        plain::sift(pages, docs, whole..docs.len(), kept)
+        scalar::retain_set(pages, docs, whole..docs.len(), kept)
     }
 }
 
@@ -288,7 +293,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::pages::{PAGE_DOCS, PAGE_WORDS};
+    use crate::paged_bitmap::{PAGE_DOCS, PAGE_WORDS};
 
     fn word() -> impl Strategy<Value = u64> {
         prop_oneof![Just(0), Just(u64::MAX), any::<u64>(), (0..64).prop_map(|bit| 5u64 << bit)]
@@ -300,17 +305,17 @@ mod tests {
             let is_set = |bit: &u32| words[*bit as usize / 64] >> (bit % 64) & 1 == 1;
             let bits = (0..64 * words.len() as u32).filter(is_set);
             let expected: Vec<_> = [Doc(7)].into_iter().chain(bits.map(|bit| Doc(first + bit))).collect();
-            for push in [push_bits, plain::push_bits] {
+            for push in [push_bits, scalar::push_bits] {
                 let mut docs = vec![Doc(7)];
                 push(&mut docs, Doc(first), &words);
                 prop_assert_eq!(&docs, &expected);
             }
             let words = &Vec::from_iter(words.iter().take(2).map(|word| word.to_le_bytes()));
             let expected = Vec::from_iter(expected[1..].iter().copied().filter(|doc| doc.0 < first + 128));
-            for spell in [spell, plain::spell] {
+            for decode_bitmap in [decode_bitmap, scalar::decode_bitmap] {
                 let mut docs = vec![Doc(0); expected.len() + 1];
-                prop_assert!(!spell(&mut docs, Doc(first), words));
-                prop_assert!(spell(&mut docs[1..], Doc(first), words));
+                prop_assert!(!decode_bitmap(&mut docs, Doc(first), words));
+                prop_assert!(decode_bitmap(&mut docs[1..], Doc(first), words));
                 prop_assert_eq!(&docs[1..], &expected);
             }
         }
@@ -320,12 +325,12 @@ mod tests {
             words in vec(word(), 2 * PAGE_WORDS),
             docs in btree_set((0..3 * PAGE_DOCS as u32).prop_map(Doc), 0..200),
         ) {
-            let pages: Pages = words.iter().copied().collect();
+            let pages: PagedBitmap = words.iter().copied().collect();
             let is_set = |doc: &Doc| words.get(doc.index() / 64).is_some_and(|word| word >> (doc.0 % 64) & 1 == 1);
             let expected: Vec<_> = docs.iter().copied().filter(is_set).collect();
             prop_assert_eq!(count_set(&pages, &Vec::from_iter(docs.iter().copied())), expected.len());
             let [mut chosen, mut plainly] = [(); 2].map(|()| Vec::from_iter(docs.iter().copied()));
-            let kept = [sift(&pages, &mut chosen), plain::sift(&pages, &mut plainly, 0..docs.len(), 0)];
+            let kept = [retain_set(&pages, &mut chosen), scalar::retain_set(&pages, &mut plainly, 0..docs.len(), 0)];
             prop_assert_eq!(&chosen[..kept[0]], &expected);
             prop_assert_eq!(&plainly[..kept[1]], &expected);
         }

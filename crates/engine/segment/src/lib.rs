@@ -19,41 +19,42 @@
 #![warn(clippy::wildcard_enum_match_arm)]
 
 mod bitmap;
-mod cells;
 mod column;
 mod error;
+mod field_values;
 mod ids;
-mod lineage;
-mod pages;
+mod paged_bitmap;
 mod paging;
 mod part;
 mod reader;
 mod segment;
 mod simd;
+mod simd_kernels;
 mod tail;
 mod terms;
-mod vector;
 mod view;
+mod view_diff_log;
 mod write;
 
 pub use bitmap::{push_bits, set_bits};
-pub use cells::{Cell, Cells};
 pub use column::{
-    KeyRef, Keys, Keywords, Lengths, Numbers, RangeFilter, ZoneMap, abbreviate, double_to_number,
-    is_whole_text, number_to_double,
+    KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumericColumn, RangeFilter, ZoneMap,
+    abbreviate, double_to_number, is_whole_text, number_to_double,
 };
 pub use error::SegmentError;
+pub use field_values::{BorrowedValue, FieldValueReader};
 pub use ids::{Doc, Ordinal};
-pub use lineage::Moment;
 pub use paging::limit_resident_bytes;
 pub use part::{Part, PartId};
-pub use reader::Reader;
+pub use reader::PartReader;
 pub use segment::{Segment, are_intact};
 pub use simd::{equal_bits, prefetch_each, vectorised};
+pub use simd_kernels::{bits_where, bounds_of, compact, count_where, look_up};
 pub use tail::Tail;
 pub use terms::{
-    Bands, BlockMax, Impact, Piece, Positions, Postings, Sketch, Terms, count_through,
+    BlockMax, ColumnSketch, Impact, Positions, Postings, PostingsChunk, RangePostings,
+    TermDictionary, count_through,
 };
-pub use vector::{bits_where, bounds_of, compact, count_where, look_up};
 pub use view::{FieldTotals, View};
+pub use view_diff_log::ViewId;
 pub use write::{DocMap, SegmentWriter, write};

@@ -64,11 +64,11 @@ pub(crate) fn advise(bytes: &Mmap, columns_start: Option<usize>) -> ResidentByte
 
 /// Starts to read some bytes of a mapping from the disk, if they are not in memory, and does not wait.
 pub(crate) fn prefetch_pages(bytes: &[u8]) {
-    for piece in bytes.chunks(PREFETCH_BYTES) {
-        let offset = piece.as_ptr().addr() % PAGE_BYTES;
-        if let Some(page) = NonNull::new(piece.as_ptr().wrapping_sub(offset).cast_mut().cast()) {
+    for chunk in bytes.chunks(PREFETCH_BYTES) {
+        let offset = chunk.as_ptr().addr() % PAGE_BYTES;
+        if let Some(page) = NonNull::new(chunk.as_ptr().wrapping_sub(offset).cast_mut().cast()) {
             // SAFETY: this advice changes nothing that the program can see, whatever the address.
-            let _ = unsafe { madvise(page, offset + piece.len(), MmapAdvise::MADV_WILLNEED) };
+            let _ = unsafe { madvise(page, offset + chunk.len(), MmapAdvise::MADV_WILLNEED) };
         }
     }
 }
@@ -77,22 +77,22 @@ pub(crate) fn prefetch_pages(bytes: &[u8]) {
 /// [prefetch](prefetch_pages) what may well be in memory.
 pub(crate) fn is_paging() -> bool {
     #[derive(Clone, Copy)]
-    struct Check {
+    struct PagingCheck {
         calls_left: u32,
         blocks_read: i64,
         is_paging: bool,
     }
     thread_local! {
-        static LAST: Cell<Check> =
-            const { Cell::new(Check { calls_left: 0, blocks_read: 0, is_paging: false }) };
+        static LAST: Cell<PagingCheck> =
+            const { Cell::new(PagingCheck { calls_left: 0, blocks_read: 0, is_paging: false }) };
     }
     let mut check = LAST.get();
     if check.calls_left == 0 {
         let blocks_read = getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
         let is_paging = blocks_read != check.blocks_read;
-        check = Check { calls_left: CALLS_PER_CHECK, blocks_read, is_paging };
+        check = PagingCheck { calls_left: CALLS_PER_CHECK, blocks_read, is_paging };
     }
-    LAST.set(Check { calls_left: check.calls_left - 1, ..check });
+    LAST.set(PagingCheck { calls_left: check.calls_left - 1, ..check });
     check.is_paging
 }
 

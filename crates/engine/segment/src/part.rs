@@ -9,9 +9,9 @@ use std::sync::{Arc, Weak};
 use snapdex_schema::{Key, Mapping, Row};
 
 use crate::ids::Doc;
-use crate::reader::Reader;
+use crate::reader::PartReader;
 use crate::segment::Segment;
-use crate::tail::{Shared, Tail};
+use crate::tail::{SharedTailArrays, Tail};
 
 /// Some versions, numbered from 0. Cloning one is cheap.
 #[derive(Clone)]
@@ -45,17 +45,17 @@ impl Part {
     /// A name for it, for whoever remembers something about it.
     pub fn id(&self) -> PartId {
         let part: Weak<dyn Any + Send + Sync> = match self {
-            Part::Tail(tail) => Arc::<Shared>::downgrade(tail.shared()),
+            Part::Tail(tail) => Arc::<SharedTailArrays>::downgrade(tail.shared()),
             Part::Segment(segment) => Arc::<Segment>::downgrade(segment),
         };
         PartId { address: self.address(), part }
     }
 
     /// Opens the part for reading.
-    pub fn reader(&self) -> Reader<'_> {
+    pub fn reader(&self) -> PartReader<'_> {
         match self {
-            Part::Tail(tail) => Reader::of_tail(tail),
-            Part::Segment(segment) => Reader::of_segment(segment),
+            Part::Tail(tail) => PartReader::of_tail(tail),
+            Part::Segment(segment) => PartReader::of_segment(segment),
         }
     }
 
@@ -98,7 +98,7 @@ impl Part {
         self.reader().keys().get(doc).to_key()
     }
 
-    /// See [`Reader::row`].
+    /// See [`PartReader::row`].
     pub fn row(&self, doc: Doc) -> Row {
         self.reader().row(doc)
     }

@@ -6,38 +6,38 @@
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
-use crate::cells::{Cells, Kind};
-use crate::column::{Keys, Keywords, Lengths, Numbers, Stored, ZoneMap};
+use crate::column::{KeyColumn, KeywordColumn, LengthColumn, NumericColumn, StoredText, ZoneMap};
+use crate::field_values::{FieldValueReader, ValueStorage};
 use crate::ids::Doc;
 use crate::segment::Segment;
 use crate::tail::Tail;
-use crate::terms::{Bands, Terms};
+use crate::terms::{RangePostings, TermDictionary};
 
 /// An open part. It holds no lock, and every reader of one [`Part`](crate::Part) sees the same.
-pub struct Reader<'a> {
+pub struct PartReader<'a> {
     mapping: &'a Mapping,
-    source: Source<'a>,
+    source: PartRef<'a>,
 }
 
-enum Source<'a> {
+enum PartRef<'a> {
     Tail(&'a Tail),
     Segment(&'a Segment),
 }
 
-impl<'a> Reader<'a> {
+impl<'a> PartReader<'a> {
     pub(crate) fn of_tail(tail: &'a Tail) -> Self {
-        Reader { mapping: tail.mapping(), source: Source::Tail(tail) }
+        PartReader { mapping: tail.mapping(), source: PartRef::Tail(tail) }
     }
 
     pub(crate) fn of_segment(segment: &'a Segment) -> Self {
-        Reader { mapping: segment.mapping(), source: Source::Segment(segment) }
+        PartReader { mapping: segment.mapping(), source: PartRef::Segment(segment) }
     }
 
     /// How many docs there are.
     pub fn len(&self) -> u32 {
         match &self.source {
-            Source::Tail(tail) => tail.len(),
-            Source::Segment(segment) => segment.len(),
+            PartRef::Tail(tail) => tail.len(),
+            PartRef::Segment(segment) => segment.len(),
         }
     }
 
@@ -49,75 +49,75 @@ impl<'a> Reader<'a> {
     /// Whether docs are in the order of the mapping's `sort` (NULLs last, and by their numbers or
     /// bytes), and then of their keys. A segment's are, and a tail's are not.
     pub fn is_sorted(&self) -> bool {
-        matches!(self.source, Source::Segment(_))
+        matches!(self.source, PartRef::Segment(_))
     }
 
     /// The terms and postings of a text or keyword field.
-    pub fn terms(&self, field: FieldId) -> Terms<'_> {
+    pub fn terms(&self, field: FieldId) -> TermDictionary<'_> {
         match &self.source {
-            _ if is_numeric(self.kind(field)) => Terms::none(),
-            Source::Tail(tail) => tail.field(field).terms(),
-            Source::Segment(segment) => segment.terms(field),
+            _ if is_numeric(self.kind(field)) => TermDictionary::none(),
+            PartRef::Tail(tail) => tail.field(field).terms(),
+            PartRef::Segment(segment) => segment.terms(field),
         }
     }
 
     /// The lengths of a text or keyword field.
-    pub fn lengths(&self, field: FieldId) -> Lengths<'_> {
+    pub fn lengths(&self, field: FieldId) -> LengthColumn<'_> {
         match &self.source {
-            _ if is_numeric(self.kind(field)) => Lengths::default(),
-            Source::Tail(tail) => tail.field(field).lengths(),
-            Source::Segment(segment) => segment.lengths(field),
+            _ if is_numeric(self.kind(field)) => LengthColumn::default(),
+            PartRef::Tail(tail) => tail.field(field).lengths(),
+            PartRef::Segment(segment) => segment.lengths(field),
         }
     }
 
     /// The values of a keyword field.
-    pub fn keywords(&self, field: FieldId) -> Keywords<'_> {
+    pub fn keywords(&self, field: FieldId) -> KeywordColumn<'_> {
         match &self.source {
-            _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => Keywords::none(),
-            Source::Tail(tail) => tail.field(field).keywords(),
-            Source::Segment(segment) => segment.keywords(field),
+            _ if !matches!(self.kind(field), FieldType::Keyword { .. }) => KeywordColumn::none(),
+            PartRef::Tail(tail) => tail.field(field).keywords(),
+            PartRef::Segment(segment) => segment.keywords(field),
         }
     }
 
     /// The bounds of a keyword field's ordinals in each zone. Only a segment keeps them.
     pub fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
-        if let Source::Segment(it) = &self.source { it.ordinal_zone_map(field) } else { None }
+        if let PartRef::Segment(it) = &self.source { it.ordinal_zone_map(field) } else { None }
     }
 
     /// The values of any other field.
-    pub fn numbers(&self, field: FieldId) -> Numbers<'_> {
+    pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         match &self.source {
-            _ if !is_numeric(self.kind(field)) => Numbers::default(),
-            Source::Tail(tail) => tail.field(field).numbers(),
-            Source::Segment(segment) => segment.numbers(field),
+            _ if !is_numeric(self.kind(field)) => NumericColumn::default(),
+            PartRef::Tail(tail) => tail.field(field).numbers(),
+            PartRef::Segment(segment) => segment.numbers(field),
         }
     }
 
     /// A numeric field's docs by value, if the part lists them.
-    pub fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
-        if let Source::Segment(segment) = &self.source { segment.bands(field) } else { None }
+    pub fn bands(&self, field: FieldId) -> Option<RangePostings<'_>> {
+        if let PartRef::Segment(segment) = &self.source { segment.bands(field) } else { None }
     }
 
     /// The primary keys.
-    pub fn keys(&self) -> Keys<'_> {
+    pub fn keys(&self) -> KeyColumn<'_> {
         match &self.source {
-            Source::Tail(tail) => tail.keys(),
-            Source::Segment(segment) => segment.keys(),
+            PartRef::Tail(tail) => tail.keys(),
+            PartRef::Segment(segment) => segment.keys(),
         }
     }
 
     /// Visits every doc with this key, in no particular order.
     pub fn find(&self, key: &Key, each: impl FnMut(Doc)) {
         match &self.source {
-            Source::Tail(tail) => tail.find(key.into()).for_each(each),
-            Source::Segment(segment) => segment.find(key.into(), each),
+            PartRef::Tail(tail) => tail.find(key.into()).for_each(each),
+            PartRef::Segment(segment) => segment.find(key.into(), each),
         }
     }
 
     /// Starts on the cache miss that [finding](Self::find) `key` will begin with.
-    pub fn warm(&self, key: &Key) {
-        if let Source::Segment(segment) = &self.source {
-            segment.warm(key);
+    pub fn prefetch(&self, key: &Key) {
+        if let PartRef::Segment(segment) = &self.source {
+            segment.prefetch(key);
         }
     }
 
@@ -133,31 +133,31 @@ impl<'a> Reader<'a> {
     }
 
     /// A field's values as they were written.
-    pub fn cells(&self, field: FieldId) -> Cells<'_> {
-        Cells(match self.kind(field) {
+    pub fn cells(&self, field: FieldId) -> FieldValueReader<'_> {
+        FieldValueReader(match self.kind(field) {
             FieldType::Text if self.mapping.source => {
-                Kind::Text(self.lengths(field), self.stored(field))
+                ValueStorage::Text(self.lengths(field), self.stored(field))
             }
-            FieldType::Text => Kind::Text(Lengths::default(), Stored::default()),
+            FieldType::Text => ValueStorage::Text(LengthColumn::default(), StoredText::default()),
             FieldType::Keyword { array: false } => {
-                Kind::Keyword(self.keywords(field), self.terms(field))
+                ValueStorage::Keyword(self.keywords(field), self.terms(field))
             }
             FieldType::Keyword { array: true } => {
-                Kind::Array(self.lengths(field), self.keywords(field), self.terms(field))
+                ValueStorage::Array(self.lengths(field), self.keywords(field), self.terms(field))
             }
             kind @ (FieldType::Long
             | FieldType::Integer
             | FieldType::Double
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
-            | FieldType::Date) => Kind::Numbers(self.numbers(field), kind),
+            | FieldType::Date) => ValueStorage::Numbers(self.numbers(field), kind),
         })
     }
 
-    pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {
+    pub(crate) fn stored(&self, field: FieldId) -> StoredText<'_> {
         match &self.source {
-            Source::Tail(tail) => tail.field(field).stored(),
-            Source::Segment(segment) => segment.stored(field),
+            PartRef::Tail(tail) => tail.field(field).stored(),
+            PartRef::Segment(segment) => segment.stored(field),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Which of a part's docs one snapshot sees.
 //!
 //! A replica publishes a new state after every commit, while searches hold on to older ones. So the
-//! bitmap is cut into [`Pages`] that views share until one of them writes, and a clone is a counter's
+//! bitmap is cut into [`PagedBitmap`] that views share until one of them writes, and a clone is a counter's
 //! increment.
 //!
 //! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
@@ -15,26 +15,26 @@ use snapdex_schema::{FieldId, Row};
 
 use crate::bitmap;
 use crate::ids::Doc;
-use crate::lineage::{Lineage, Moment};
-use crate::pages::{PAGE_DOCS, PAGE_WORDS, Pages};
+use crate::paged_bitmap::{PAGE_DOCS, PAGE_WORDS, PagedBitmap};
 use crate::part::Part;
 use crate::simd::vectorised;
-use crate::terms::{Piece, Postings};
+use crate::terms::{Postings, PostingsChunk};
+use crate::view_diff_log::{ViewDiffLog, ViewId};
 
 /// A part, and which of its docs are visible. If the part is a tail, this is one fixed state of it.
 #[derive(Clone, Debug)]
 pub struct View {
     part: Part,
-    visible: Arc<Visible>,
+    visible: Arc<VisibleDocs>,
 }
 
 #[derive(Clone, Debug)]
-struct Visible {
-    pages: Pages,
+struct VisibleDocs {
+    pages: PagedBitmap,
     count: u64,
     totals: Vec<FieldTotals>,
     /// A tail's views have none: its docs are few, and it is soon sealed.
-    lineage: Option<Lineage>,
+    diff_log: Option<ViewDiffLog>,
 }
 
 /// What BM25 needs to know of a text or keyword field, over the visible docs.
@@ -42,7 +42,7 @@ struct Visible {
 pub struct FieldTotals {
     /// How many have a term in the field.
     pub docs: u64,
-    /// The sum of their exact [`Lengths`](crate::Lengths).
+    /// The sum of their exact [`LengthColumn`](crate::LengthColumn).
     pub length: u64,
 }
 
@@ -50,8 +50,8 @@ impl View {
     /// A view in which nothing is visible.
     pub fn none(part: Part) -> View {
         let totals = vec![FieldTotals::default(); part.mapping().fields.len()];
-        let lineage = part.segment().map(|segment| Lineage::new(segment.len()));
-        let visible = Visible { pages: Pages::default(), count: 0, totals, lineage };
+        let diff_log = part.segment().map(|segment| ViewDiffLog::new(segment.len()));
+        let visible = VisibleDocs { pages: PagedBitmap::default(), count: 0, totals, diff_log };
         View { part, visible: Arc::new(visible) }
     }
 
@@ -121,19 +121,19 @@ impl View {
             let change = if is_visible { 1 } else { -1 };
             let visible = Arc::make_mut(&mut self.visible);
             visible.correct(&self.part, &flipped, change);
-            visible.lineage.iter_mut().for_each(|lineage| lineage.note(&flipped));
+            visible.diff_log.iter_mut().for_each(|diff_log| diff_log.note(&flipped));
         }
     }
 
     /// A name for what it shows, if it is of a segment.
-    pub fn moment(&self) -> Option<Moment> {
-        self.visible.lineage.as_ref().map(Lineage::moment)
+    pub fn id(&self) -> Option<ViewId> {
+        self.visible.diff_log.as_ref().map(ViewDiffLog::id)
     }
 
     /// The docs that have been shown or hidden since a moment of a related view, ascending, if that is
     /// known and they are about `most` or fewer. The moment may also be later, or on another branch.
-    pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
-        self.visible.lineage.as_ref()?.changes_since(then, most)
+    pub fn changes_since(&self, then: ViewId, most: usize) -> Option<Vec<Doc>> {
+        self.visible.diff_log.as_ref()?.changes_since(then, most)
     }
 
     /// The docs that only one of two views of a part shows, ascending, unless they are more than
@@ -172,7 +172,7 @@ impl View {
 
     fn size_bytes_with(&self, pages: usize) -> usize {
         let totals = size_of_val(&self.visible.totals[..]);
-        size_of::<Visible>() + totals + Pages::size_bytes(pages, self.part.len())
+        size_of::<VisibleDocs>() + totals + PagedBitmap::size_bytes(pages, self.part.len())
     }
 
     /// Whether `doc` is visible.
@@ -183,7 +183,7 @@ impl View {
 
     /// Keeps the docs that are visible. They must ascend.
     pub fn retain(&self, docs: &mut Vec<Doc>) {
-        let kept = bitmap::sift(&self.visible.pages, docs);
+        let kept = bitmap::retain_set(&self.visible.pages, docs);
         docs.truncate(kept);
     }
 
@@ -198,14 +198,14 @@ impl View {
             return postings.len().into();
         }
         let mut count = 0;
-        postings.each_piece(|piece| match piece {
-            Piece::Docs(docs) => {
+        postings.each_chunk(|chunk| match chunk {
+            PostingsChunk::Docs(docs) => {
                 count += vectorised(
                     #[inline(always)]
                     || bitmap::count_set(&self.visible.pages, docs) as u64,
                 );
             }
-            Piece::Bits { first, words } => {
+            PostingsChunk::Bits { first, words } => {
                 count += self.visible.pages.count_common(first.index() / 64, words);
             }
         });
@@ -216,16 +216,16 @@ impl View {
     pub fn hidden_among(&self, postings: Postings) -> Vec<Doc> {
         let mut hidden = Vec::new();
         let mut buffer = [Doc(0); Postings::BLOCK_DOCS];
-        postings.each_piece(|piece| match piece {
-            Piece::Docs(docs) => {
+        postings.each_chunk(|chunk| match chunk {
+            PostingsChunk::Docs(docs) => {
                 buffer[..docs.len()].copy_from_slice(docs);
-                let kept = bitmap::sift(&self.visible.pages, &mut buffer[..docs.len()]);
+                let kept = bitmap::retain_set(&self.visible.pages, &mut buffer[..docs.len()]);
                 if kept < docs.len() {
                     let mut visible = buffer[..kept].iter().peekable();
                     hidden.extend(docs.iter().filter(|doc| visible.next_if_eq(doc).is_none()));
                 }
             }
-            Piece::Bits { first, words } => {
+            PostingsChunk::Bits { first, words } => {
                 for (&word, at) in words.iter().zip(first.index() / 64..) {
                     let word = u64::from_le_bytes(word) & !self.word(at);
                     if word != 0 {
@@ -286,7 +286,7 @@ impl View {
     }
 }
 
-impl Visible {
+impl VisibleDocs {
     /// Counts each of `docs` once more, or once less.
     fn correct(&mut self, part: &Part, docs: &[Doc], change: i64) {
         self.count = self.count.wrapping_add_signed(change * docs.len() as i64);
@@ -321,7 +321,7 @@ impl FieldTotals {
     }
 }
 
-fn docs_in(pages: &Pages) -> impl Iterator<Item = Doc> {
+fn docs_in(pages: &PagedBitmap) -> impl Iterator<Item = Doc> {
     pages.words().flat_map(|(index, word)| {
         let mut rest = word;
         (0..word.count_ones()).map(move |_| {

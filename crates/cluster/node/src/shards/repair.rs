@@ -82,7 +82,7 @@ impl ReplicaDriver {
     /// Replaces the replica with a peer's, however long it takes for one to be had.
     pub(super) async fn repair(&mut self, events: &mut Events) -> Result<()> {
         self.damage.iter().for_each(|damage| self.disk.note_damage(damage));
-        self.replica.state().segments().for_each(|segment| segment.condemn());
+        self.replica.state().segments().for_each(|segment| segment.mark_damaged());
         self.group.abstain(true);
         self.publish();
         while self.jobs.join_next().await.is_some() {}

@@ -5,7 +5,7 @@
 
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, FieldType};
-use snapdex_segment::{Doc, Numbers, Ordinal, count_where, look_up, vectorised};
+use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
 
 use super::block::{Block, BucketOrdinal, Selection};
 use super::scan::Scan;
@@ -47,7 +47,7 @@ impl ZoneBounds {
     /// Reads them, unless there are fewer docs than zones.
     pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &Scan) -> bool {
         let &[first, .., last] = docs else { return false };
-        let zones = first.0 / Numbers::ZONE_DOCS..last.0 / Numbers::ZONE_DOCS + 1;
+        let zones = first.0 / NumericColumn::ZONE_DOCS..last.0 / NumericColumn::ZONE_DOCS + 1;
         if zones.len() > docs.len() {
             return false;
         }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use snapdex_query::{CalendarUnit, DateBucketing, DateInterval};
 use snapdex_schema::FieldId;
-use snapdex_segment::{Doc, Numbers, bounds_of};
+use snapdex_segment::{Doc, NumericColumn, bounds_of};
 
 use super::columns::ZoneBounds;
 use super::scan::Scan;
@@ -144,7 +144,7 @@ impl<'a> DateRounding<'a> {
             let key = self.only_key(self.zones.least[place], self.zones.greatest[place], key_of);
             if key != last_key {
                 let zone = self.zones.zones[place];
-                push(last_key, docs.partition_point(|doc| doc.0 / Numbers::ZONE_DOCS < zone));
+                push(last_key, docs.partition_point(|doc| doc.0 / NumericColumn::ZONE_DOCS < zone));
                 last_key = key;
             }
         }

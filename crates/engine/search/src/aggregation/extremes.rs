@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
-use snapdex_segment::{Numbers, bounds_of, count_where, look_up, prefetch_each};
+use snapdex_segment::{NumericColumn, bounds_of, count_where, look_up, prefetch_each};
 
 use super::block::{Block, BucketOrdinal, Selection, map_into, update};
 use super::columns::{NumberValues, ZoneBounds};
@@ -90,7 +90,7 @@ impl Extremes {
         let zone_flags = Vec::from_iter(bounds.iter().map(|&bound| u32::from(reaches(bound))));
         let first_zone = zones.zones[0];
         let mut places = Vec::new();
-        map_into(block.docs, &mut places, move |doc| doc.0 / Numbers::ZONE_DOCS - first_zone);
+        map_into(block.docs, &mut places, move |doc| doc.0 / NumericColumn::ZONE_DOCS - first_zone);
         look_up(&zone_flags, &places, &mut self.flags);
         selection.select(&self.flags, |flag| flag != 0);
         selection.rows(block)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use snapdex_query::Query;
 use snapdex_schema::{Mapping, Result};
-use snapdex_segment::{Doc, Reader, View, look_up};
+use snapdex_segment::{Doc, PartReader, View, look_up};
 
 use super::block::{Block, Selection, map_into, update};
 use crate::cache::Cache;
@@ -39,7 +39,7 @@ pub(super) enum Purpose {
 pub(super) struct Scan<'a> {
     pub context: Context<'a>,
     pub view: &'a View,
-    pub reader: &'a Reader<'a>,
+    pub reader: &'a PartReader<'a>,
     /// No other scan that the collector has seen had this.
     pub id: usize,
     /// It is 1 if the rows are to be added, and −1 if they are to be taken out.

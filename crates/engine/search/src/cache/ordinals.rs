@@ -21,7 +21,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard};
 use snapdex_schema::Result;
-use snapdex_segment::{Ordinal, Part, PartId, Terms, bounds_of, look_up, vectorised};
+use snapdex_segment::{Ordinal, Part, PartId, TermDictionary, bounds_of, look_up, vectorised};
 
 use crate::deadline::Deadline;
 
@@ -92,7 +92,7 @@ impl GlobalOrdinals {
     pub fn translate<'a>(
         &self,
         part: &Part,
-        terms: impl FnOnce() -> Terms<'a>,
+        terms: impl FnOnce() -> TermDictionary<'a>,
         ordinals: &[Ordinal],
         globals: &mut Vec<u32>,
         deadline: &Deadline,
@@ -121,7 +121,7 @@ impl GlobalOrdinals {
     fn learn(
         &self,
         part: &Part,
-        terms: &Terms,
+        terms: &TermDictionary,
         ordinals: &[Ordinal],
         globals: &mut [u32],
         deadline: &Deadline,
@@ -143,7 +143,7 @@ impl GlobalOrdinals {
         Ok(())
     }
 
-    fn add_terms(&self, part: &Part, terms: &Terms, new: &mut [NewTerm]) {
+    fn add_terms(&self, part: &Part, terms: &TermDictionary, new: &mut [NewTerm]) {
         let mut contents = self.contents.write();
         if !self.has_tables {
             for &mut (place, text, &mut ref mut global) in new {

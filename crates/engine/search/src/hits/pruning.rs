@@ -6,7 +6,7 @@
 
 use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, View, ZoneMap};
+use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
 use super::sort_column::Scores;
 use super::top_k::{TopK, Unit};
@@ -91,7 +91,8 @@ fn offer_by_zone(
     let PartMatches { view, part, docs: matches, count } = matches;
     let deadline = part.deadline;
     let reach = matches.reach();
-    let range = reach.start.0 / Numbers::ZONE_DOCS..reach.end.0.div_ceil(Numbers::ZONE_DOCS);
+    let range =
+        reach.start.0 / NumericColumn::ZONE_DOCS..reach.end.0.div_ceil(NumericColumn::ZONE_DOCS);
     // Most zones of a clustered column are pruned a coarse zone at a time, and cost nothing.
     let has_coarse_zones = top.columns()[0].has_coarse_zones();
     let zones_read = range.len() as u64 / if has_coarse_zones { 8 } else { 1 };
@@ -161,7 +162,9 @@ fn offer_by_zone(
                 let mut docs = Vec::new();
                 return passed.each_block(deadline, |block| {
                     block.clone_into(&mut docs);
-                    Doc::retain(&mut docs, |doc| is_left[(doc.0 / Numbers::ZONE_DOCS) as usize]);
+                    Doc::retain(&mut docs, |doc| {
+                        is_left[(doc.0 / NumericColumn::ZONE_DOCS) as usize]
+                    });
                     top.offer(&docs)
                 });
             }

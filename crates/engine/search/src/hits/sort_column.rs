@@ -20,8 +20,8 @@ use std::ops::{Range, RangeInclusive};
 use snapdex_query::{Nulls, Query, Scalar, SortBy, SortKey};
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{
-    Bands, Doc, KeyRef, Keys, Keywords, Numbers, Ordinal, Terms, ZoneMap, abbreviate,
-    is_whole_text, number_to_double, vectorised,
+    Doc, KeyColumn, KeyRef, KeywordColumn, NumericColumn, Ordinal, RangePostings, TermDictionary,
+    ZoneMap, abbreviate, is_whole_text, number_to_double, vectorised,
 };
 
 use super::top_k::Unit;
@@ -66,25 +66,25 @@ pub(super) struct SortedLists<'a> {
 }
 
 enum Lists<'a> {
-    Terms(Terms<'a>),
-    Bands(Bands<'a>),
+    Terms(TermDictionary<'a>),
+    Bands(RangePostings<'a>),
 }
 
 #[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
 enum Source<'a> {
     Scores(Scores<'a>),
     Numbers {
-        numbers: Numbers<'a>,
+        numbers: NumericColumn<'a>,
         is_double: bool,
     },
     /// A doc with several keywords is sorted by its largest or by its smallest.
     Keywords {
-        keywords: Keywords<'a>,
-        terms: Terms<'a>,
+        keywords: KeywordColumn<'a>,
+        terms: TermDictionary<'a>,
         by_largest: bool,
         deadline: &'a Deadline,
     },
-    PrimaryKeys(Keys<'a>),
+    PrimaryKeys(KeyColumn<'a>),
 }
 
 /// A query's scores in one part. They are computed only for the docs that are asked about.
@@ -583,7 +583,7 @@ fn saturate(number: i128) -> i64 {
 
 /// The keyword that a doc is sorted by, or [`Ordinal::NULL`] if it has none.
 #[inline]
-fn choose(keywords: &Keywords, terms: &Terms, by_largest: bool, doc: Doc) -> Ordinal {
+fn choose(keywords: &KeywordColumn, terms: &TermDictionary, by_largest: bool, doc: Doc) -> Ordinal {
     let is_larger = |a: Ordinal, b: Ordinal| match terms.is_sorted() {
         true => a > b,
         false => terms.bytes(a) > terms.bytes(b),

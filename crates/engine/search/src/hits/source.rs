@@ -2,7 +2,7 @@
 
 use snapdex_query::iso_8601;
 use snapdex_schema::{FieldId, FieldType, Mapping, Result, Value};
-use snapdex_segment::{Cell, Cells, Doc, Reader};
+use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader};
 
 use crate::deadline::Deadline;
 use crate::round::Hit;
@@ -15,7 +15,7 @@ const AT_ONCE: usize = 64;
 pub(super) fn write_sources(
     fields: &[FieldId],
     mapping: &Mapping,
-    reader: &Reader,
+    reader: &PartReader,
     docs: &[Doc],
     hits: &mut [Hit],
     deadline: &Deadline,
@@ -26,8 +26,8 @@ pub(super) fn write_sources(
     let mut size_bytes = 32 * fields.len();
     for (docs, hits) in docs.chunks(AT_ONCE).zip(hits.chunks_mut(AT_ONCE)) {
         deadline.spend(64 * docs.len())?;
-        for link in 0..Cells::LINKS {
-            columns.iter().for_each(|(_, cells)| cells.warm(docs, link));
+        for link in 0..FieldValueReader::LINKS {
+            columns.iter().for_each(|(_, cells)| cells.prefetch(docs, link));
         }
         for (&doc, hit) in docs.iter().zip(hits) {
             let mut json = Json::with_capacity(size_bytes);
@@ -50,22 +50,22 @@ pub(super) fn write_sources(
 
 fn write_cell(
     json: &mut Json,
-    cell: Cell<impl Iterator<Item = Option<impl AsRef<str>>>>,
+    cell: BorrowedValue<impl Iterator<Item = Option<impl AsRef<str>>>>,
     field: FieldType,
 ) {
     match cell {
-        Cell::Text(text) => json.string(&text),
-        Cell::Array(texts) => json.array(|json| {
+        BorrowedValue::Text(text) => json.string(&text),
+        BorrowedValue::Array(texts) => json.array(|json| {
             texts.for_each(|text| match text {
                 Some(text) => json.string(text.as_ref()),
                 None => json.text("null"),
             });
         }),
-        Cell::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
-        Cell::Plain(Value::Int(number)) => json.integer(number),
-        Cell::Plain(Value::Double(double)) => json.number(&double_text(double)),
-        Cell::Plain(Value::Decimal(units)) => json.text(&number_text(units, field)),
-        Cell::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
-        Cell::Plain(_) => json.text("null"),
+        BorrowedValue::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
+        BorrowedValue::Plain(Value::Int(number)) => json.integer(number),
+        BorrowedValue::Plain(Value::Double(double)) => json.number(&double_text(double)),
+        BorrowedValue::Plain(Value::Decimal(units)) => json.text(&number_text(units, field)),
+        BorrowedValue::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
+        BorrowedValue::Plain(_) => json.text("null"),
     }
 }

@@ -14,7 +14,7 @@ use std::ops::{Range, RangeInclusive};
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{Bands, Doc, Postings, Sketch};
+use snapdex_segment::{ColumnSketch, Doc, Postings, RangePostings};
 
 use super::lead::COST_TO_READ_VALUE;
 use crate::bitmap::Bitmap;
@@ -28,7 +28,7 @@ const MIN_SPARSENESS_NOT_TO_SORT: u64 = 16;
 
 /// The bands that some ranges of numbers overlap.
 pub(crate) struct BandLookup<'a> {
-    bands: Bands<'a>,
+    bands: RangePostings<'a>,
     /// Runs of the bands that lie inside a range, so that all their docs match.
     inside: SmallVec<[Range<usize>; 1]>,
     /// The other bands, whose docs must be checked on the column.
@@ -37,7 +37,7 @@ pub(crate) struct BandLookup<'a> {
 
 /// The bins that come closest to a run of bands.
 struct NearestBins<'a> {
-    sketch: Sketch<'a>,
+    sketch: ColumnSketch<'a>,
     bins: Range<usize>,
     /// The bands between each end of the bins and that end of the run.
     differences: [Range<usize>; 2],
@@ -45,7 +45,7 @@ struct NearestBins<'a> {
 
 impl<'a> BandLookup<'a> {
     /// The ranges must ascend.
-    pub fn new(bands: Bands<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
+    pub fn new(bands: RangePostings<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
         let mut lookup = BandLookup { bands, inside: SmallVec::new(), crossing: SmallVec::new() };
         let mut first = 0;
         for range in ranges {
@@ -129,7 +129,7 @@ impl<'a> BandLookup<'a> {
             Some((NearestBins { sketch, bins, differences }, cost)) => {
                 deadline.spend(cost as usize)?;
                 let mut bits = Bitmap::of_bins(&sketch, bins, reach.clone());
-                self.bands.each_piece(differences.into_iter().flatten(), |piece| {
+                self.bands.each_chunk(differences.into_iter().flatten(), |piece| {
                     bits.toggle(piece);
                     deadline.spend(Postings::BLOCK_DOCS)
                 })?;
@@ -173,7 +173,7 @@ impl<'a> BandLookup<'a> {
         let crossing = self.crossing.iter().copied();
         let mut docs = Vec::new();
         if self.crossing_docs() <= u64::from(part_docs) / MIN_SPARSENESS_NOT_TO_SORT {
-            self.bands.each_piece(crossing, |piece| {
+            self.bands.each_chunk(crossing, |piece| {
                 piece.push_to(&mut docs);
                 deadline.spend(Postings::BLOCK_DOCS)
             })?;

@@ -2,7 +2,7 @@
 //!
 //! Running a common word's postings past the view reads most of the view's bitmap, and costs more than
 //! all the rest of a search. But such a word is also asked about often, and few docs have changed since
-//! the last time. So its hidden docs are cached with the view's [`Moment`], and the next search looks
+//! the last time. So its hidden docs are cached with the view's [`ViewId`], and the next search looks
 //! up only the docs that have changed. Its cost then follows the writes, and not the matches.
 //!
 //! A [`Census`] gives the word's document frequency. It also stands for the matches of a query for that
@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Moment, Part, Postings, View};
+use snapdex_segment::{Doc, Part, Postings, View, ViewId};
 
 use super::{Compiler, Cursor};
 use crate::cache::{Cache, Difference};
@@ -28,7 +28,7 @@ const MIN_POSTINGS_FACTOR: u64 = 8;
 pub(crate) struct Census {
     field: FieldId,
     word: Box<str>,
-    moment: Moment,
+    moment: ViewId,
     /// How many docs have the word, visible or not.
     docs: u32,
     /// Those of them that the view does not show, ascending.
@@ -66,7 +66,7 @@ impl Census {
     ) -> Result<Option<Arc<Census>>> {
         // Where most docs are hidden, a list of them would be longer than one of the matches.
         let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
-        let Some(moment) = view.moment().filter(|_| is_mostly_visible) else { return Ok(None) };
+        let Some(moment) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
         let docs = postings.len();
         // A census that is too small to be cached by itself still makes cached counts smaller.
         if !cache.is_worth_a_note(u64::from(docs) * MIN_POSTINGS_FACTOR) {

@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
-use snapdex_segment::{Ordinal, Postings, RangeFilter, Reader};
+use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::{Filter, overlaps};
 use super::lexicon::Lexicon;
@@ -30,13 +30,13 @@ const MAX_NUMBERS_AS_RANGES: usize = 6;
 #[derive(Clone, Copy)]
 pub(crate) struct Compiler<'a> {
     pub mapping: &'a Mapping,
-    pub reader: &'a Reader<'a>,
+    pub reader: &'a PartReader<'a>,
     pub deadline: &'a Deadline,
     lexicon: Option<&'a Lexicon<'a>>,
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(mapping: &'a Mapping, reader: &'a Reader<'a>, deadline: &'a Deadline) -> Self {
+    pub fn new(mapping: &'a Mapping, reader: &'a PartReader<'a>, deadline: &'a Deadline) -> Self {
         Compiler { mapping, reader, deadline, lexicon: None }
     }
 
@@ -151,7 +151,7 @@ impl<'a> Compiler<'a> {
         let mut docs = DocSet::new(self.reader.len());
         for keys in keys.chunks(KEYS_AT_ONCE) {
             self.deadline.spend(LOOKUP_WORK * keys.len())?;
-            keys.iter().for_each(|key| self.reader.warm(key));
+            keys.iter().for_each(|key| self.reader.prefetch(key));
             keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
         }
         docs.sort();

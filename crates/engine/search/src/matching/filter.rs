@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Lengths, push_bits, set_bits};
+use snapdex_segment::{Doc, LengthColumn, push_bits, set_bits};
 
 use super::phrase::Phrase;
 use super::postings::Cursor;
@@ -38,9 +38,9 @@ pub(crate) enum Filter<'a> {
     Numbers(Box<NumberSet<'a>>),
     Range(Box<NumberRange<'a>>),
     /// A text that is not NULL.
-    HasText(Lengths<'a>),
+    HasText(LengthColumn<'a>),
     /// A keyword with a value.
-    HasKeyword(Lengths<'a>),
+    HasKeyword(LengthColumn<'a>),
     Not(Box<Filter<'a>>),
     /// Two or more clauses, by ascending [`cost`](Filter::cost).
     And(Vec<Filter<'a>>),

@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 use snapdex_schema::FieldId;
-use snapdex_segment::{Ordinal, Part, Reader, Terms};
+use snapdex_segment::{Ordinal, Part, PartReader, TermDictionary};
 
 /// About how many lookups are made together.
 const AT_ONCE: usize = 32;
@@ -40,7 +40,7 @@ impl<'a> Lexicon<'a> {
             let sought = readers
                 .iter()
                 .flat_map(|reader| words.iter().map(|&(field, word)| (reader.terms(field), word)));
-            let mut found = Terms::find_all(&sought.collect::<Vec<_>>()).into_iter();
+            let mut found = TermDictionary::find_all(&sought.collect::<Vec<_>>()).into_iter();
             let next = |_| Lexicon { words, ordinals: found.by_ref().take(words.len()).collect() };
             lexicons.extend(parts.iter().map(next));
         }
@@ -48,7 +48,7 @@ impl<'a> Lexicon<'a> {
     }
 
     /// The ordinal of any word of the part.
-    pub fn find(&self, reader: &Reader, field: FieldId, word: &str) -> Option<Ordinal> {
+    pub fn find(&self, reader: &PartReader, field: FieldId, word: &str) -> Option<Ordinal> {
         match self.words.binary_search(&(field, word)) {
             Ok(place) => self.ordinals[place],
             Err(_) => reader.terms(field).find(word),

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use snapdex_query::Query;
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Numbers, View, push_bits};
+use snapdex_segment::{Doc, NumericColumn, View, push_bits};
 
 use super::compile::Compiler;
 use super::filter::Filter;
 use super::lead::{find, find_among};
 use crate::docs::{BLOCK_DOCS, DocSet, LazyDocSet, WINDOW_WORDS, WindowWords};
 
-const ZONE_WORDS: usize = Numbers::ZONE_DOCS as usize / 64;
+const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
 
 /// The docs of a set, or all the visible ones, that match some more queries.
 pub(crate) struct MatchSet<'a> {
@@ -81,11 +81,11 @@ impl<'a> MatchSet<'a> {
         let mut scratch = Vec::new();
         let runs = zones.chunk_by(|zone, next| zone + 1 == *next);
         for run in runs.flat_map(|run| run.chunks(WINDOW_WORDS / ZONE_WORDS)) {
-            let first = Doc(run[0] * Numbers::ZONE_DOCS);
+            let first = Doc(run[0] * NumericColumn::ZONE_DOCS);
             if let Some(known) = self.known() {
                 known.push_docs(
                     &mut docs,
-                    first..Doc((run[run.len() - 1] + 1) * Numbers::ZONE_DOCS),
+                    first..Doc((run[run.len() - 1] + 1) * NumericColumn::ZONE_DOCS),
                 );
             } else {
                 let mut words = WindowWords::from_elem(u64::MAX, ZONE_WORDS * run.len());

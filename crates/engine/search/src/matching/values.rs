@@ -9,7 +9,8 @@ use std::ops::{Range, RangeInclusive};
 use foldhash::HashSet;
 use snapdex_schema::Result;
 use snapdex_segment::{
-    Bands, Doc, Keywords, Numbers, Ordinal, RangeFilter, Terms, bits_where, compact, vectorised,
+    Doc, KeywordColumn, NumericColumn, Ordinal, RangeFilter, RangePostings, TermDictionary,
+    bits_where, compact, vectorised,
 };
 
 use super::bands::BandLookup;
@@ -25,8 +26,8 @@ const ELEMENTS_PER_BATCH: usize = 4096;
 
 /// Any of several keywords.
 pub(crate) struct KeywordSet<'a> {
-    pub column: Keywords<'a>,
-    pub terms: Terms<'a>,
+    pub column: KeywordColumn<'a>,
+    pub terms: TermDictionary<'a>,
     /// Ascending runs of ordinals.
     pub ordinals: Vec<RangeInclusive<u32>>,
     /// The sum of their doc counts.
@@ -36,15 +37,15 @@ pub(crate) struct KeywordSet<'a> {
 /// A number in one range.
 pub(crate) struct NumberRange<'a> {
     pub filter: RangeFilter<'a>,
-    bands: Option<Bands<'a>>,
+    bands: Option<RangePostings<'a>>,
     /// The bands that overlap the range, once they have been needed.
     overlapping: OnceCell<Range<usize>>,
 }
 
 /// A number in any of many ranges, most of which are single values.
 pub(crate) struct NumberSet<'a> {
-    pub column: Numbers<'a>,
-    pub bands: Option<Bands<'a>>,
+    pub column: NumericColumn<'a>,
+    pub bands: Option<RangePostings<'a>>,
     /// Ascending, and not overlapping.
     pub ranges: Vec<RangeInclusive<i128>>,
     /// Made when it is first worth it, and only if every range is a single number of 64 bits.
@@ -117,7 +118,7 @@ impl KeywordSet<'_> {
 }
 
 impl<'a> NumberRange<'a> {
-    pub fn new(filter: RangeFilter<'a>, bands: Option<Bands<'a>>) -> Self {
+    pub fn new(filter: RangeFilter<'a>, bands: Option<RangePostings<'a>>) -> Self {
         NumberRange { filter, bands, overlapping: OnceCell::new() }
     }
 
@@ -142,8 +143,8 @@ impl<'a> NumberRange<'a> {
 
 impl<'a> NumberSet<'a> {
     pub fn new(
-        column: Numbers<'a>,
-        bands: Option<Bands<'a>>,
+        column: NumericColumn<'a>,
+        bands: Option<RangePostings<'a>>,
         ranges: Vec<RangeInclusive<i128>>,
     ) -> Self {
         NumberSet { column, bands, ranges, table: None, asked_docs: 0 }

@@ -15,7 +15,7 @@
 //! score: the subtraction cancels, so a rare word in a long text has a score with few correct digits.
 //! Any bound that is worked out another way must allow for that, and must never scale a score up.
 
-use snapdex_segment::{BlockMax, Doc, Impact, Lengths, vectorised};
+use snapdex_segment::{BlockMax, Doc, Impact, LengthColumn, vectorised};
 
 use crate::round::WordStatistics;
 
@@ -102,12 +102,12 @@ impl Bm25 {
 /// The same over one part, for a block of docs at a time.
 pub(crate) struct Formula<'a> {
     pub(super) bm25: Bm25,
-    column: Lengths<'a>,
+    column: LengthColumn<'a>,
     lengths: Vec<u32>,
 }
 
 impl<'a> Formula<'a> {
-    pub fn new(bm25: Bm25, column: Lengths<'a>) -> Self {
+    pub fn new(bm25: Bm25, column: LengthColumn<'a>) -> Self {
         Formula { bm25, column, lengths: Vec::new() }
     }
 

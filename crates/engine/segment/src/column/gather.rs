@@ -14,34 +14,34 @@ use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;
 
-use super::lane::Lane;
+use super::packed_ints::PackedInts;
 use crate::ids::Doc;
-use crate::vector::{bits_where, compact};
+use crate::simd_kernels::{bits_where, compact};
 
-impl Lane<'_> {
+impl PackedInts<'_> {
     /// Fills `values` with those at `places`, of which there are as many.
     #[inline]
     pub fn gather(&self, places: &[u32], values: &mut [i64]) {
-        let lane = self.best_for(places);
+        let ints = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has what the function needs.
-        if wide::pays(places.len()) && unsafe { wide::gather(&lane, places, values) } {
+        if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
             return;
         }
-        values.iter_mut().zip(places).for_each(|(value, &at)| *value = lane.get(at as usize));
+        values.iter_mut().zip(places).for_each(|(value, &at)| *value = ints.get(at as usize));
     }
 
     /// The same for the lowest 32 bits of each value.
     #[inline]
     pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
-        let lane = self.best_for(places);
+        let ints = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: the processor has what the function needs.
-        if wide::pays(places.len()) && unsafe { wide::gather(&lane, places, values) } {
+        if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
             return;
         }
         for (value, &at) in values.iter_mut().zip(places) {
-            *value = lane.get(at as usize) as u32;
+            *value = ints.get(at as usize) as u32;
         }
     }
 
@@ -49,8 +49,9 @@ impl Lane<'_> {
     #[inline]
     pub fn read_first(&self, codes: &mut [u32]) {
         #[cfg(target_arch = "x86_64")]
+        if codes.len() > 3 && crate::simd::has_avx512()
         // SAFETY: the processor has what the function needs.
-        if codes.len() > 3 && crate::simd::has_avx512() && unsafe { wide::read_first(self, codes) }
+ && unsafe { avx512::read_first(self, codes) }
         {
             return;
         }
@@ -75,15 +76,15 @@ impl Lane<'_> {
 }
 
 #[cfg(target_arch = "x86_64")]
-mod wide {
+mod avx512 {
     use std::arch::x86_64::*;
     use std::marker::PhantomData;
 
     use bytemuck::{Pod, cast};
 
-    use super::Lane;
-    use crate::vector::bounds_of;
-    use crate::vector::wide::in_chunks;
+    use super::PackedInts;
+    use crate::simd_kernels::avx512::in_chunks;
+    use crate::simd_kernels::bounds_of;
 
     const LANES: usize = 16;
     const LINE_BYTES: usize = 64;
@@ -98,14 +99,14 @@ mod wide {
     const MAX_MEAN_WINDOW_BITS: usize = 6 * WINDOW_BYTES;
 
     #[inline]
-    pub fn pays(places: usize) -> bool {
+    pub fn is_worthwhile(places: usize) -> bool {
         places >= LANES && crate::simd::has_avx512()
     }
 
     /// A lane, and the promise that it can be loaded from at each of some places.
-    struct Reach<'a, T> {
+    struct BoundsCheckedGather<'a, T> {
         /// Its bytes and its offset are moved on, so that its first place is `first`.
-        lane: Lane<'a>,
+        ints: PackedInts<'a>,
         first: u32,
         /// How many places are expected to share a window: 16, 8 or none.
         places_per_window: usize,
@@ -116,26 +117,26 @@ mod wide {
         read_as: PhantomData<T>,
     }
 
-    impl<'a, T> Reach<'a, T> {
+    impl<'a, T> BoundsCheckedGather<'a, T> {
         /// It must be that 31 bits can number the bits from the first place to the last, and that
         /// eight bytes can be loaded there.
         #[target_feature(enable = "avx512f")]
         #[inline]
-        fn new(lane: &Lane<'a>, places: &[u32]) -> Option<Self> {
+        fn new(ints: &PackedInts<'a>, places: &[u32]) -> Option<Self> {
             let (first, last) = bounds_of(places)?;
-            let first_bit = first as usize * lane.stride_bits + lane.offset_bits;
-            let bytes = lane.bytes.get(first_bit / 8..)?;
-            let lane = Lane { bytes, offset_bits: first_bit % 8, ..*lane };
-            let last_bit = (last - first) as usize * lane.stride_bits + lane.offset_bits;
+            let first_bit = first as usize * ints.stride_bits + ints.offset_bits;
+            let bytes = ints.bytes.get(first_bit / 8..)?;
+            let ints = PackedInts { bytes, offset_bits: first_bit % 8, ..*ints };
+            let last_bit = (last - first) as usize * ints.stride_bits + ints.offset_bits;
             let spare_bytes = bytes.len().checked_sub(last_bit / 8 + 8)?;
             i32::try_from(last_bit).ok()?;
 
             let chunk_bits = last_bit * LANES / places.len();
             let fits_a_load =
-                lane.mask < 1 << 57 || (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
+                ints.mask < 1 << 57 || (ints.stride_bits | ints.offset_bits).is_multiple_of(8);
             let places_per_window = if spare_bytes < WINDOW_BYTES || !fits_a_load {
                 0
-            } else if chunk_bits <= MAX_MEAN_WINDOW_BITS && lane.mask <= u32::MAX.into() {
+            } else if chunk_bits <= MAX_MEAN_WINDOW_BITS && ints.mask <= u32::MAX.into() {
                 LANES
             } else if chunk_bits <= 2 * MAX_MEAN_WINDOW_BITS + 64 {
                 LANES / 2
@@ -146,18 +147,24 @@ mod wide {
             if lines > LANES {
                 // The processor has only a few gathers under way at once, but many prefetches.
                 for &place in places {
-                    let byte = (place - first) as usize * lane.stride_bits / 8;
+                    let byte = (place - first) as usize * ints.stride_bits / 8;
                     _mm_prefetch::<_MM_HINT_T1>(bytes.as_ptr().wrapping_add(byte).cast());
                 }
             }
             let lines_ahead = if lines <= LANES { lines } else { 0 };
-            Some(Reach { lane, first, places_per_window, lines_ahead, read_as: PhantomData })
+            Some(BoundsCheckedGather {
+                ints,
+                first,
+                places_per_window,
+                lines_ahead,
+                read_as: PhantomData,
+            })
         }
 
         /// Whether [`narrow_codes`](Self::narrow_codes) is the way to read it.
         fn is_narrow(&self) -> bool {
             match self.places_per_window {
-                0 => self.lane.mask <= GATHERED_MASK,
+                0 => self.ints.mask <= GATHERED_MASK,
                 places => places == LANES,
             }
         }
@@ -165,7 +172,7 @@ mod wide {
         /// The bit at which a place starts.
         #[inline(always)]
         fn bit(&self, place: u32) -> usize {
-            (place - self.first) as usize * self.lane.stride_bits + self.lane.offset_bits
+            (place - self.first) as usize * self.ints.stride_bits + self.ints.offset_bits
         }
 
         /// The same for sixteen places. It also prefetches what lies ahead of them, since the
@@ -174,7 +181,7 @@ mod wide {
         #[inline]
         fn bits(&self, places: [u32; LANES]) -> __m512i {
             let ahead =
-                self.lane.bytes.as_ptr().wrapping_add(self.bit(places[0]) / 8 + AHEAD_BYTES);
+                self.ints.bytes.as_ptr().wrapping_add(self.bit(places[0]) / 8 + AHEAD_BYTES);
             _mm_prefetch::<_MM_HINT_T0>(ahead.cast());
             if self.lines_ahead > 1 {
                 for line in 1..self.lines_ahead {
@@ -182,8 +189,8 @@ mod wide {
                 }
             }
             let places = _mm512_sub_epi32(cast(places), splat(self.first.into()));
-            let strides = _mm512_mullo_epi32(places, splat(self.lane.stride_bits as u64));
-            _mm512_add_epi32(strides, splat(self.lane.offset_bits as u64))
+            let strides = _mm512_mullo_epi32(places, splat(self.ints.stride_bits as u64));
+            _mm512_add_epi32(strides, splat(self.ints.offset_bits as u64))
         }
 
         /// The window that begins with the byte in which a place starts, and that byte's first bit.
@@ -197,7 +204,7 @@ mod wide {
             let byte = self.bit(place) / 8;
             // SAFETY: windows are chosen only if one can be loaded at the last place.
             let window = unsafe {
-                self.lane.bytes.as_ptr().add(byte).cast::<[__m512i; 2]>().read_unaligned()
+                self.ints.bytes.as_ptr().add(byte).cast::<[__m512i; 2]>().read_unaligned()
             };
             (window, 8 * byte as u64)
         }
@@ -211,7 +218,7 @@ mod wide {
         #[inline]
         unsafe fn narrow_codes(&self, places: [u32; LANES]) -> __m512i {
             let bits = self.bits(places);
-            let mask = splat(self.lane.mask);
+            let mask = splat(self.ints.mask);
             if self.places_per_window > 0 {
                 // SAFETY: the caller's promise.
                 let ([front, back], first_bit) = unsafe { self.window(places[0]) };
@@ -229,7 +236,7 @@ mod wide {
                         mask,
                     );
                 }
-                if self.lane.mask > GATHERED_MASK {
+                if self.ints.mask > GATHERED_MASK {
                     let [low, high] = halves(bits);
                     // SAFETY: the caller's promise.
                     let [low, high] = unsafe { [self.gathered(low), self.gathered(high)] };
@@ -239,7 +246,7 @@ mod wide {
             let bytes = _mm512_srli_epi32::<3>(bits);
             // SAFETY: the caller's promise.
             let words =
-                unsafe { _mm512_i32gather_epi32::<1>(bytes, self.lane.bytes.as_ptr().cast()) };
+                unsafe { _mm512_i32gather_epi32::<1>(bytes, self.ints.bytes.as_ptr().cast()) };
             _mm512_and_si512(_mm512_srlv_epi32(words, _mm512_and_si512(bits, splat(7))), mask)
         }
 
@@ -255,8 +262,8 @@ mod wide {
             let shifts = _mm512_and_si512(_mm512_cvtepu32_epi64(bits), splat_wide(7));
             // SAFETY: the caller's promise.
             let words =
-                unsafe { _mm512_i32gather_epi64::<1>(bytes, self.lane.bytes.as_ptr().cast()) };
-            _mm512_and_si512(_mm512_srlv_epi64(words, shifts), splat_wide(self.lane.mask))
+                unsafe { _mm512_i32gather_epi64::<1>(bytes, self.ints.bytes.as_ptr().cast()) };
+            _mm512_and_si512(_mm512_srlv_epi64(words, shifts), splat_wide(self.ints.mask))
         }
 
         /// The same, from the window at the `first` of their places if that has them all.
@@ -282,7 +289,7 @@ mod wide {
                     );
                     let high = _mm512_sllv_epi64(high, _mm512_sub_epi64(splat_wide(64), shifts));
                     let codes = _mm512_or_si512(_mm512_srlv_epi64(low, shifts), high);
-                    return _mm512_and_si512(codes, splat_wide(self.lane.mask));
+                    return _mm512_and_si512(codes, splat_wide(self.ints.mask));
                 }
             }
             // SAFETY: the caller's promise.
@@ -310,9 +317,9 @@ mod wide {
     /// Sixteen codes are a whole number of bytes, and fit one load. Two shuffles then bring to each
     /// the two words of 32 bits that it lies in.
     #[target_feature(enable = "avx512f")]
-    pub fn read_first(lane: &Lane, codes: &mut [u32]) -> bool {
-        let width = lane.stride_bits;
-        if width > 32 || lane.bytes.len() < codes.len() * width / 8 + LINE_BYTES {
+    pub fn read_first(ints: &PackedInts, codes: &mut [u32]) -> bool {
+        let width = ints.stride_bits;
+        if width > 32 || ints.bytes.len() < codes.len() * width / 8 + LINE_BYTES {
             return false;
         }
         let places: [u32; LANES] = std::array::from_fn(|at| at as u32);
@@ -323,10 +330,10 @@ mod wide {
         let high_shifts = _mm512_sub_epi32(splat(32), low_shifts);
         for (group, codes) in codes.chunks_mut(LANES).enumerate() {
             let words =
-                bytemuck::pod_read_unaligned(&lane.bytes[2 * width * group..][..LINE_BYTES]);
+                bytemuck::pod_read_unaligned(&ints.bytes[2 * width * group..][..LINE_BYTES]);
             let low = _mm512_srlv_epi32(_mm512_permutexvar_epi32(low_words, words), low_shifts);
             let high = _mm512_sllv_epi32(_mm512_permutexvar_epi32(high_words, words), high_shifts);
-            let read = _mm512_and_si512(_mm512_or_si512(low, high), splat(lane.mask));
+            let read = _mm512_and_si512(_mm512_or_si512(low, high), splat(ints.mask));
             let wanted = (u32::from(u16::MAX) >> (LANES - codes.len())) as u16;
             // SAFETY: only as many are stored as `codes` has room for.
             unsafe { _mm512_mask_storeu_epi32(codes.as_mut_ptr().cast(), wanted, read) };
@@ -335,15 +342,15 @@ mod wide {
     }
 
     /// What a value is read as: all of it, or its lowest 32 bits.
-    pub trait Integer: Pod {}
-    impl Integer for i64 {}
-    impl Integer for u32 {}
+    pub trait GatherOutput: Pod {}
+    impl GatherOutput for i64 {}
+    impl GatherOutput for u32 {}
 
     /// Says whether it could do it.
     #[target_feature(enable = "avx512f,avx512dq")]
-    pub fn gather<T: Integer>(lane: &Lane, places: &[u32], values: &mut [T]) -> bool {
-        let Some(reach) = Reach::<T>::new(lane, places) else { return false };
-        let Lane { base, step, .. } = *lane;
+    pub fn gather<T: GatherOutput>(ints: &PackedInts, places: &[u32], values: &mut [T]) -> bool {
+        let Some(reach) = BoundsCheckedGather::<T>::new(ints, places) else { return false };
+        let PackedInts { base, step, .. } = *ints;
         let finish = |codes: [__m512i; 2]| -> [T; LANES] {
             let value = |codes| {
                 let steps = if step == 1 {
@@ -389,7 +396,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::column::Coding;
+    use crate::column::IntEncoding;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(2000))]
@@ -400,10 +407,10 @@ mod tests {
             width_bits in 0..=32u8,
             len in 0..200usize,
         ) {
-            let lane = Lane::packed(&bytes, width_bits);
+            let ints = PackedInts::packed(&bytes, width_bits);
             let mut codes = vec![0; len];
-            lane.read_first(&mut codes);
-            prop_assert_eq!(codes, Vec::from_iter((0..len).map(|at| lane.get(at) as u32)));
+            ints.read_first(&mut codes);
+            prop_assert_eq!(codes, Vec::from_iter((0..len).map(|at| ints.get(at) as u32)));
         }
 
         #[test]
@@ -417,26 +424,26 @@ mod tests {
             stray in prop::option::weighted(0.1, any::<u32>()),
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
-            let lane = Lane::new(&bytes, Coding { width_bits, stride_bits, offset_bits, base, step });
+            let ints = PackedInts::new(&bytes, IntEncoding { width_bits, stride_bits, offset_bits, base, step });
             if is_ascending {
                 // Most are so close that they share a window, but a few gaps are wider than one.
                 let gap = |place: u32| if place == 0 { 40 } else { place % 3 };
                 places = places.iter().scan(0, |at, &it| Some(std::mem::replace(at, *at + gap(it)))).collect();
             }
             places.splice(0..0, stray);
-            let plain: Vec<_> = places.iter().map(|&at| lane.get(at as usize)).collect();
+            let scalar: Vec<_> = places.iter().map(|&at| ints.get(at as usize)).collect();
             let (mut values, mut lows) = (vec![0; places.len()], vec![0; places.len()]);
-            lane.gather(&places, &mut values);
-            lane.gather_low(&places, &mut lows);
-            prop_assert_eq!(lows, plain.iter().map(|&value| value as u32).collect::<Vec<_>>());
-            prop_assert_eq!(&values, &plain);
+            ints.gather(&places, &mut values);
+            ints.gather_low(&places, &mut lows);
+            prop_assert_eq!(lows, scalar.iter().map(|&value| value as u32).collect::<Vec<_>>());
+            prop_assert_eq!(&values, &scalar);
 
-            let ends = [plain.first(), plain.last()].map(|end| end.copied().unwrap_or(0));
+            let ends = [scalar.first(), scalar.last()].map(|end| end.copied().unwrap_or(0));
             let range = ends[0].min(ends[1])..=ends[0].max(ends[1]);
             let mut docs: Vec<_> = places.into_iter().map(Doc).collect();
-            let inside = docs.iter().zip(plain).filter(|(_, value)| range.contains(value));
+            let inside = docs.iter().zip(scalar).filter(|(_, value)| range.contains(value));
             let inside: Vec<_> = inside.map(|(&doc, _)| doc).collect();
-            lane.retain(&mut docs, range);
+            ints.retain(&mut docs, range);
             prop_assert_eq!(docs, inside);
         }
     }

@@ -2,42 +2,46 @@
 
 use snapdex_schema::Key;
 
-use super::lane::Lane;
-use super::strings::Strings;
-use super::zones::{ZoneMap, abbreviate};
+use super::packed_ints::PackedInts;
+use super::strings::StringArray;
+use super::zone_map::{ZoneMap, abbreviate};
 use crate::ids::Doc;
 
 /// The keys of one part.
 #[derive(Clone, Copy, Debug)]
-pub struct Keys<'a> {
-    kind: Kind<'a>,
+pub struct KeyColumn<'a> {
+    kind: KeyStorage<'a>,
     /// The least and the greatest [sort key](Self::sort_key) of each zone. Only a segment has them.
     zones: Option<ZoneMap<'a>>,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Kind<'a> {
-    Int(Lane<'a>),
+enum KeyStorage<'a> {
+    Int(PackedInts<'a>),
     /// With a prefix that all the keys share.
-    Text(Strings<'a>, &'a [u8]),
+    Text(StringArray<'a>, &'a [u8]),
 }
 
-impl<'a> Keys<'a> {
-    pub(crate) fn ints(lane: Lane<'a>, zones: Option<ZoneMap<'a>>) -> Self {
-        Keys { kind: Kind::Int(lane), zones }
+impl<'a> KeyColumn<'a> {
+    pub(crate) fn ints(ints: PackedInts<'a>, zones: Option<ZoneMap<'a>>) -> Self {
+        KeyColumn { kind: KeyStorage::Int(ints), zones }
     }
 
-    pub(crate) fn texts(strings: Strings<'a>) -> Self {
-        Keys { kind: Kind::Text(strings, &[]), zones: None }
+    pub(crate) fn texts(strings: StringArray<'a>) -> Self {
+        KeyColumn { kind: KeyStorage::Text(strings, &[]), zones: None }
     }
 
-    pub(crate) fn sealed_texts(strings: Strings<'a>, prefix: &'a [u8], zones: ZoneMap<'a>) -> Self {
-        Keys { kind: Kind::Text(strings, prefix), zones: Some(zones) }
+    pub(crate) fn sealed_texts(
+        strings: StringArray<'a>,
+        prefix: &'a [u8],
+        zones: ZoneMap<'a>,
+    ) -> Self {
+        KeyColumn { kind: KeyStorage::Text(strings, prefix), zones: Some(zones) }
     }
 
     /// Whether the keys are texts.
     pub fn are_texts(&self) -> bool {
-        matches!(self.kind, Kind::Text(..))
+        matches!(self.kind, KeyStorage::Text(..))
     }
 
     /// An integer that orders as the key does among this part's keys, except for ties.
@@ -45,7 +49,7 @@ impl<'a> Keys<'a> {
     /// A text is [abbreviated](abbreviate) after the prefix that all of the part's keys share, so
     /// that keys such as `product-000123` still differ.
     pub fn sort_key(&self, key: KeyRef) -> i64 {
-        let prefix = if let Kind::Text(_, prefix) = self.kind { prefix } else { &[] };
+        let prefix = if let KeyStorage::Text(_, prefix) = self.kind { prefix } else { &[] };
         match key {
             KeyRef::Int(key) => key,
             KeyRef::Text(key) => match key.strip_prefix(prefix) {
@@ -60,8 +64,8 @@ impl<'a> Keys<'a> {
     pub fn gather_sort_keys(&self, docs: &[Doc], keys: &mut Vec<i64>) {
         keys.resize(docs.len(), 0);
         match &self.kind {
-            Kind::Int(lane) => lane.gather(bytemuck::cast_slice(docs), keys),
-            Kind::Text(strings, prefix) => {
+            KeyStorage::Int(ints) => ints.gather(bytemuck::cast_slice(docs), keys),
+            KeyStorage::Text(strings, prefix) => {
                 for (key, doc) in keys.iter_mut().zip(docs) {
                     let text = strings.get(doc.index());
                     *key = abbreviate(text.get(prefix.len()..).unwrap_or_default());
@@ -79,8 +83,8 @@ impl<'a> Keys<'a> {
     #[inline]
     pub fn get(&self, doc: Doc) -> KeyRef<'a> {
         match &self.kind {
-            Kind::Int(lane) => KeyRef::Int(lane.get(doc.index())),
-            Kind::Text(strings, _) => KeyRef::Text(strings.get(doc.index())),
+            KeyStorage::Int(ints) => KeyRef::Int(ints.get(doc.index())),
+            KeyStorage::Text(strings, _) => KeyRef::Text(strings.get(doc.index())),
         }
     }
 }

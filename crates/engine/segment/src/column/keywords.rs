@@ -10,28 +10,32 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::lane::Lane;
-use super::strings::Spans;
+use super::packed_ints::PackedInts;
+use super::strings::OffsetTable;
 use crate::ids::{Doc, Ordinal};
 use crate::simd::vectorised;
 
-/// One keyword field of one part. [`Terms`](crate::Terms) turns its ordinals into text.
+/// One keyword field of one part. [`TermDictionary`](crate::TermDictionary) turns its ordinals into text.
 #[derive(Clone, Copy, Debug)]
-pub struct Keywords<'a> {
+pub struct KeywordColumn<'a> {
     /// Each doc's run of `codes`, if the field is an array.
-    pub(crate) spans: Option<Spans<'a>>,
-    /// An [`Element`] for each of an array's elements, or else an ordinal for each doc.
-    pub(crate) codes: Lane<'a>,
+    pub(crate) spans: Option<OffsetTable<'a>>,
+    /// An [`ArrayElement`] for each of an array's elements, or else an ordinal for each doc.
+    pub(crate) codes: PackedInts<'a>,
     /// What is added to the ordinals of each block of docs, if anything.
-    pub(crate) bases: Option<Lane<'a>>,
+    pub(crate) bases: Option<PackedInts<'a>>,
 }
 
-impl Keywords<'_> {
+impl KeywordColumn<'_> {
     /// How many docs share a base.
     pub(crate) const BLOCK_DOCS: usize = 256;
 
     pub(crate) fn none() -> Self {
-        Keywords { spans: None, codes: Lane::constant(Ordinal::NULL.0.into()), bases: None }
+        KeywordColumn {
+            spans: None,
+            codes: PackedInts::constant(Ordinal::NULL.0.into()),
+            bases: None,
+        }
     }
 
     /// Whether a doc can have several values.
@@ -44,7 +48,7 @@ impl Keywords<'_> {
     #[inline]
     pub fn first(&self, doc: Doc) -> Option<Ordinal> {
         if self.is_array() {
-            return self.elements(doc).find_map(Element::counted);
+            return self.elements(doc).find_map(ArrayElement::counted);
         }
         let base = self.bases.as_ref().map_or(0, |bases| bases.get(doc.index() / Self::BLOCK_DOCS));
         let ordinal = Ordinal(self.codes.get(doc.index()).wrapping_add(base) as u32);
@@ -55,7 +59,7 @@ impl Keywords<'_> {
     #[inline]
     pub fn each(&self, doc: Doc, each: impl FnMut(Ordinal)) {
         if self.is_array() {
-            self.elements(doc).filter_map(Element::counted).for_each(each);
+            self.elements(doc).filter_map(ArrayElement::counted).for_each(each);
         } else {
             self.first(doc).into_iter().for_each(each);
         }
@@ -71,12 +75,12 @@ impl Keywords<'_> {
         }
         ordinals.resize(docs.len(), Ordinal::NULL);
         self.codes.gather_low(cast_slice(docs), cast_slice_mut(ordinals));
-        let Some(lane) = &self.bases else { return };
+        let Some(ints) = &self.bases else { return };
         const AT_ONCE: usize = 128;
         let (mut blocks, mut bases) = ([0; AT_ONCE], [0; AT_ONCE]);
         for (docs, ordinals) in docs.chunks(AT_ONCE).zip(ordinals.chunks_mut(AT_ONCE)) {
             blocks.iter_mut().zip(docs).for_each(|(it, doc)| *it = doc.0 / Self::BLOCK_DOCS as u32);
-            lane.gather_low(&blocks[..docs.len()], &mut bases[..docs.len()]);
+            ints.gather_low(&blocks[..docs.len()], &mut bases[..docs.len()]);
             ordinals.iter_mut().zip(&bases).for_each(|(it, &base)| it.0 = it.0.wrapping_add(base));
         }
     }
@@ -110,8 +114,9 @@ impl Keywords<'_> {
             #[inline(always)]
             || {
                 for ordinal in ordinals {
-                    *ordinal =
-                        Element::from_code(ordinal.0.into()).counted().unwrap_or(Ordinal::NULL);
+                    *ordinal = ArrayElement::from_code(ordinal.0.into())
+                        .counted()
+                        .unwrap_or(Ordinal::NULL);
                 }
             },
         );
@@ -130,8 +135,8 @@ impl Keywords<'_> {
 
     /// An array as it was written.
     #[inline]
-    pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = Element> {
-        self.span(doc).map(|at| Element::from_code(self.codes.get(at)))
+    pub(crate) fn elements(&self, doc: Doc) -> impl Iterator<Item = ArrayElement> {
+        self.span(doc).map(|at| ArrayElement::from_code(self.codes.get(at)))
     }
 
     /// The places of an array's codes.
@@ -143,21 +148,24 @@ impl Keywords<'_> {
 
 /// One element of an array.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Element {
+pub(crate) struct ArrayElement {
     /// Its value, which may be [`Ordinal::NULL`].
     pub ordinal: Ordinal,
     /// Whether it is neither NULL nor a repeat.
     pub counts: bool,
 }
 
-impl Element {
+impl ArrayElement {
     pub fn code(self) -> i64 {
         i64::from(self.ordinal.0.wrapping_add(1)) << 1 | i64::from(self.counts)
     }
 
     #[inline]
     pub fn from_code(code: i64) -> Self {
-        Element { ordinal: Ordinal(((code >> 1) as u32).wrapping_sub(1)), counts: code & 1 == 1 }
+        ArrayElement {
+            ordinal: Ordinal(((code >> 1) as u32).wrapping_sub(1)),
+            counts: code & 1 == 1,
+        }
     }
 
     #[inline]
@@ -168,12 +176,12 @@ impl Element {
 
 /// The exact length of one field in each doc: a text's words, or a keyword's distinct values.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Lengths<'a> {
-    pub(crate) present: Lane<'a>,
-    pub(crate) lengths: Lane<'a>,
+pub struct LengthColumn<'a> {
+    pub(crate) present: PackedInts<'a>,
+    pub(crate) lengths: PackedInts<'a>,
 }
 
-impl Lengths<'_> {
+impl LengthColumn<'_> {
     /// The doc's length, which is 0 for NULL.
     #[inline]
     pub fn get(&self, doc: Doc) -> u32 {

@@ -16,27 +16,27 @@ use std::ops::RangeInclusive;
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldType, Value};
 
-use super::lane::Lane;
-use super::zones::ZoneMap;
+use super::packed_ints::PackedInts;
+use super::zone_map::ZoneMap;
 use crate::ids::Doc;
 
 /// One numeric field of one part.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Numbers<'a> {
-    pub(crate) present: Lane<'a>,
-    pub(crate) low: Lane<'a>,
-    pub(crate) high: Lane<'a>,
+pub struct NumericColumn<'a> {
+    pub(crate) present: PackedInts<'a>,
+    pub(crate) low: PackedInts<'a>,
+    pub(crate) high: PackedInts<'a>,
     /// Each zone's least and greatest number in turn, clamped to 64 bits.
-    pub(crate) bounds: Lane<'a>,
+    pub(crate) bounds: PackedInts<'a>,
     /// The same for the coarse zones of a segment.
-    pub(crate) coarse_bounds: Option<Lane<'a>>,
+    pub(crate) coarse_bounds: Option<PackedInts<'a>>,
     /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
-    pub(crate) open_zone: Option<(u32, Bounds)>,
+    pub(crate) open_zone: Option<(u32, MinMax)>,
     /// The least and the greatest number of the whole part.
     pub(crate) extremes: (i64, i64),
 }
 
-impl<'a> Numbers<'a> {
+impl<'a> NumericColumn<'a> {
     /// How many docs share a pair of [`zone_bounds`](Self::zone_bounds).
     pub const ZONE_DOCS: u32 = 128;
 
@@ -125,7 +125,7 @@ impl<'a> Numbers<'a> {
 
     /// The bounds of all zones, clamped to 64 bits.
     pub fn zone_map(&self) -> ZoneMap<'a> {
-        let Numbers { bounds, coarse_bounds, open_zone, .. } = *self;
+        let NumericColumn { bounds, coarse_bounds, open_zone, .. } = *self;
         ZoneMap { bounds, coarse_bounds, open_zone, has_nulls: !self.is_full() }
     }
 
@@ -140,37 +140,37 @@ impl<'a> Numbers<'a> {
 
 /// The least and the greatest of some numbers, clamped to 64 bits.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Bounds {
+pub(crate) struct MinMax {
     pub least: i64,
     pub most: i64,
 }
 
-impl Default for Bounds {
+impl Default for MinMax {
     /// The bounds of no numbers.
     fn default() -> Self {
-        Bounds { least: i64::MAX, most: i64::MIN }
+        MinMax { least: i64::MAX, most: i64::MIN }
     }
 }
 
-impl Bounds {
+impl MinMax {
     /// The bounds after one more number.
     #[inline]
     pub fn with(self, number: i128) -> Self {
-        Bounds { least: self.least.min(clamp(number)), most: self.most.max(clamp(number)) }
+        MinMax { least: self.least.min(clamp(number)), most: self.most.max(clamp(number)) }
     }
 }
 
 /// The bounds of a column's zones, gathered as its numbers go by.
-pub(crate) struct GrowingBounds {
+pub(crate) struct ZoneMapBuilder {
     /// Each zone's least and greatest number in turn.
     pub blocks: Vec<i64>,
     pub extremes: (i64, i64),
 }
 
-impl GrowingBounds {
+impl ZoneMapBuilder {
     pub fn new() -> Self {
-        let Bounds { least, most } = Bounds::default();
-        GrowingBounds { blocks: Vec::new(), extremes: (least, most) }
+        let MinMax { least, most } = MinMax::default();
+        ZoneMapBuilder { blocks: Vec::new(), extremes: (least, most) }
     }
 
     /// Pushes the `numbers` of each item, which stands for one doc. Only whole zones may have come
@@ -179,9 +179,9 @@ impl GrowingBounds {
     where
         I: IntoIterator<Item = i128>,
     {
-        for zone in items.chunks(Numbers::ZONE_DOCS as usize) {
-            let Bounds { least, most } =
-                zone.iter().flat_map(&numbers).fold(Bounds::default(), Bounds::with);
+        for zone in items.chunks(NumericColumn::ZONE_DOCS as usize) {
+            let MinMax { least, most } =
+                zone.iter().flat_map(&numbers).fold(MinMax::default(), MinMax::with);
             self.extremes = (self.extremes.0.min(least), self.extremes.1.max(most));
             self.blocks.extend([least, most]);
         }

@@ -2,28 +2,28 @@
 //!
 //! The [zone map](super::ZoneMap) is all that a clustered column needs, such as the timestamps of a
 //! log: nearly every zone lies wholly inside the range or wholly outside it. The other columns have
-//! [bands](crate::Bands), which a search uses instead when it has many docs to test.
+//! [bands](crate::RangePostings), which a search uses instead when it has many docs to test.
 
 use std::ops::{Range, RangeInclusive};
 
-use super::numbers::{Numbers, clamp};
-use super::zones::ZoneMap;
+use super::numbers::{NumericColumn, clamp};
+use super::zone_map::ZoneMap;
 use crate::bitmap::{push_bits, set_bits};
 use crate::ids::Doc;
 
-const ZONE_WORDS: usize = Numbers::ZONE_DOCS as usize / 64;
+const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
 const COARSE_ZONE_WORDS: usize = ZONE_WORDS * ZoneMap::ZONES_PER_COARSE_ZONE as usize;
 const COARSE_ZONE_DOCS: usize = 64 * COARSE_ZONE_WORDS;
 
 /// A test of whether the docs of one part have a number in one range.
 pub struct RangeFilter<'a> {
-    column: Numbers<'a>,
+    column: NumericColumn<'a>,
     range: RangeInclusive<i128>,
 }
 
 /// How the numbers of a zone lie relative to the range.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Relation {
+enum ZoneOverlap {
     Inside,
     Outside,
     Crossing,
@@ -31,7 +31,7 @@ enum Relation {
 
 impl<'a> RangeFilter<'a> {
     /// A filter for a range that is not empty.
-    pub fn new(column: Numbers<'a>, range: RangeInclusive<i128>) -> Self {
+    pub fn new(column: NumericColumn<'a>, range: RangeInclusive<i128>) -> Self {
         RangeFilter { column, range }
     }
 
@@ -44,7 +44,7 @@ impl<'a> RangeFilter<'a> {
     pub fn narrow(&self, docs: Range<Doc>) -> Range<Doc> {
         let zones =
             docs.start.index() / COARSE_ZONE_DOCS..docs.end.index().div_ceil(COARSE_ZONE_DOCS);
-        let mut possible = zones.filter(|&zone| self.coarse_relation(zone) != Relation::Outside);
+        let mut possible = zones.filter(|&zone| self.coarse_relation(zone) != ZoneOverlap::Outside);
         let Some(first) = possible.next() else { return Doc(0)..Doc(0) };
         let last = possible.next_back().unwrap_or(first);
         let end = docs.end.index().min((last + 1) * COARSE_ZONE_DOCS);
@@ -55,7 +55,7 @@ impl<'a> RangeFilter<'a> {
     pub fn retain(&self, docs: &mut Vec<Doc>) {
         let (Some(first), Some(last)) = (docs.first(), docs.last()) else { return };
         let mut zones = first.index() / COARSE_ZONE_DOCS..=last.index() / COARSE_ZONE_DOCS;
-        if !zones.all(|zone| self.coarse_relation(zone) == Relation::Inside) {
+        if !zones.all(|zone| self.coarse_relation(zone) == ZoneOverlap::Inside) {
             self.column.retain(docs, &self.range);
         } else if !self.column.is_full() {
             self.column.present.retain(docs, 1..=1);
@@ -80,9 +80,9 @@ impl<'a> RangeFilter<'a> {
         }
         for (word, words) in aligned_chunks(first_word, words, COARSE_ZONE_WORDS) {
             match self.coarse_relation(word / COARSE_ZONE_WORDS) {
-                Relation::Inside => {}
-                Relation::Outside => words.fill(0),
-                Relation::Crossing => self.mask_coarse_zone(word, words, scratch),
+                ZoneOverlap::Inside => {}
+                ZoneOverlap::Outside => words.fill(0),
+                ZoneOverlap::Crossing => self.mask_coarse_zone(word, words, scratch),
             }
         }
     }
@@ -94,9 +94,9 @@ impl<'a> RangeFilter<'a> {
         let undecided = &mut undecided[..words.len()];
         for (word, words) in aligned_chunks(first_word, words, ZONE_WORDS) {
             match self.relation(self.column.zone_bounds((word / ZONE_WORDS) as u32)) {
-                Relation::Inside => {}
-                Relation::Outside => words.fill(0),
-                Relation::Crossing => {
+                ZoneOverlap::Inside => {}
+                ZoneOverlap::Outside => words.fill(0),
+                ZoneOverlap::Crossing => {
                     undecided[word - first_word..][..words.len()].swap_with_slice(words);
                 }
             }
@@ -120,23 +120,23 @@ impl<'a> RangeFilter<'a> {
     }
 
     #[inline]
-    fn coarse_relation(&self, zone: usize) -> Relation {
-        let Some(zones) = &self.column.coarse_bounds else { return Relation::Crossing };
+    fn coarse_relation(&self, zone: usize) -> ZoneOverlap {
+        let Some(zones) = &self.column.coarse_bounds else { return ZoneOverlap::Crossing };
         self.relation(self.column.widen((zones.get(2 * zone), zones.get(2 * zone + 1))))
     }
 
     #[inline]
-    fn relation(&self, bounds: RangeInclusive<i128>) -> Relation {
+    fn relation(&self, bounds: RangeInclusive<i128>) -> ZoneOverlap {
         // A zone of NULLs has an empty range of numbers.
         if bounds.is_empty()
             || bounds.end() < self.range.start()
             || self.range.end() < bounds.start()
         {
-            Relation::Outside
+            ZoneOverlap::Outside
         } else if self.range.start() <= bounds.start() && bounds.end() <= self.range.end() {
-            Relation::Inside
+            ZoneOverlap::Inside
         } else {
-            Relation::Crossing
+            ZoneOverlap::Crossing
         }
     }
 }

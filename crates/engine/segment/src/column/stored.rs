@@ -7,32 +7,34 @@
 use fsst::{Compressor, ESCAPE_CODE};
 use serde::{Deserialize, Serialize};
 
-use super::strings::Strings;
+use super::strings::StringArray;
 use crate::ids::Doc;
 
 /// What one code stands for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Symbol {
+pub(crate) struct FsstSymbol {
     bytes: [u8; 8],
     len: u8,
 }
 
-impl Symbol {
-    pub fn table_of(compressor: &Compressor) -> Vec<Symbol> {
+impl FsstSymbol {
+    pub fn table_of(compressor: &Compressor) -> Vec<FsstSymbol> {
         let symbols = compressor.symbol_table().iter().zip(compressor.symbol_lengths());
-        symbols.map(|(symbol, &len)| Symbol { bytes: symbol.to_u64().to_le_bytes(), len }).collect()
+        symbols
+            .map(|(symbol, &len)| FsstSymbol { bytes: symbol.to_u64().to_le_bytes(), len })
+            .collect()
     }
 }
 
 /// One text field of one part.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Stored<'a> {
-    pub texts: Strings<'a>,
+pub(crate) struct StoredText<'a> {
+    pub texts: StringArray<'a>,
     /// None if the texts are plain.
-    pub symbols: &'a [Symbol],
+    pub symbols: &'a [FsstSymbol],
 }
 
-impl Stored<'_> {
+impl StoredText<'_> {
     /// The doc's UTF-8. The library's own decoder would trust its input, which comes from a disk.
     pub fn get<'b>(&'b self, doc: Doc, text: &'b mut Vec<u8>) -> &'b [u8] {
         let codes = self.texts.get(doc.index());

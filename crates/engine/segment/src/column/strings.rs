@@ -3,25 +3,25 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::lane::Lane;
+use super::packed_ints::PackedInts;
 use crate::simd::vectorised;
-use crate::vector::bounds_of;
+use crate::simd_kernels::bounds_of;
 
 /// Where each thing ends, as a distance from the base of its block, which keeps the number small.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Spans<'a> {
-    pub bases: Lane<'a>,
-    pub ends: Lane<'a>,
+pub(crate) struct OffsetTable<'a> {
+    pub bases: PackedInts<'a>,
+    pub ends: PackedInts<'a>,
 }
 
-impl<'a> Spans<'a> {
+impl<'a> OffsetTable<'a> {
     /// How many spans share a base.
     pub const BLOCK: usize = 32;
 
     /// Spans whose ends are given in full.
     #[inline]
-    pub fn ending_at(ends: Lane<'a>) -> Self {
-        Spans { bases: Lane::constant(0), ends }
+    pub fn ending_at(ends: PackedInts<'a>) -> Self {
+        OffsetTable { bases: PackedInts::constant(0), ends }
     }
 
     #[inline]
@@ -119,12 +119,12 @@ impl<'a> Spans<'a> {
 
 /// Byte strings.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Strings<'a> {
-    pub spans: Spans<'a>,
+pub(crate) struct StringArray<'a> {
+    pub spans: OffsetTable<'a>,
     pub bytes: &'a [u8],
 }
 
-impl<'a> Strings<'a> {
+impl<'a> StringArray<'a> {
     #[inline]
     pub fn get(&self, index: usize) -> &'a [u8] {
         self.bytes.get(self.spans.get(index)).unwrap_or_default()

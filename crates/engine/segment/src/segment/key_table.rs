@@ -8,24 +8,24 @@ use std::hint::black_box;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::column::{KeyRef, Lane};
+use crate::column::{KeyRef, PackedInts};
 use crate::ids::Doc;
 
 const DOCS_PER_BUCKET: usize = 4;
 
-const MOST_PASSES: usize = 3;
-const LEAST_PASS_BUCKETS: usize = if cfg!(test) { 8 } else { 1 << 18 };
+const MAX_PASSES: usize = 3;
+const MIN_BUCKETS_PER_PASS: usize = if cfg!(test) { 8 } else { 1 << 18 };
 
 pub(super) struct KeyTable<'a> {
     pub buckets: u32,
     /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
-    pub heads: Lane<'a>,
-    pub docs: Lane<'a>,
+    pub heads: PackedInts<'a>,
+    pub docs: PackedInts<'a>,
 }
 
 impl KeyTable<'_> {
     /// Brings the head of the key's bucket into the cache.
-    pub fn warm(&self, key: KeyRef<'_>) {
+    pub fn prefetch(&self, key: KeyRef<'_>) {
         black_box(self.heads.get(locate(hash(key), self.buckets).0));
     }
 
@@ -61,7 +61,7 @@ pub(crate) fn docs(
     hashes: impl Iterator<Item = Vec<u64>> + Clone,
 ) -> impl Iterator<Item = Doc> {
     let buckets = heads.len() - 1;
-    let at_once = buckets.div_ceil(MOST_PASSES).max(LEAST_PASS_BUCKETS);
+    let at_once = buckets.div_ceil(MAX_PASSES).max(MIN_BUCKETS_PER_PASS);
     (0..buckets).step_by(at_once).flat_map(move |first| {
         let heads = &heads[first..=buckets.min(first + at_once)];
         let mut next: Vec<u32> = heads.iter().map(|&head| head as u32 - heads[0] as u32).collect();

@@ -5,75 +5,75 @@
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Mapping;
 
-use crate::column::{Coding, Symbol};
+use crate::column::{FsstSymbol, IntEncoding};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
 pub(crate) const FORMAT: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Layout {
+pub(crate) struct SegmentLayout {
     pub mapping: Mapping,
     pub docs: u32,
-    pub lanes: Vec<LaneLayout>,
+    pub int_arrays: Vec<PackedIntsLayout>,
     pub keys: KeysLayout,
     pub key_table: KeyTableLayout,
     pub fields: Vec<FieldLayout>,
 }
 
-impl Layout {
+impl SegmentLayout {
     /// Where the columns begin, unless there are none. They are written last, after the table of keys.
     pub fn columns_start(&self) -> Option<usize> {
-        let key_table = self.lanes.get(self.key_table.docs.0 as usize)?.start;
-        self.lanes.iter().map(|lane| lane.start).filter(|&start| start > key_table).min()
+        let key_table = self.int_arrays.get(self.key_table.docs.0 as usize)?.start;
+        self.int_arrays.iter().map(|ints| ints.start).filter(|&start| start > key_table).min()
     }
 }
 
-/// A place in [`Layout::lanes`]. A lane is named before it is known which others it will lie among.
+/// A place in [`SegmentLayout::int_arrays`]. A lane is named before it is known which others it will lie among.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LaneId(pub u32);
+pub(crate) struct PackedIntsId(pub u32);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct LaneLayout {
+pub(crate) struct PackedIntsLayout {
     pub start: usize,
-    pub coding: Coding,
+    pub encoding: IntEncoding,
     /// How far after `start` its packed copy begins, or 0 if it has none.
     pub copy_offset: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct SpansLayout {
-    pub bases: LaneId,
-    pub ends: LaneId,
+pub(crate) struct OffsetTableLayout {
+    pub bases: PackedIntsId,
+    pub ends: PackedIntsId,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct StringsLayout {
+pub(crate) struct StringArrayLayout {
     pub start: usize,
-    pub spans: SpansLayout,
+    pub spans: OffsetTableLayout,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum KeysLayout {
-    Int { keys: LaneId, zones: ZoneMapLayout },
-    Text { keys: StringsLayout, shared_prefix: Vec<u8>, zones: ZoneMapLayout },
+    Int { keys: PackedIntsId, zones: ZoneMapLayout },
+    Text { keys: StringArrayLayout, shared_prefix: Vec<u8>, zones: ZoneMapLayout },
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct KeyTableLayout {
     pub buckets: u32,
-    pub heads: LaneId,
-    pub docs: LaneId,
+    pub heads: PackedIntsId,
+    pub docs: PackedIntsId,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum FieldLayout {
     Numbers {
-        present: LaneId,
-        low: LaneId,
-        high: LaneId,
+        present: PackedIntsId,
+        low: PackedIntsId,
+        high: PackedIntsId,
         zones: ZoneMapLayout,
         extremes: (i64, i64),
-        bands: Option<BandsLayout>,
+        bands: Option<RangePostingsLayout>,
     },
     Text {
         terms: TermsLayout,
@@ -81,53 +81,53 @@ pub(crate) enum FieldLayout {
     },
     Keyword {
         terms: TermsLayout,
-        codes: LaneId,
-        bases: Option<LaneId>,
-        spans: Option<SpansLayout>,
+        codes: PackedIntsId,
+        bases: Option<PackedIntsId>,
+        spans: Option<OffsetTableLayout>,
         zones: ZoneMapLayout,
     },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct ZoneMapLayout {
-    pub bounds: LaneId,
-    pub coarse_bounds: LaneId,
+    pub bounds: PackedIntsId,
+    pub coarse_bounds: PackedIntsId,
     pub has_nulls: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct SketchLayout {
+pub(crate) struct ColumnSketchLayout {
     pub bins: u32,
-    pub first_bands: LaneId,
+    pub first_bands: PackedIntsId,
     pub start: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct BandsLayout {
+pub(crate) struct RangePostingsLayout {
     pub len: u32,
-    pub bounds: LaneId,
-    pub starts: LaneId,
-    pub lists: StringsLayout,
-    pub sketch: Option<SketchLayout>,
+    pub bounds: PackedIntsId,
+    pub starts: PackedIntsId,
+    pub lists: StringArrayLayout,
+    pub sketch: Option<ColumnSketchLayout>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TermsLayout {
     pub dictionary: DictionaryLayout,
-    pub present: LaneId,
-    pub lengths: LaneId,
+    pub present: PackedIntsId,
+    pub lengths: PackedIntsId,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DictionaryLayout {
     pub len: u32,
-    pub texts: StringsLayout,
-    pub guide: LaneId,
-    pub lists: StringsLayout,
+    pub texts: StringArrayLayout,
+    pub sparse_index: PackedIntsId,
+    pub lists: StringArrayLayout,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredLayout {
-    pub texts: StringsLayout,
-    pub symbols: Vec<Symbol>,
+    pub texts: StringArrayLayout,
+    pub symbols: Vec<FsstSymbol>,
 }

@@ -4,7 +4,7 @@
 //!   │ magic │ format │ postings, terms, text, lanes … │ layout │ its start │ CRC-32 │
 //! ```
 //!
-//! The heap holds only the [`Layout`], which grows with the fields, and tables of the terms.
+//! The heap holds only the [`SegmentLayout`], which grows with the fields, and tables of the terms.
 //! Nothing is compressed in blocks larger than 128 postings, so any value or row is a few loads
 //! away. There is no store of documents: `_source` is put together from the columns, and only text,
 //! which its words cannot give back, is kept a second time.
@@ -12,9 +12,9 @@
 //! The checksum covers the whole file and is verified on opening, so reads after that need not
 //! return errors. Whoever reads a segment asks afterwards whether it [is still sound](are_intact).
 
+mod file_watch;
 pub(crate) mod key_table;
 pub(crate) mod layout;
-mod tripwire;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -23,28 +23,29 @@ use std::sync::{Arc, OnceLock};
 use memmap2::Mmap;
 use snapdex_schema::{FieldId, Key, Mapping};
 
+use self::file_watch::{EventsDrained, FileWatch};
 use self::key_table::KeyTable;
 use self::layout::{
-    DictionaryLayout, FORMAT, FieldLayout, KeysLayout, LaneId, Layout, MAGIC, SpansLayout,
-    StringsLayout, TermsLayout, ZoneMapLayout,
+    DictionaryLayout, FORMAT, FieldLayout, KeysLayout, MAGIC, OffsetTableLayout, PackedIntsId,
+    SegmentLayout, StringArrayLayout, TermsLayout, ZoneMapLayout,
 };
-use self::tripwire::{Look, Tripwire};
 use crate::column::{
-    KeyRef, Keys, Keywords, Lane, Lengths, Numbers, Spans, Stored, Strings, ZoneMap,
+    KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumericColumn, OffsetTable, PackedInts,
+    StoredText, StringArray, ZoneMap,
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::paging::{self, ResidentBytes};
-use crate::terms::{Bands, Sketch, TermTable, Terms};
+use crate::terms::{ColumnSketch, RangePostings, TermDictionary, TermTable};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
     bytes: Mmap,
     _resident_bytes: ResidentBytes,
-    layout: Layout,
+    layout: SegmentLayout,
     mapping: Arc<Mapping>,
     path: PathBuf,
-    tripwire: Tripwire,
+    file_watch: FileWatch,
     /// For each field.
     tables: OnceLock<Vec<Option<TermTable>>>,
 }
@@ -64,7 +65,7 @@ impl Segment {
         let _ = scanned.advise(memmap2::Advice::HugePage);
         // This tells the kernel not to take the reading as a sign that the pages are needed.
         let _ = scanned.advise(memmap2::Advice::Sequential);
-        let tripwire = Tripwire::set(path, file).map_err(SegmentError::io(path))?;
+        let file_watch = FileWatch::set(path, file).map_err(SegmentError::io(path))?;
         let layout = read_layout(path, &scanned)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
@@ -75,7 +76,7 @@ impl Segment {
             layout,
             mapping,
             path: path.into(),
-            tripwire,
+            file_watch,
             tables: OnceLock::new(),
         })
     }
@@ -101,12 +102,12 @@ impl Segment {
         if !are_intact([self]) {
             return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
         }
-        checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.condemn())
+        checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.mark_damaged())
     }
 
     /// Notes that the file has been found damaged, so that nothing read from it is used.
-    pub fn condemn(&self) {
-        self.tripwire.trip();
+    pub fn mark_damaged(&self) {
+        self.file_watch.mark_modified();
     }
 
     /// The file's size.
@@ -128,20 +129,20 @@ impl Segment {
         &self.mapping
     }
 
-    pub(crate) fn keys(&self) -> Keys<'_> {
+    pub(crate) fn keys(&self) -> KeyColumn<'_> {
         match self.layout.keys {
             KeysLayout::Int { keys, zones } => {
-                Keys::ints(self.lane(keys), Some(self.zone_map(zones)))
+                KeyColumn::ints(self.ints(keys), Some(self.zone_map(zones)))
             }
             KeysLayout::Text { keys, ref shared_prefix, zones } => {
-                Keys::sealed_texts(self.strings(keys), shared_prefix, self.zone_map(zones))
+                KeyColumn::sealed_texts(self.strings(keys), shared_prefix, self.zone_map(zones))
             }
         }
     }
 
     /// Starts on the cache miss that finding `key` will begin with.
-    pub fn warm(&self, key: &Key) {
-        self.key_table().warm(key.into());
+    pub fn prefetch(&self, key: &Key) {
+        self.key_table().prefetch(key.into());
     }
 
     pub(crate) fn find(&self, key: KeyRef<'_>, each: impl FnMut(Doc)) {
@@ -150,48 +151,48 @@ impl Segment {
 
     fn key_table(&self) -> KeyTable<'_> {
         let layout = &self.layout.key_table;
-        let heads = self.lane(layout.heads);
-        let docs = self.lane(layout.docs);
+        let heads = self.ints(layout.heads);
+        let docs = self.ints(layout.docs);
         KeyTable { buckets: layout.buckets, heads, docs }
     }
 
-    pub(crate) fn numbers(&self, field: FieldId) -> Numbers<'_> {
+    pub(crate) fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         let FieldLayout::Numbers { present, low, high, zones, extremes, .. } = *self.field(field)
         else {
-            return Numbers::default();
+            return NumericColumn::default();
         };
-        let [present, low, high] = [present, low, high].map(|id| self.lane(id));
+        let [present, low, high] = [present, low, high].map(|id| self.ints(id));
         let ZoneMap { bounds, coarse_bounds, .. } = self.zone_map(zones);
-        Numbers { present, low, high, bounds, coarse_bounds, open_zone: None, extremes }
+        NumericColumn { present, low, high, bounds, coarse_bounds, open_zone: None, extremes }
     }
 
-    pub(crate) fn bands(&self, field: FieldId) -> Option<Bands<'_>> {
+    pub(crate) fn bands(&self, field: FieldId) -> Option<RangePostings<'_>> {
         let FieldLayout::Numbers { bands: Some(bands), present, .. } = *self.field(field) else {
             return None;
         };
-        let sketch = bands.sketch.map(|sketch| Sketch {
+        let sketch = bands.sketch.map(|sketch| ColumnSketch {
             docs: self.len(),
             bins: sketch.bins as usize,
-            first_bands: self.lane(sketch.first_bands),
+            first_bands: self.ints(sketch.first_bands),
             slices: self.bytes_from(sketch.start),
-            present: self.lane(present),
+            present: self.ints(present),
         });
-        Some(Bands {
+        Some(RangePostings {
             len: bands.len,
-            bounds: self.lane(bands.bounds),
-            starts: self.lane(bands.starts),
+            bounds: self.ints(bands.bounds),
+            starts: self.ints(bands.starts),
             lists: self.strings(bands.lists),
             sketch,
         })
     }
 
-    pub(crate) fn keywords(&self, field: FieldId) -> Keywords<'_> {
+    pub(crate) fn keywords(&self, field: FieldId) -> KeywordColumn<'_> {
         let FieldLayout::Keyword { codes, bases, spans, .. } = *self.field(field) else {
-            return Keywords::none();
+            return KeywordColumn::none();
         };
         let spans = spans.map(|it| self.spans(it));
-        let bases = bases.map(|it| self.lane(it));
-        Keywords { spans, codes: self.lane(codes), bases }
+        let bases = bases.map(|it| self.ints(it));
+        KeywordColumn { spans, codes: self.ints(codes), bases }
     }
 
     pub(crate) fn ordinal_zone_map(&self, field: FieldId) -> Option<ZoneMap<'_>> {
@@ -202,34 +203,43 @@ impl Segment {
     #[inline]
     fn zone_map(&self, layout: ZoneMapLayout) -> ZoneMap<'_> {
         ZoneMap {
-            bounds: self.lane(layout.bounds),
-            coarse_bounds: Some(self.lane(layout.coarse_bounds)),
+            bounds: self.ints(layout.bounds),
+            coarse_bounds: Some(self.ints(layout.coarse_bounds)),
             open_zone: None,
             has_nulls: layout.has_nulls,
         }
     }
 
-    pub(crate) fn terms(&self, field: FieldId) -> Terms<'_> {
-        self.terms_layout(field).map_or(Terms::none(), |TermsLayout { dictionary, .. }| {
-            let texts = self.strings(dictionary.texts);
-            let lists = self.strings(dictionary.lists);
-            let table = self.tables.get().and_then(|tables| tables[field.index()].as_ref());
-            Terms::sealed(dictionary.len, texts, self.lane(dictionary.guide), lists, table)
+    pub(crate) fn terms(&self, field: FieldId) -> TermDictionary<'_> {
+        self.terms_layout(field).map_or(
+            TermDictionary::none(),
+            |TermsLayout { dictionary, .. }| {
+                let texts = self.strings(dictionary.texts);
+                let lists = self.strings(dictionary.lists);
+                let table = self.tables.get().and_then(|tables| tables[field.index()].as_ref());
+                TermDictionary::sealed(
+                    dictionary.len,
+                    texts,
+                    self.ints(dictionary.sparse_index),
+                    lists,
+                    table,
+                )
+            },
+        )
+    }
+
+    pub(crate) fn lengths(&self, field: FieldId) -> LengthColumn<'_> {
+        self.terms_layout(field).map_or(LengthColumn::default(), |terms| LengthColumn {
+            present: self.ints(terms.present),
+            lengths: self.ints(terms.lengths),
         })
     }
 
-    pub(crate) fn lengths(&self, field: FieldId) -> Lengths<'_> {
-        self.terms_layout(field).map_or(Lengths::default(), |terms| Lengths {
-            present: self.lane(terms.present),
-            lengths: self.lane(terms.lengths),
-        })
-    }
-
-    pub(crate) fn stored(&self, field: FieldId) -> Stored<'_> {
+    pub(crate) fn stored(&self, field: FieldId) -> StoredText<'_> {
         let FieldLayout::Text { stored: Some(stored), .. } = self.field(field) else {
-            return Stored::default();
+            return StoredText::default();
         };
-        Stored { texts: self.strings(stored.texts), symbols: &stored.symbols }
+        StoredText { texts: self.strings(stored.texts), symbols: &stored.symbols }
     }
 
     fn field(&self, field: FieldId) -> &FieldLayout {
@@ -244,17 +254,18 @@ impl Segment {
     }
 
     #[inline]
-    fn lane(&self, id: LaneId) -> Lane<'_> {
-        let layout = self.layout.lanes.get(id.0 as usize).copied().unwrap_or_default();
-        Lane::new(self.bytes_from(layout.start), layout.coding).with_copy(layout.copy_offset)
+    fn ints(&self, id: PackedIntsId) -> PackedInts<'_> {
+        let layout = self.layout.int_arrays.get(id.0 as usize).copied().unwrap_or_default();
+        PackedInts::new(self.bytes_from(layout.start), layout.encoding)
+            .with_copy(layout.copy_offset)
     }
 
-    fn spans(&self, layout: SpansLayout) -> Spans<'_> {
-        Spans { bases: self.lane(layout.bases), ends: self.lane(layout.ends) }
+    fn spans(&self, layout: OffsetTableLayout) -> OffsetTable<'_> {
+        OffsetTable { bases: self.ints(layout.bases), ends: self.ints(layout.ends) }
     }
 
-    fn strings(&self, layout: StringsLayout) -> Strings<'_> {
-        Strings { spans: self.spans(layout.spans), bytes: self.bytes_from(layout.start) }
+    fn strings(&self, layout: StringArrayLayout) -> StringArray<'_> {
+        StringArray { spans: self.spans(layout.spans), bytes: self.bytes_from(layout.start) }
     }
 
     /// Sections have no ends, so that a lane can always load a whole word.
@@ -267,8 +278,8 @@ impl Segment {
 /// Whether none of the segments has been written to or condemned, so that what has been read from
 /// them so far may be used. It costs about one system call.
 pub fn are_intact<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
-    let look = Look::now();
-    segments.into_iter().all(|segment| segment.tripwire.holds(look))
+    let drained = EventsDrained::now();
+    segments.into_iter().all(|segment| segment.file_watch.is_unmodified(drained))
 }
 
 /// All that the checksum covers, if it is right. It `reads_ahead` for a mapping on which the kernel
@@ -294,7 +305,7 @@ fn checked<'a>(path: &Path, bytes: &'a Mmap, reads_ahead: bool) -> Result<&'a [u
     if hasher.finalize() == u32::from_le_bytes(*sum) { Ok(summed) } else { Err(failed()) }
 }
 
-fn read_layout(path: &Path, bytes: &Mmap) -> Result<Layout, SegmentError> {
+fn read_layout(path: &Path, bytes: &Mmap) -> Result<SegmentLayout, SegmentError> {
     let summed = checked(path, bytes, false)?;
     let damaged = |reason| SegmentError::damaged(path, reason);
     let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);

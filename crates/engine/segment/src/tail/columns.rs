@@ -1,13 +1,13 @@
 //! The tail's arrays, in the form that a segment's columns have.
 
-use super::append::{AppendVec, Appender, Epoch};
-use crate::column::{Lane, Spans, Strings};
+use super::append_vec::{AppendVec, Appender, Epoch};
+use crate::column::{OffsetTable, PackedInts, StringArray};
 
 /// A lane of `BYTES` for each value. Unless that is 8, values are read back unsigned.
 #[derive(Default)]
-pub(super) struct GrowingLane<const BYTES: usize>(AppendVec<[u8; BYTES]>);
+pub(super) struct GrowingInts<const BYTES: usize>(AppendVec<[u8; BYTES]>);
 
-impl<const BYTES: usize> GrowingLane<BYTES> {
+impl<const BYTES: usize> GrowingInts<BYTES> {
     #[inline]
     pub fn push(&self, value: i64, appender: &mut Appender) {
         let bytes = value.to_le_bytes();
@@ -22,19 +22,19 @@ impl<const BYTES: usize> GrowingLane<BYTES> {
 
     /// The first `len` values.
     #[inline]
-    pub fn lane<'a>(&'a self, len: usize, epoch: &'a Epoch) -> Lane<'a> {
-        Lane::packed(self.0.read(epoch)[..len].as_flattened(), 8 * BYTES as u8)
+    pub fn ints<'a>(&'a self, len: usize, epoch: &'a Epoch) -> PackedInts<'a> {
+        PackedInts::packed(self.0.read(epoch)[..len].as_flattened(), 8 * BYTES as u8)
     }
 }
 
 /// Byte strings.
 #[derive(Default)]
-pub(super) struct GrowingStrings {
-    ends: GrowingLane<8>,
+pub(super) struct GrowingStringArray {
+    ends: GrowingInts<8>,
     bytes: AppendVec<u8>,
 }
 
-impl GrowingStrings {
+impl GrowingStringArray {
     pub fn push(&self, string: &[u8], appender: &mut Appender) {
         self.bytes.extend(string, appender);
         self.ends.push(self.bytes.read(appender.epoch()).len() as i64, appender);
@@ -42,9 +42,9 @@ impl GrowingStrings {
 
     /// The first `len` strings.
     #[inline]
-    pub fn strings<'a>(&'a self, len: usize, epoch: &'a Epoch) -> Strings<'a> {
-        Strings {
-            spans: Spans::ending_at(self.ends.lane(len, epoch)),
+    pub fn strings<'a>(&'a self, len: usize, epoch: &'a Epoch) -> StringArray<'a> {
+        StringArray {
+            spans: OffsetTable::ending_at(self.ends.ints(len, epoch)),
             bytes: self.bytes.read(epoch),
         }
     }

@@ -5,14 +5,15 @@
 
 use snapdex_schema::{FieldType, Value, analysis};
 
-use super::append::{Appender, Epoch};
-use super::columns::{GrowingLane, GrowingStrings};
-use super::terms::{GrowingTerms, Probe, TailTerms, TermsState};
+use super::append_vec::{Appender, Epoch};
+use super::columns::{GrowingInts, GrowingStringArray};
+use super::terms::{GrowingTerms, TailTerms, TermPrefetch, TermsState};
 use crate::column::{
-    Bounds, Element, Keywords, Lane, Lengths, Numbers, Spans, Stored, number_of, split,
+    ArrayElement, KeywordColumn, LengthColumn, MinMax, NumericColumn, OffsetTable, PackedInts,
+    StoredText, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{Occurrence, Terms};
+use crate::terms::{Occurrence, TermDictionary};
 
 /// The longest text whose terms are brought into the cache before they are added.
 const MAX_PROBED_BYTES: usize = 64 << 10;
@@ -20,16 +21,16 @@ const MAX_PROBED_BYTES: usize = 64 << 10;
 /// One field's arrays. Those that its type has no use for stay empty.
 pub(super) struct GrowingField {
     kind: FieldType,
-    present: GrowingLane<1>,
-    low: GrowingLane<8>,
-    high: GrowingLane<8>,
+    present: GrowingInts<1>,
+    low: GrowingInts<8>,
+    high: GrowingInts<8>,
     /// The least and the greatest number of each zone that is full.
-    zone_bounds: GrowingLane<8>,
+    zone_bounds: GrowingInts<8>,
     terms: GrowingTerms,
-    lengths: GrowingLane<4>,
-    codes: GrowingLane<4>,
-    code_ends: GrowingLane<8>,
-    stored: Option<GrowingStrings>,
+    lengths: GrowingInts<4>,
+    codes: GrowingInts<4>,
+    code_ends: GrowingInts<8>,
+    stored: Option<GrowingStringArray>,
 }
 
 /// What is true of one field in one state of the tail.
@@ -37,9 +38,9 @@ pub(super) struct GrowingField {
 pub(super) struct FieldState {
     has_nulls: bool,
     is_wide: bool,
-    extremes: Bounds,
+    extremes: MinMax,
     /// The bounds of the zone that is not yet full.
-    open_zone: Bounds,
+    open_zone: MinMax,
     terms: TermsState,
 }
 
@@ -55,15 +56,15 @@ impl GrowingField {
     pub fn new(kind: FieldType, source: bool) -> Self {
         GrowingField {
             kind,
-            present: GrowingLane::default(),
-            low: GrowingLane::default(),
-            high: GrowingLane::default(),
-            zone_bounds: GrowingLane::default(),
+            present: GrowingInts::default(),
+            low: GrowingInts::default(),
+            high: GrowingInts::default(),
+            zone_bounds: GrowingInts::default(),
             terms: GrowingTerms::default(),
-            lengths: GrowingLane::default(),
-            codes: GrowingLane::default(),
-            code_ends: GrowingLane::default(),
-            stored: (source && kind == FieldType::Text).then(GrowingStrings::default),
+            lengths: GrowingInts::default(),
+            codes: GrowingInts::default(),
+            code_ends: GrowingInts::default(),
+            stored: (source && kind == FieldType::Text).then(GrowingStringArray::default),
         }
     }
 
@@ -148,12 +149,12 @@ impl GrowingField {
         doc: Doc,
         keyword: Option<&str>,
         appender: &mut Appender,
-    ) -> Element {
+    ) -> ArrayElement {
         let (ordinal, counts) = match keyword {
             Some(keyword) => self.terms.add_keyword(terms, keyword, doc, appender),
             None => (Ordinal::NULL, false),
         };
-        Element { ordinal, counts }
+        ArrayElement { ordinal, counts }
     }
 
     fn push_number(
@@ -173,7 +174,7 @@ impl GrowingField {
             state.extremes = state.extremes.with(number);
             state.open_zone = state.open_zone.with(number);
         }
-        if (doc.0 + 1).is_multiple_of(Numbers::ZONE_DOCS) {
+        if (doc.0 + 1).is_multiple_of(NumericColumn::ZONE_DOCS) {
             let full = std::mem::take(&mut state.open_zone);
             self.zone_bounds.push(full.least, appender);
             self.zone_bounds.push(full.most, appender);
@@ -190,54 +191,55 @@ impl FieldState {
 }
 
 impl<'a> TailField<'a> {
-    pub fn numbers(&self) -> Numbers<'a> {
-        let full_zones = self.docs / Numbers::ZONE_DOCS as usize;
-        Numbers {
+    pub fn numbers(&self) -> NumericColumn<'a> {
+        let full_zones = self.docs / NumericColumn::ZONE_DOCS as usize;
+        NumericColumn {
             present: self.present(),
             low: self.per_doc(&self.arrays.low),
             high: if self.state.is_wide {
                 self.per_doc(&self.arrays.high)
             } else {
-                Lane::constant(0)
+                PackedInts::constant(0)
             },
-            bounds: self.arrays.zone_bounds.lane(2 * full_zones, self.epoch),
+            bounds: self.arrays.zone_bounds.ints(2 * full_zones, self.epoch),
             coarse_bounds: None,
             open_zone: Some((full_zones as u32, self.state.open_zone)),
             extremes: (self.state.extremes.least, self.state.extremes.most),
         }
     }
 
-    pub fn terms(&self) -> Terms<'a> {
-        Terms::growing(self.tail_terms())
+    pub fn terms(&self) -> TermDictionary<'a> {
+        TermDictionary::growing(self.tail_terms())
     }
 
-    pub fn keywords(&self) -> Keywords<'a> {
+    pub fn keywords(&self) -> KeywordColumn<'a> {
         let is_array = self.arrays.kind == FieldType::Keyword { array: true };
-        let spans = is_array.then(|| Spans::ending_at(self.per_doc(&self.arrays.code_ends)));
+        let spans = is_array.then(|| OffsetTable::ending_at(self.per_doc(&self.arrays.code_ends)));
         let codes = match (spans, self.docs.checked_sub(1)) {
             (Some(spans), Some(last)) => spans.end(last),
             _ => self.docs,
         };
-        Keywords { spans, codes: self.arrays.codes.lane(codes, self.epoch), bases: None }
+        KeywordColumn { spans, codes: self.arrays.codes.ints(codes, self.epoch), bases: None }
     }
 
-    pub fn lengths(&self) -> Lengths<'a> {
+    pub fn lengths(&self) -> LengthColumn<'a> {
         let is_single = self.arrays.kind == FieldType::Keyword { array: false };
         let present = self.present();
-        Lengths {
+        LengthColumn {
             present,
             lengths: if is_single { present } else { self.per_doc(&self.arrays.lengths) },
         }
     }
 
-    pub fn stored(&self) -> Stored<'a> {
+    pub fn stored(&self) -> StoredText<'a> {
         let texts = self.arrays.stored.as_ref().map(|texts| texts.strings(self.docs, self.epoch));
-        Stored { texts: texts.unwrap_or_default(), symbols: &[] }
+        StoredText { texts: texts.unwrap_or_default(), symbols: &[] }
     }
 
     /// Adds a probe for each term that pushing `value` would add.
-    pub(super) fn probe(&self, value: &Value, probes: &mut impl Extend<Probe<'a>>) {
-        let mut add = |term: &str| probes.extend([Probe::new(self.tail_terms(), term.as_bytes())]);
+    pub(super) fn probe(&self, value: &Value, probes: &mut impl Extend<TermPrefetch<'a>>) {
+        let mut add =
+            |term: &str| probes.extend([TermPrefetch::new(self.tail_terms(), term.as_bytes())]);
         match value {
             // A very long text would push its own first words out of the cache again.
             Value::Text(text) if text.len() > MAX_PROBED_BYTES => {}
@@ -259,12 +261,16 @@ impl<'a> TailField<'a> {
     }
 
     #[inline]
-    fn present(&self) -> Lane<'a> {
-        if self.state.has_nulls { self.per_doc(&self.arrays.present) } else { Lane::constant(1) }
+    fn present(&self) -> PackedInts<'a> {
+        if self.state.has_nulls {
+            self.per_doc(&self.arrays.present)
+        } else {
+            PackedInts::constant(1)
+        }
     }
 
     #[inline]
-    fn per_doc<const BYTES: usize>(&self, lane: &'a GrowingLane<BYTES>) -> Lane<'a> {
-        lane.lane(self.docs, self.epoch)
+    fn per_doc<const BYTES: usize>(&self, ints: &'a GrowingInts<BYTES>) -> PackedInts<'a> {
+        ints.ints(self.docs, self.epoch)
     }
 }

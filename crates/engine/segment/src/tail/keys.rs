@@ -5,40 +5,40 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use snapdex_schema::{Key, KeyType};
 
-use super::append::{AppendVec, Appender, Epoch};
-use super::columns::{GrowingLane, GrowingStrings};
-use super::table::Table;
-use crate::column::{KeyRef, Keys};
+use super::append_vec::{AppendVec, Appender, Epoch};
+use super::columns::{GrowingInts, GrowingStringArray};
+use super::hash_table::AtomicHashTable;
+use crate::column::{KeyColumn, KeyRef};
 use crate::ids::Doc;
 
 pub(super) struct GrowingKeys {
-    column: KeyColumn,
+    column: GrowingKeyColumn,
     hasher: RandomState,
     /// For each doc, the one before it with the same key.
     older: AppendVec<Option<Doc>>,
 }
 
-enum KeyColumn {
-    Int(GrowingLane<8>),
-    Text(GrowingStrings),
+enum GrowingKeyColumn {
+    Int(GrowingInts<8>),
+    Text(GrowingStringArray),
 }
 
 impl GrowingKeys {
     pub fn new(kind: KeyType) -> Self {
         let column = match kind {
-            KeyType::Int => KeyColumn::Int(GrowingLane::default()),
-            KeyType::Text => KeyColumn::Text(GrowingStrings::default()),
+            KeyType::Int => GrowingKeyColumn::Int(GrowingInts::default()),
+            KeyType::Text => GrowingKeyColumn::Text(GrowingStringArray::default()),
         };
         GrowingKeys { column, hasher: RandomState::default(), older: AppendVec::default() }
     }
 
     /// Adds the key of the next doc, which becomes that key's entry in `newest`.
-    pub fn push(&self, newest: &mut Table, doc: Doc, key: &Key, appender: &mut Appender) {
+    pub fn push(&self, newest: &mut AtomicHashTable, doc: Doc, key: &Key, appender: &mut Appender) {
         match (&self.column, key) {
-            (KeyColumn::Int(ints), Key::Int(key)) => ints.push(*key, appender),
-            (KeyColumn::Text(texts), Key::Text(key)) => texts.push(key.as_bytes(), appender),
-            (KeyColumn::Int(ints), Key::Text(_)) => ints.push(0, appender),
-            (KeyColumn::Text(texts), Key::Int(_)) => texts.push(b"", appender),
+            (GrowingKeyColumn::Int(ints), Key::Int(key)) => ints.push(*key, appender),
+            (GrowingKeyColumn::Text(texts), Key::Text(key)) => texts.push(key.as_bytes(), appender),
+            (GrowingKeyColumn::Int(ints), Key::Text(_)) => ints.push(0, appender),
+            (GrowingKeyColumn::Text(texts), Key::Int(_)) => texts.push(b"", appender),
         }
         let key = self.keys(doc.index() + 1, appender.epoch()).get(doc);
         let older = self.newest_doc(newest, key, appender.epoch());
@@ -53,17 +53,17 @@ impl GrowingKeys {
 
     /// The keys of the first `docs` docs.
     #[inline]
-    pub fn keys<'a>(&'a self, docs: usize, epoch: &'a Epoch) -> Keys<'a> {
+    pub fn keys<'a>(&'a self, docs: usize, epoch: &'a Epoch) -> KeyColumn<'a> {
         match &self.column {
-            KeyColumn::Int(ints) => Keys::ints(ints.lane(docs, epoch), None),
-            KeyColumn::Text(texts) => Keys::texts(texts.strings(docs, epoch)),
+            GrowingKeyColumn::Int(ints) => KeyColumn::ints(ints.ints(docs, epoch), None),
+            GrowingKeyColumn::Text(texts) => KeyColumn::texts(texts.strings(docs, epoch)),
         }
     }
 
     /// The docs with this key, newest first. They may begin with docs that are newer than `newest`.
     pub fn find<'a>(
         &'a self,
-        newest: &Table,
+        newest: &AtomicHashTable,
         key: KeyRef<'_>,
         epoch: &'a Epoch,
     ) -> impl Iterator<Item = Doc> + use<'a> {
@@ -73,7 +73,7 @@ impl GrowingKeys {
         std::iter::successors(first, |doc| older[doc.index()])
     }
 
-    fn newest_doc(&self, newest: &Table, key: KeyRef<'_>, epoch: &Epoch) -> Option<Doc> {
+    fn newest_doc(&self, newest: &AtomicHashTable, key: KeyRef<'_>, epoch: &Epoch) -> Option<Doc> {
         let has_key = |doc: u32| self.keys(doc as usize + 1, epoch).get(Doc(doc)) == key;
         newest.find(self.hash(key), has_key).map(Doc)
     }

@@ -18,11 +18,11 @@
 //! change. Readers take no lock and write nothing, so an append never waits for a search, nor a search
 //! for an append.
 
-mod append;
+mod append_vec;
 mod columns;
 mod fields;
+mod hash_table;
 mod keys;
-mod table;
 mod terms;
 
 use std::sync::Arc;
@@ -31,13 +31,13 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use snapdex_schema::{FieldId, Mapping, Row, Value};
 
-use self::append::{Appender, Epoch};
+use self::append_vec::{Appender, Epoch};
 use self::fields::{FieldState, GrowingField, TailField};
+use self::hash_table::AtomicHashTable;
 use self::keys::GrowingKeys;
-use self::table::Table;
-use self::terms::Probe;
 pub(crate) use self::terms::TailTerms;
-use crate::column::{KeyRef, Keys};
+use self::terms::TermPrefetch;
+use crate::column::{KeyColumn, KeyRef};
 use crate::ids::Doc;
 
 /// How many rows have their terms looked up together.
@@ -46,26 +46,26 @@ const ROWS_AT_ONCE: usize = 3;
 /// One fixed state of an append-only part. Appending through a clone does not change it.
 #[derive(Clone)]
 pub struct Tail {
-    shared: Arc<Shared>,
-    contents: Contents,
+    shared: Arc<SharedTailArrays>,
+    contents: TailContents,
     epoch: Arc<Epoch>,
 }
 
 /// What all the states of one tail have in common.
-pub(crate) struct Shared {
+pub(crate) struct SharedTailArrays {
     mapping: Arc<Mapping>,
     keys: GrowingKeys,
     fields: Vec<GrowingField>,
     /// The newest state. Only appenders take this lock, and it makes sure that there is one at a time.
-    newest: Mutex<(Contents, Arc<Epoch>)>,
+    newest: Mutex<(TailContents, Arc<Epoch>)>,
 }
 
 /// How much of the shared arrays a state has, and what is true of that much.
 #[derive(Clone)]
-struct Contents {
+struct TailContents {
     docs: u32,
     /// Each key's newest doc.
-    keys: Table,
+    keys: AtomicHashTable,
     fields: Vec<FieldState>,
     array_bytes: usize,
 }
@@ -74,10 +74,11 @@ impl Tail {
     /// An empty tail.
     pub fn new(mapping: Arc<Mapping>) -> Tail {
         let fields = vec![FieldState::default(); mapping.fields.len()];
-        let contents = Contents { docs: 0, keys: Table::default(), fields, array_bytes: 0 };
+        let contents =
+            TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
         let epoch = Arc::<Epoch>::default();
         let fields = mapping.fields.iter().map(|it| GrowingField::new(it.kind, mapping.source));
-        let shared = Shared {
+        let shared = SharedTailArrays {
             keys: GrowingKeys::new(mapping.key_type),
             fields: fields.collect(),
             newest: Mutex::new((contents.clone(), epoch.clone())),
@@ -109,7 +110,7 @@ impl Tail {
         while let few = SmallVec::<[_; ROWS_AT_ONCE]>::from_iter(rows.by_ref().take(ROWS_AT_ONCE))
             && !few.is_empty()
         {
-            self.shared.warm(contents, &few, appender.epoch());
+            self.shared.prefetch(contents, &few, appender.epoch());
             few.iter().for_each(|row| self.shared.push(contents, row, &mut appender));
         }
         contents.array_bytes += appender.added_bytes();
@@ -135,12 +136,12 @@ impl Tail {
 
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
-        let Contents { keys, fields, array_bytes, .. } = &self.contents;
+        let TailContents { keys, fields, array_bytes, .. } = &self.contents;
         array_bytes + keys.size_bytes() + fields.iter().map(FieldState::size_bytes).sum::<usize>()
     }
 
     /// What identifies the tail, whichever state this is.
-    pub(crate) fn shared(&self) -> &Arc<Shared> {
+    pub(crate) fn shared(&self) -> &Arc<SharedTailArrays> {
         &self.shared
     }
 
@@ -155,7 +156,7 @@ impl Tail {
     }
 
     #[inline]
-    pub(crate) fn keys(&self) -> Keys<'_> {
+    pub(crate) fn keys(&self) -> KeyColumn<'_> {
         self.shared.keys.keys(self.len() as usize, &self.epoch)
     }
 
@@ -171,9 +172,9 @@ impl Tail {
     }
 }
 
-impl Shared {
+impl SharedTailArrays {
     /// Takes side by side the cache misses that pushing `rows` would take one by one.
-    fn warm(&self, contents: &Contents, rows: &[&Row], epoch: &Epoch) {
+    fn prefetch(&self, contents: &TailContents, rows: &[&Row], epoch: &Epoch) {
         let mut probes = SmallVec::<[_; 64]>::new();
         for row in rows {
             for ((field, state), value) in self.fields.iter().zip(&contents.fields).zip(&row.values)
@@ -181,10 +182,10 @@ impl Shared {
                 field.at(state, contents.docs, epoch).probe(value, &mut probes);
             }
         }
-        Probe::warm(&probes);
+        TermPrefetch::prefetch(&probes);
     }
 
-    fn push(&self, contents: &mut Contents, row: &Row, appender: &mut Appender) {
+    fn push(&self, contents: &mut TailContents, row: &Row, appender: &mut Appender) {
         let doc = Doc(contents.docs);
         self.keys.push(&mut contents.keys, doc, &row.key, appender);
         for (place, (field, state)) in self.fields.iter().zip(&mut contents.fields).enumerate() {

@@ -17,27 +17,27 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use foldhash::fast::RandomState;
 use smallvec::SmallVec;
 
-use super::append::{AppendVec, Appender, Epoch};
-use super::columns::GrowingStrings;
-use super::table::Table;
-use crate::column::Strings;
+use super::append_vec::{AppendVec, Appender, Epoch};
+use super::columns::GrowingStringArray;
+use super::hash_table::AtomicHashTable;
+use crate::column::StringArray;
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{Occurrence, Terms, by_doc};
+use crate::terms::{Occurrence, TermDictionary, by_doc};
 
 /// The terms of one field, numbered as they first appeared.
 #[derive(Default)]
 pub(super) struct GrowingTerms {
     hasher: RandomState,
-    texts: GrowingStrings,
-    /// Each term's [head](Terms::head), by which a range of terms is found.
+    texts: GrowingStringArray,
+    /// Each term's [head](TermDictionary::head), by which a range of terms is found.
     heads: AppendVec<u32>,
-    lists: AppendVec<List>,
+    lists: AppendVec<OccurrenceList>,
 }
 
 /// What one state of the tail has of those terms.
 #[derive(Clone, Default)]
 pub(super) struct TermsState {
-    table: Table,
+    table: AtomicHashTable,
     len: u32,
 }
 
@@ -51,8 +51,8 @@ pub(crate) struct TailTerms<'a> {
     epoch: &'a Epoch,
 }
 
-struct List {
-    label: Label,
+struct OccurrenceList {
+    label: InlineTermKey,
     occurrences: AppendVec<Occurrence>,
     /// A [`DocCount`], which changes only after an occurrence in the new doc has been pushed.
     docs: AtomicU64,
@@ -67,10 +67,10 @@ struct DocCount {
 
 /// A term's length and bytes if they fit, and otherwise a mark and its hash.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Label(u32, u32, u32);
+struct InlineTermKey(u32, u32, u32);
 
 /// A term that is about to be added to a field, by its hash.
-pub(super) struct Probe<'a>(TailTerms<'a>, u32);
+pub(super) struct TermPrefetch<'a>(TailTerms<'a>, u32);
 
 impl GrowingTerms {
     /// The terms as they were in a state that has the docs before `end`.
@@ -111,12 +111,16 @@ impl GrowingTerms {
 
     #[inline]
     fn intern(&self, state: &mut TermsState, term: &[u8], appender: &mut Appender) -> Ordinal {
-        let label = Label::of(term, &self.hasher);
+        let label = InlineTermKey::of(term, &self.hasher);
         self.find(state, label, term, appender.epoch()).unwrap_or_else(|| {
             let ordinal = Ordinal(state.len);
             self.texts.push(term, appender);
-            self.heads.push(Terms::head(term), appender);
-            let list = List { label, occurrences: AppendVec::default(), docs: AtomicU64::new(0) };
+            self.heads.push(TermDictionary::head(term), appender);
+            let list = OccurrenceList {
+                label,
+                occurrences: AppendVec::default(),
+                docs: AtomicU64::new(0),
+            };
             self.lists.push(list, appender);
             state.table.insert(self.hash(label), ordinal.0, |_| false);
             state.len += 1;
@@ -128,7 +132,7 @@ impl GrowingTerms {
     fn find(
         &self,
         state: &TermsState,
-        label: Label,
+        label: InlineTermKey,
         term: &[u8],
         epoch: &Epoch,
     ) -> Option<Ordinal> {
@@ -137,13 +141,13 @@ impl GrowingTerms {
         let text = |ordinal| self.texts.strings(lists.len(), epoch).get(ordinal);
         let is_it = |ordinal: u32| {
             lists.get(ordinal as usize).is_some_and(|list| list.label == label)
-                && (term.len() <= Label::BYTES || text(ordinal as usize) == term)
+                && (term.len() <= InlineTermKey::BYTES || text(ordinal as usize) == term)
         };
         state.table.find(self.hash(label), is_it).map(Ordinal)
     }
 
     #[inline]
-    fn hash(&self, label: Label) -> u32 {
+    fn hash(&self, label: InlineTermKey) -> u32 {
         self.hasher.hash_one(label) as u32
     }
 }
@@ -163,13 +167,13 @@ impl<'a> TailTerms<'a> {
         self.state.len
     }
 
-    pub fn texts(&self) -> Strings<'a> {
+    pub fn texts(&self) -> StringArray<'a> {
         self.terms.texts.strings(self.len() as usize, self.epoch)
     }
 
     #[inline]
     pub fn find(&self, term: &[u8]) -> Option<Ordinal> {
-        self.terms.find(self.state, Label::of(term, &self.terms.hasher), term, self.epoch)
+        self.terms.find(self.state, InlineTermKey::of(term, &self.terms.hasher), term, self.epoch)
     }
 
     /// How many docs have a term, and its occurrences in order.
@@ -188,30 +192,30 @@ impl<'a> TailTerms<'a> {
     }
 
     /// Brings the lists of some terms into the cache, and then the start of their occurrences.
-    pub fn warm_lists(&self, ordinals: &[Ordinal]) {
+    pub fn prefetch_lists(&self, ordinals: &[Ordinal]) {
         let lists = || ordinals.iter().filter_map(|&ordinal| self.list(ordinal));
         lists().for_each(|list| _ = black_box(list.doc_count()));
         lists().for_each(|list| _ = black_box(list.occurrences.read(self.epoch).first().copied()));
     }
 
     #[inline]
-    fn list(&self, ordinal: Ordinal) -> Option<&'a List> {
+    fn list(&self, ordinal: Ordinal) -> Option<&'a OccurrenceList> {
         self.terms.lists.read(self.epoch)[..self.len() as usize].get(ordinal.index())
     }
 }
 
-impl<'a> Probe<'a> {
+impl<'a> TermPrefetch<'a> {
     #[inline]
     pub fn new(terms: TailTerms<'a>, term: &[u8]) -> Self {
-        Probe(terms, terms.terms.hash(Label::of(term, &terms.terms.hasher)))
+        TermPrefetch(terms, terms.terms.hash(InlineTermKey::of(term, &terms.terms.hasher)))
     }
 
     /// Brings into the cache what adding some terms will touch. That is a chain of three misses for
     /// each, so all take each step together, in loops short enough for loads to overlap.
-    pub fn warm(probes: &[Probe]) {
-        probes.iter().for_each(|Probe(terms, hash)| terms.state.table.warm(*hash));
+    pub fn prefetch(probes: &[TermPrefetch]) {
+        probes.iter().for_each(|TermPrefetch(terms, hash)| terms.state.table.prefetch(*hash));
         let mut lists = SmallVec::<[_; 64]>::new();
-        lists.extend(probes.iter().filter_map(|Probe(terms, hash)| {
+        lists.extend(probes.iter().filter_map(|TermPrefetch(terms, hash)| {
             let ordinal = Ordinal(terms.state.table.find(*hash, |_| true)?);
             Some((terms.list(ordinal)?, terms.epoch))
         }));
@@ -222,7 +226,7 @@ impl<'a> Probe<'a> {
     }
 }
 
-impl List {
+impl OccurrenceList {
     #[inline]
     fn push(&self, occurrence: Occurrence, appender: &mut Appender) {
         self.occurrences.push(occurrence, appender);
@@ -249,22 +253,26 @@ impl DocCount {
     }
 }
 
-impl Label {
+impl InlineTermKey {
     /// The longest term that fits.
     const BYTES: usize = 11;
 
     #[inline]
-    fn of(term: &[u8], hasher: &RandomState) -> Label {
+    fn of(term: &[u8], hasher: &RandomState) -> InlineTermKey {
         // Loads that overlap cover every byte, and spare a copy of unknown length.
         let four = |at: usize| term[at..].first_chunk().copied().map_or(0, u32::from_le_bytes);
         let len = term.len();
         match len {
-            0..4 => Label(term.iter().fold(0, |all, &it| all << 8 | u32::from(it)), 0, len as u32),
-            4..=8 => Label(four(0), four(len - 4), len as u32),
-            9..=Self::BYTES => Label(four(0), four(4), four(len - 4) & !0xff | len as u32),
+            0..4 => InlineTermKey(
+                term.iter().fold(0, |all, &it| all << 8 | u32::from(it)),
+                0,
+                len as u32,
+            ),
+            4..=8 => InlineTermKey(four(0), four(len - 4), len as u32),
+            9..=Self::BYTES => InlineTermKey(four(0), four(4), four(len - 4) & !0xff | len as u32),
             _ => {
                 let hash = hasher.hash_one(term);
-                Label(hash as u32, (hash >> 32) as u32, u32::MAX)
+                InlineTermKey(hash as u32, (hash >> 32) as u32, u32::MAX)
             }
         }
     }
@@ -279,7 +287,7 @@ mod tests {
     #[test]
     fn terms_that_differ_in_one_byte_or_in_length_are_told_apart() {
         let mut texts = Vec::new();
-        for len in 0..2 * Label::BYTES {
+        for len in 0..2 * InlineTermKey::BYTES {
             texts.push("\0".repeat(len));
             texts.extend((0..len).map(|at| "\0".repeat(at) + "a" + &"\0".repeat(len - at - 1)));
         }

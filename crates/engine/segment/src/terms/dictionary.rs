@@ -9,60 +9,60 @@ use std::borrow::Cow;
 use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
-use super::packed::{ListReader, Source};
-use super::postings::{Piece, Postings};
-use super::table::TermTable;
-use crate::column::{Lane, Strings, partition_point, text_of};
+use super::hash_table::TermTable;
+use super::postings::{Postings, PostingsChunk};
+use super::postings_format::{OccurrenceReader, PostingsReader};
+use crate::column::{PackedInts, StringArray, partition_point, text_of};
 use crate::ids::Ordinal;
 use crate::tail::TailTerms;
 
-type Bounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+type TermBounds<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
 /// The terms of one text or keyword field of one part, visible or not.
 #[derive(Clone, Copy)]
-pub struct Terms<'a> {
+pub struct TermDictionary<'a> {
     len: u32,
-    texts: Strings<'a>,
-    index: Index<'a>,
+    texts: StringArray<'a>,
+    index: TermIndex<'a>,
 }
 
 #[derive(Clone, Copy)]
-enum Index<'a> {
+enum TermIndex<'a> {
     Growing(TailTerms<'a>),
-    Sealed { guide: Lane<'a>, lists: Strings<'a>, table: Option<&'a TermTable> },
+    Sealed { sparse_index: PackedInts<'a>, lists: StringArray<'a>, table: Option<&'a TermTable> },
 }
 
-impl<'a> Terms<'a> {
+impl<'a> TermDictionary<'a> {
     /// How many terms there are for each entry of the guide.
-    pub(crate) const GUIDE_STEP: usize = 16;
+    pub(crate) const SPARSE_INDEX_STEP: usize = 16;
 
     /// A term's entry in the guide. It orders as the term does, but for ties.
-    pub(crate) fn guide_entry(term: &[u8]) -> i64 {
+    pub(crate) fn sparse_index_entry(term: &[u8]) -> i64 {
         let padded = || std::array::from_fn(|at| term.get(at).copied().unwrap_or(0));
         i64::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded)) ^ i64::MIN
     }
 
     /// The first four bytes of a term. They order as the term does, but for ties.
     pub(crate) fn head(term: &[u8]) -> u32 {
-        ((Self::guide_entry(term) ^ i64::MIN) >> 32) as u32
+        ((Self::sparse_index_entry(term) ^ i64::MIN) >> 32) as u32
     }
 
     pub(crate) fn none() -> Self {
-        Self::sealed(0, Strings::default(), Lane::default(), Strings::default(), None)
+        Self::sealed(0, StringArray::default(), PackedInts::default(), StringArray::default(), None)
     }
 
     pub(crate) fn growing(terms: TailTerms<'a>) -> Self {
-        Terms { len: terms.len(), texts: terms.texts(), index: Index::Growing(terms) }
+        TermDictionary { len: terms.len(), texts: terms.texts(), index: TermIndex::Growing(terms) }
     }
 
     pub(crate) fn sealed(
         len: u32,
-        texts: Strings<'a>,
-        guide: Lane<'a>,
-        lists: Strings<'a>,
+        texts: StringArray<'a>,
+        sparse_index: PackedInts<'a>,
+        lists: StringArray<'a>,
         table: Option<&'a TermTable>,
     ) -> Self {
-        Terms { len, texts, index: Index::Sealed { guide, lists, table } }
+        TermDictionary { len, texts, index: TermIndex::Sealed { sparse_index, lists, table } }
     }
 
     /// How many there are. Ordinals run from 0 up to this.
@@ -77,7 +77,7 @@ impl<'a> Terms<'a> {
 
     /// Whether ordinals are in the byte order of their terms. A segment's are, and a tail's are not.
     pub fn is_sorted(&self) -> bool {
-        matches!(self.index, Index::Sealed { .. })
+        matches!(self.index, TermIndex::Sealed { .. })
     }
 
     /// A term's UTF-8.
@@ -96,9 +96,9 @@ impl<'a> Terms<'a> {
     pub fn find(&self, term: &str) -> Option<Ordinal> {
         let term = term.as_bytes();
         match self.index {
-            Index::Growing(terms) => terms.find(term),
-            Index::Sealed { table: Some(table), .. } => table.find(term, |it| self.bytes(it)),
-            Index::Sealed { table: None, .. } => {
+            TermIndex::Growing(terms) => terms.find(term),
+            TermIndex::Sealed { table: Some(table), .. } => table.find(term, |it| self.bytes(it)),
+            TermIndex::Sealed { table: None, .. } => {
                 let found = Ordinal(self.rank(term, |other| other < term)?);
                 (found.0 < self.len && self.bytes(found) == term).then_some(found)
             }
@@ -109,14 +109,14 @@ impl<'a> Terms<'a> {
     ///
     /// Finding one is a chain of cache misses. So all the searches first take each step together,
     /// only to bring into the cache what they will need.
-    pub fn find_all(sought: &[(Terms, &str)]) -> Vec<Option<Ordinal>> {
-        let guess = |(terms, term): &(Terms, &str)| match terms.index {
-            Index::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
-            Index::Sealed { table: None, .. } | Index::Growing(_) => None,
+    pub fn find_all(sought: &[(TermDictionary, &str)]) -> Vec<Option<Ordinal>> {
+        let guess = |(terms, term): &(TermDictionary, &str)| match terms.index {
+            TermIndex::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
+            TermIndex::Sealed { table: None, .. } | TermIndex::Growing(_) => None,
         };
         let guesses: Vec<_> = sought.iter().map(guess).collect();
         for ((terms, _), guess) in sought.iter().zip(guesses) {
-            if let (Index::Sealed { lists, .. }, Some(guess)) = (&terms.index, guess) {
+            if let (TermIndex::Sealed { lists, .. }, Some(guess)) = (&terms.index, guess) {
                 black_box(
                     [&terms.texts, lists].map(|it| it.onwards(guess.index()).first().copied()),
                 );
@@ -143,8 +143,10 @@ impl<'a> Terms<'a> {
             let read = first..candidates.end.min(first.saturating_add(BATCH_TERMS));
             batch.clear();
             match self.index {
-                Index::Sealed { .. } => batch.extend(read.clone().map(Ordinal)),
-                Index::Growing(terms) => self.scan(terms.heads(), read.clone(), bounds, &mut batch),
+                TermIndex::Sealed { .. } => batch.extend(read.clone().map(Ordinal)),
+                TermIndex::Growing(terms) => {
+                    self.scan(terms.heads(), read.clone(), bounds, &mut batch)
+                }
             }
             each(read.len(), &batch)?;
         }
@@ -153,7 +155,13 @@ impl<'a> Terms<'a> {
 
     /// Appends the terms at some ordinals that are within bounds. Their heads rule nearly all the
     /// others out.
-    fn scan(&self, heads: &[u32], ordinals: Range<u32>, bounds: Bounds, found: &mut Vec<Ordinal>) {
+    fn scan(
+        &self,
+        heads: &[u32],
+        ordinals: Range<u32>,
+        bounds: TermBounds,
+        found: &mut Vec<Ordinal>,
+    ) {
         const LANES: usize = 32;
         let head = |bound, unbounded| match bound {
             Bound::Included(text) | Bound::Excluded(text) => Self::head(text),
@@ -173,7 +181,7 @@ impl<'a> Terms<'a> {
         }
     }
 
-    fn sorted_range(&self, (from, to): Bounds) -> Option<Range<u32>> {
+    fn sorted_range(&self, (from, to): TermBounds) -> Option<Range<u32>> {
         let start = match from {
             Bound::Included(from) => self.rank(from, |term| term < from)?,
             Bound::Excluded(from) => self.rank(from, |term| term <= from)?,
@@ -194,50 +202,53 @@ impl<'a> Terms<'a> {
 
     /// If the terms are sorted, how many come before a point at or just after `near`.
     fn rank(&self, near: &[u8], is_before: impl Fn(&[u8]) -> bool) -> Option<u32> {
-        let Index::Sealed { guide, .. } = self.index else { return None };
+        let TermIndex::Sealed { sparse_index, .. } = self.index else { return None };
         let len = self.len as usize;
-        let entry = Self::guide_entry(near);
-        let entries = len.div_ceil(Self::GUIDE_STEP);
-        let below = partition_point(0..entries, |at| guide.get(at) < entry);
-        let is_tied = below < entries && guide.get(below) == entry;
+        let entry = Self::sparse_index_entry(near);
+        let entries = len.div_ceil(Self::SPARSE_INDEX_STEP);
+        let below = partition_point(0..entries, |at| sparse_index.get(at) < entry);
+        let is_tied = below < entries && sparse_index.get(below) == entry;
         let tied = if is_tied { below..entries } else { below..below };
-        let above = partition_point(tied, |at| guide.get(at) == entry);
-        let terms = below.saturating_sub(1) * Self::GUIDE_STEP..len.min(above * Self::GUIDE_STEP);
+        let above = partition_point(tied, |at| sparse_index.get(at) == entry);
+        let terms = below.saturating_sub(1) * Self::SPARSE_INDEX_STEP
+            ..len.min(above * Self::SPARSE_INDEX_STEP);
         Some(partition_point(terms, |at| is_before(self.texts.get(at))) as u32)
     }
 
     /// How many docs have the term, visible or not.
     pub fn doc_count(&self, ordinal: Ordinal) -> u32 {
         match self.index {
-            Index::Growing(terms) => terms.occurrences(ordinal).0,
-            Index::Sealed { lists, .. } => ListReader::len_of(self.list_bytes(lists, ordinal)),
+            TermIndex::Growing(terms) => terms.occurrences(ordinal).0,
+            TermIndex::Sealed { lists, .. } => {
+                PostingsReader::len_of(self.list_bytes(lists, ordinal))
+            }
         }
     }
 
     /// The docs that have the term.
     pub fn postings(&self, ordinal: Ordinal) -> Postings<'a> {
         match self.index {
-            Index::Growing(terms) => {
+            TermIndex::Growing(terms) => {
                 let (docs, occurrences) = terms.occurrences(ordinal);
                 Postings::growing(docs, occurrences)
             }
-            Index::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
+            TermIndex::Sealed { lists, .. } => Postings::sealed(self.list(lists, ordinal)),
         }
     }
 
     /// Visits the docs of each of some terms in turn. Unlike opening their [postings](Self::postings),
     /// this costs little more than the docs, however rare the terms are.
-    pub fn each_piece<E>(
+    pub fn each_chunk<E>(
         &self,
         ordinals: impl Iterator<Item = Ordinal>,
-        mut each: impl FnMut(Piece) -> Result<(), E>,
+        mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut block = [0; Postings::BLOCK_DOCS];
         for ordinal in ordinals {
             match self.index {
-                Index::Growing(_) => self.postings(ordinal).try_each_piece(&mut each)?,
-                Index::Sealed { lists, .. } => {
-                    ListReader::each_piece_of(
+                TermIndex::Growing(_) => self.postings(ordinal).try_each_chunk(&mut each)?,
+                TermIndex::Sealed { lists, .. } => {
+                    PostingsReader::each_chunk_of(
                         self.list_bytes(lists, ordinal),
                         &mut block,
                         &mut each,
@@ -249,27 +260,27 @@ impl<'a> Terms<'a> {
     }
 
     /// Brings some of a tail's terms, and the start of their occurrences, into the cache.
-    pub(crate) fn warm_sources(&self, ordinals: &[Ordinal]) {
-        let Index::Growing(terms) = self.index else { return };
+    pub(crate) fn prefetch_terms(&self, ordinals: &[Ordinal]) {
+        let TermIndex::Growing(terms) = self.index else { return };
         ordinals.iter().for_each(|&ordinal| _ = black_box(self.bytes(ordinal).first().copied()));
-        terms.warm_lists(ordinals);
+        terms.prefetch_lists(ordinals);
     }
 
     /// All of a term's occurrences.
     #[inline]
-    pub(crate) fn source(&self, ordinal: Ordinal) -> Source<'a> {
+    pub(crate) fn source(&self, ordinal: Ordinal) -> OccurrenceReader<'a> {
         match self.index {
-            Index::Growing(terms) => Source::growing(terms.occurrences(ordinal).1),
-            Index::Sealed { lists, .. } => Source::sealed(self.list(lists, ordinal)),
+            TermIndex::Growing(terms) => OccurrenceReader::growing(terms.occurrences(ordinal).1),
+            TermIndex::Sealed { lists, .. } => OccurrenceReader::sealed(self.list(lists, ordinal)),
         }
     }
 
-    fn list(&self, lists: Strings<'a>, ordinal: Ordinal) -> ListReader<'a> {
-        ListReader::new(self.list_bytes(lists, ordinal))
+    fn list(&self, lists: StringArray<'a>, ordinal: Ordinal) -> PostingsReader<'a> {
+        PostingsReader::new(self.list_bytes(lists, ordinal))
     }
 
     #[inline]
-    fn list_bytes(&self, lists: Strings<'a>, ordinal: Ordinal) -> &'a [u8] {
+    fn list_bytes(&self, lists: StringArray<'a>, ordinal: Ordinal) -> &'a [u8] {
         if ordinal.0 < self.len { lists.onwards(ordinal.index()) } else { &[] }
     }
 }

@@ -1,23 +1,23 @@
 //! The inverted index: a field's terms, and the docs that have each.
 
-mod bands;
+mod column_sketch;
 mod dictionary;
-mod gaps;
+mod doc_gaps;
+mod hash_table;
 mod impact;
 mod occurrence;
-mod packed;
 mod positions;
 mod postings;
-mod sketch;
-mod table;
+mod postings_format;
+mod range_postings;
 
-pub use bands::Bands;
-pub use dictionary::Terms;
+pub use column_sketch::ColumnSketch;
+pub use dictionary::TermDictionary;
+pub(crate) use hash_table::TermTable;
 pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
 pub(crate) use occurrence::{Occurrence, by_doc};
-pub(crate) use packed::{Decoder, ListWriter, Source};
 pub use positions::Positions;
-pub use postings::{Piece, Postings, count_through};
-pub use sketch::Sketch;
-pub(crate) use table::TermTable;
+pub use postings::{Postings, PostingsChunk, count_through};
+pub(crate) use postings_format::{DecodeBuffers, OccurrenceReader, PostingsWriter};
+pub use range_postings::RangePostings;

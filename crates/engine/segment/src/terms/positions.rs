@@ -5,19 +5,19 @@
 
 use std::ops::Range;
 
-use super::gaps::BLOCK_DOCS;
+use super::doc_gaps::BLOCK_DOCS;
 use super::occurrence::Occurrence;
-use crate::column::Lane;
+use crate::column::PackedInts;
 
 /// The positions of one block of [`Postings`](super::Postings).
 pub struct Positions<'a> {
     /// How many positions come before each place's. Every place after the last doc has none.
     starts: [u32; BLOCK_DOCS + 2],
-    kept: Kept<'a>,
+    kept: PositionSource<'a>,
 }
 
-pub(super) enum Kept<'a> {
-    Packed(Lane<'a>),
+pub(super) enum PositionSource<'a> {
+    Packed(PackedInts<'a>),
     Growing(&'a [Occurrence]),
 }
 
@@ -26,7 +26,7 @@ impl<'a> Positions<'a> {
     pub const PADDING: usize = 16;
 
     #[inline]
-    pub(super) fn new(frequencies: &[u32], kept: Kept<'a>) -> Self {
+    pub(super) fn new(frequencies: &[u32], kept: PositionSource<'a>) -> Self {
         let mut starts = [0; BLOCK_DOCS + 2];
         let (ends, beyond) = starts[1..].split_at_mut(frequencies.len());
         ends.copy_from_slice(frequencies);
@@ -52,8 +52,10 @@ impl<'a> Positions<'a> {
             buffer.resize(len + Self::PADDING, 0);
         }
         match &self.kept {
-            Kept::Packed(lane) => lane.skip(span.start - skipped).read_first(&mut buffer[..len]),
-            Kept::Growing(occurrences) => {
+            PositionSource::Packed(ints) => {
+                ints.skip(span.start - skipped).read_first(&mut buffer[..len])
+            }
+            PositionSource::Growing(occurrences) => {
                 let slots = buffer[skipped..].iter_mut().zip(&occurrences[span]);
                 slots.for_each(|(slot, occurrence)| *slot = occurrence.position);
             }

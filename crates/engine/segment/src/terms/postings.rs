@@ -8,11 +8,11 @@ use std::hint::select_unpredictable;
 
 use smallvec::SmallVec;
 
-use super::gaps::BLOCK_DOCS;
+use super::doc_gaps::BLOCK_DOCS;
 use super::impact::{BlockMax, Impact};
 use super::occurrence::{Occurrence, by_doc};
-use super::packed::ListReader;
-use super::positions::{Kept, Positions};
+use super::positions::{PositionSource, Positions};
+use super::postings_format::PostingsReader;
 use crate::bitmap::push_bits;
 use crate::ids::Doc;
 
@@ -21,7 +21,7 @@ use crate::ids::Doc;
 #[derive(Clone)]
 pub struct Postings<'a> {
     len: u32,
-    source: Source<'a>,
+    source: PostingsSource<'a>,
     block_len: usize,
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
@@ -31,7 +31,7 @@ pub struct Postings<'a> {
 }
 
 /// Some docs of a list.
-pub enum Piece<'a> {
+pub enum PostingsChunk<'a> {
     /// In ascending order.
     Docs(&'a [Doc]),
     /// As a bitmap.
@@ -43,13 +43,13 @@ pub enum Piece<'a> {
     },
 }
 
-impl Piece<'_> {
+impl PostingsChunk<'_> {
     /// Appends its docs to a list.
     #[inline]
     pub fn push_to(self, list: &mut Vec<Doc>) {
         match self {
-            Piece::Docs(docs) => list.extend_from_slice(docs),
-            Piece::Bits { first, words } => {
+            PostingsChunk::Docs(docs) => list.extend_from_slice(docs),
+            PostingsChunk::Bits { first, words } => {
                 let words = words.iter().map(|&word| u64::from_le_bytes(word));
                 push_bits(list, first, &SmallVec::<[u64; 32]>::from_iter(words));
             }
@@ -58,9 +58,9 @@ impl Piece<'_> {
 }
 
 #[derive(Clone)]
-enum Source<'a> {
+enum PostingsSource<'a> {
     Growing { all: &'a [Occurrence], block: &'a [Occurrence], rest: &'a [Occurrence] },
-    Sealed(ListReader<'a>),
+    Sealed(PostingsReader<'a>),
 }
 
 impl<'a> Postings<'a> {
@@ -70,15 +70,15 @@ impl<'a> Postings<'a> {
     pub const ABSENT: u8 = BLOCK_DOCS as u8;
 
     pub(super) fn growing(docs: u32, all: &'a [Occurrence]) -> Self {
-        Self::new(docs, Source::Growing { all, block: &[], rest: all })
+        Self::new(docs, PostingsSource::Growing { all, block: &[], rest: all })
     }
 
-    pub(super) fn sealed(list: ListReader<'a>) -> Self {
-        Self::new(list.len, Source::Sealed(list))
+    pub(super) fn sealed(list: PostingsReader<'a>) -> Self {
+        Self::new(list.len, PostingsSource::Sealed(list))
     }
 
     #[inline]
-    fn new(len: u32, source: Source<'a>) -> Self {
+    fn new(len: u32, source: PostingsSource<'a>) -> Self {
         let [docs, frequencies] = [[0; BLOCK_DOCS]; 2];
         Postings {
             len,
@@ -95,8 +95,10 @@ impl<'a> Postings<'a> {
     #[inline]
     pub fn restart(&self) -> Self {
         let source = match &self.source {
-            &Source::Growing { all, .. } => Source::Growing { all, block: &[], rest: all },
-            Source::Sealed(list) => Source::Sealed(list.restart()),
+            &PostingsSource::Growing { all, .. } => {
+                PostingsSource::Growing { all, block: &[], rest: all }
+            }
+            PostingsSource::Sealed(list) => PostingsSource::Sealed(list.restart()),
         };
         Self::new(self.len, source)
     }
@@ -114,10 +116,10 @@ impl<'a> Postings<'a> {
     /// Moves to the next block. After the last it returns false, and [`docs`](Self::docs) is empty.
     pub fn next_block(&mut self) -> bool {
         self.has_docs = true;
-        self.has_frequencies = matches!(self.source, Source::Growing { .. });
+        self.has_frequencies = matches!(self.source, PostingsSource::Growing { .. });
         match &mut self.source {
-            Source::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
-            Source::Growing { block, rest, .. } => {
+            PostingsSource::Sealed(list) => self.block_len = list.read_block(&mut self.docs),
+            PostingsSource::Growing { block, rest, .. } => {
                 let mut len = 0;
                 let mut taken = 0;
                 for run in by_doc(rest).take(BLOCK_DOCS) {
@@ -147,17 +149,17 @@ impl<'a> Postings<'a> {
     /// The same, but if it has to move, it may go on past blocks whose impacts are not wanted.
     #[inline]
     pub fn reach_with(&mut self, target: Doc, is_wanted: impl Fn(Impact) -> bool) -> bool {
-        if let (false, Source::Sealed(list)) = (self.has_docs, &self.source) {
-            self.block_len = list.spell_block(&mut self.docs[..self.block_len]);
+        if let (false, PostingsSource::Sealed(list)) = (self.has_docs, &self.source) {
+            self.block_len = list.decode_bitmap_block(&mut self.docs[..self.block_len]);
             self.has_docs = true;
         }
         while self.docs().last().is_none_or(|&last| last < target) {
             match &mut self.source {
-                Source::Sealed(list) => {
+                PostingsSource::Sealed(list) => {
                     list.skip_to(target);
                     list.skip_until(&is_wanted);
                 }
-                Source::Growing { rest, .. } => {
+                PostingsSource::Growing { rest, .. } => {
                     *rest = &rest[rest.partition_point(|occurrence| occurrence.doc < target)..];
                 }
             }
@@ -177,7 +179,9 @@ impl<'a> Postings<'a> {
     #[inline(always)]
     pub fn locate_by_bitmap(&mut self, docs: &[Doc], places: &mut Vec<u8>) {
         const WORDS_AT_ONCE: usize = 64;
-        let (Source::Sealed(list), Some(&first)) = (&mut self.source, docs.first()) else { return };
+        let (PostingsSource::Sealed(list), Some(&first)) = (&mut self.source, docs.first()) else {
+            return;
+        };
         if self.block_len == 0 || *list.block_range().end() < first.0 {
             list.skip_to(first);
             self.block_len = list.enter_block(&mut self.docs);
@@ -220,7 +224,7 @@ impl<'a> Postings<'a> {
     /// Asks for what looking up some ascending docs will read, so that the cache misses overlap.
     #[inline]
     pub fn prefetch(&self, docs: &[Doc]) {
-        if let Source::Sealed(list) = &self.source {
+        if let PostingsSource::Sealed(list) = &self.source {
             list.prefetch_blocks(docs);
         }
     }
@@ -249,7 +253,7 @@ impl<'a> Postings<'a> {
     }
 
     fn decode_frequencies(&mut self) {
-        if let Source::Sealed(list) = &self.source {
+        if let PostingsSource::Sealed(list) = &self.source {
             list.read_frequencies(&mut self.frequencies[..self.block_len]);
         }
         self.has_frequencies = true;
@@ -258,26 +262,34 @@ impl<'a> Postings<'a> {
     /// Bounds on the frequencies and lengths in the present block.
     #[inline]
     pub fn impact(&self) -> Impact {
-        if let Source::Sealed(list) = &self.source { list.impact() } else { Impact::UNKNOWN }
+        if let PostingsSource::Sealed(list) = &self.source {
+            list.impact()
+        } else {
+            Impact::UNKNOWN
+        }
     }
 
     /// A bound on the score of the best doc of all.
     pub fn best(&self) -> BlockMax {
-        if let Source::Sealed(list) = &self.source { list.best() } else { BlockMax::UNKNOWN }
+        if let PostingsSource::Sealed(list) = &self.source {
+            list.best()
+        } else {
+            BlockMax::UNKNOWN
+        }
     }
 
     /// All the docs as a bitmap that starts at doc 0, if the list is dense enough to have one. Its
     /// words are little-endian.
     #[inline]
     pub fn bitmap(&self) -> Option<&'a [[u8; 8]]> {
-        let Source::Sealed(list) = &self.source else { return None };
+        let PostingsSource::Sealed(list) = &self.source else { return None };
         Some(list.bitmap).filter(|words| !words.is_empty())
     }
 
     /// As [`next_block`](Self::next_block), but it may pass over blocks whose impacts are not wanted.
     #[inline]
     pub fn next_block_with(&mut self, is_wanted: impl FnMut(Impact) -> bool) -> bool {
-        if let Source::Sealed(list) = &mut self.source {
+        if let PostingsSource::Sealed(list) = &mut self.source {
             list.skip_until(is_wanted);
         }
         self.next_block()
@@ -285,7 +297,7 @@ impl<'a> Postings<'a> {
 
     /// The last doc of all, if it is known without reading them.
     pub fn last(&self) -> Option<Doc> {
-        if let Source::Sealed(list) = &self.source { list.last() } else { None }
+        if let PostingsSource::Sealed(list) = &self.source { list.last() } else { None }
     }
 
     /// Where the term stands in the docs of the present block.
@@ -293,32 +305,32 @@ impl<'a> Postings<'a> {
     pub fn positions(&mut self) -> Positions<'_> {
         self.frequencies();
         let kept = match &self.source {
-            Source::Sealed(list) => Kept::Packed(list.positions),
-            Source::Growing { block, .. } => Kept::Growing(block),
+            PostingsSource::Sealed(list) => PositionSource::Packed(list.positions),
+            PostingsSource::Growing { block, .. } => PositionSource::Growing(block),
         };
         Positions::new(&self.frequencies[..self.block_len], kept)
     }
 
     /// Visits all the docs, in whichever form is at hand. The cursor must not have been moved.
     #[inline]
-    pub fn try_each_piece<E>(
+    pub fn try_each_chunk<E>(
         &mut self,
-        mut each: impl FnMut(Piece) -> Result<(), E>,
+        mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
-        if let Source::Sealed(list) = &mut self.source {
-            return list.each_piece(&mut self.docs, each);
+        if let PostingsSource::Sealed(list) = &mut self.source {
+            return list.each_chunk(&mut self.docs, each);
         }
         while self.next_block() {
-            each(Piece::Docs(self.docs()))?;
+            each(PostingsChunk::Docs(self.docs()))?;
         }
         Ok(())
     }
 
     /// The same, with a visitor that cannot fail.
     #[inline]
-    pub fn each_piece(mut self, mut each: impl FnMut(Piece)) {
-        let Ok(()) = self.try_each_piece(|piece| {
-            each(piece);
+    pub fn each_chunk(mut self, mut each: impl FnMut(PostingsChunk)) {
+        let Ok(()) = self.try_each_chunk(|chunk| {
+            each(chunk);
             Ok::<(), Infallible>(())
         });
     }

@@ -5,41 +5,42 @@ use std::ops::Range;
 
 use snapdex_schema::{FieldId, KeyType};
 
-use super::Plan;
-use super::ascending::Ascending;
+use super::MergeContext;
+use super::delta_varint_list::DeltaVarintList;
 use super::dictionary::OrdinalMap;
-use super::sink::Sink;
-use super::window::Window;
+use super::doc_window::DocWindow;
+use super::file_writer::SegmentFileWriter;
 use crate::column::{
-    Coding, Element, GrowingBounds, KeyRef, Keys, Keywords, Lane, Numbers, ZoneMap, abbreviate,
-    split, width_of,
+    ArrayElement, IntEncoding, KeyColumn, KeyRef, KeywordColumn, NumericColumn, PackedInts,
+    ZoneMap, ZoneMapBuilder, abbreviate, split, width_of,
 };
 use crate::ids::Ordinal;
-use crate::reader::Reader;
+use crate::reader::PartReader;
 use crate::segment::key_table;
 use crate::segment::layout::{
-    FieldLayout, KeyTableLayout, KeysLayout, LaneId, SpansLayout, ZoneMapLayout,
+    FieldLayout, KeyTableLayout, KeysLayout, OffsetTableLayout, PackedIntsId, ZoneMapLayout,
 };
 
-impl<'a> Plan<'a> {
-    pub(super) fn keys(self, sink: &mut Sink<'a>) -> io::Result<KeysLayout> {
-        let keys = self.each(Reader::keys);
+impl<'a> MergeContext<'a> {
+    pub(super) fn keys(self, out: &mut SegmentFileWriter<'a>) -> io::Result<KeysLayout> {
+        let keys = self.each(PartReader::keys);
         if self.mapping.key_type == KeyType::Int {
-            let int = |keys: &Keys, doc| if let KeyRef::Int(key) = keys.get(doc) { key } else { 0 };
-            let ints = move |window: &Window| window.read(0, &keys, int);
-            let mut zones = GrowingBounds::new();
+            let int =
+                |keys: &KeyColumn, doc| if let KeyRef::Int(key) = keys.get(doc) { key } else { 0 };
+            let ints = move |window: &DocWindow| window.read(0, &keys, int);
+            let mut zones = ZoneMapBuilder::new();
             for window in self.order.windows() {
                 zones.extend(&ints(&window), |&key| Some(key.into()));
             }
-            let zones = zone_map(sink, &zones, false)?;
-            return Ok(KeysLayout::Int { zones, keys: sink.column(ints) });
+            let zones = zone_map(out, &zones, false)?;
+            return Ok(KeysLayout::Int { zones, keys: out.column(ints) });
         }
-        let text = |keys: &Keys<'a>, doc| match keys.get(doc) {
+        let text = |keys: &KeyColumn<'a>, doc| match keys.get(doc) {
             KeyRef::Text(key) => key,
             KeyRef::Int(_) => &[],
         };
         let windows = self.order.windows().map(|window| window.read(&[][..], &keys, text));
-        let mut texts = sink.strings();
+        let mut texts = out.strings();
         let mut prefix = None;
         for key in windows.clone().flatten() {
             texts.push(&[key])?;
@@ -48,73 +49,79 @@ impl<'a> Plan<'a> {
         }
         let keys = texts.finish()?;
         let prefix = prefix.unwrap_or_default();
-        let mut zones = GrowingBounds::new();
+        let mut zones = ZoneMapBuilder::new();
         for window in windows {
             zones.extend(&window, |key| Some(abbreviate(&key[prefix.len()..]).into()));
         }
-        let zones = zone_map(sink, &zones, false)?;
+        let zones = zone_map(out, &zones, false)?;
         Ok(KeysLayout::Text { keys, shared_prefix: prefix.into(), zones })
     }
 
-    pub(super) fn key_table(self, sink: &mut Sink<'a>) -> io::Result<KeyTableLayout> {
+    pub(super) fn key_table(self, out: &mut SegmentFileWriter<'a>) -> io::Result<KeyTableLayout> {
         let (keys, hash) =
-            (self.each(Reader::keys), |keys: &Keys, doc| key_table::hash(keys.get(doc)));
+            (self.each(PartReader::keys), |keys: &KeyColumn, doc| key_table::hash(keys.get(doc)));
         let hashes = self.order.windows().map(|window| window.read(0, &keys, hash));
         let heads = key_table::heads(self.order.docs, hashes.clone());
-        let coding = Coding::packed(width_of(self.order.docs.saturating_sub(1) as u64));
+        let encoding = IntEncoding::packed(width_of(self.order.docs.saturating_sub(1) as u64));
         Ok(KeyTableLayout {
             buckets: heads.len() as u32 - 1,
-            heads: sink.lane(heads.iter().map(|&head| head as i64))?,
-            docs: sink.coded(coding, key_table::docs(&heads, hashes).map(|doc| doc.0.into()))?,
+            heads: out.ints(heads.iter().map(|&head| head as i64))?,
+            docs: out.coded(encoding, key_table::docs(&heads, hashes).map(|doc| doc.0.into()))?,
         })
     }
 
-    pub(super) fn numbers(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<FieldLayout> {
+    pub(super) fn numbers(
+        self,
+        out: &mut SegmentFileWriter<'a>,
+        field: FieldId,
+    ) -> io::Result<FieldLayout> {
         let columns = self.each(|part| part.numbers(field));
-        let lanes =
-            |lane: fn(&Numbers<'a>) -> Lane<'a>| columns.iter().map(lane).collect::<Vec<_>>();
-        let present = lanes(|it| it.present);
-        let lows = lanes(|it| it.low);
+        let int_arrays = |ints: fn(&NumericColumn<'a>) -> PackedInts<'a>| {
+            columns.iter().map(ints).collect::<Vec<_>>()
+        };
+        let present = int_arrays(|it| it.present);
+        let lows = int_arrays(|it| it.low);
         let is_plain = columns.iter().all(|numbers| numbers.is_full() && numbers.is_narrow());
-        let mut zones = GrowingBounds::new();
+        let mut zones = ZoneMapBuilder::new();
         let mut first = None;
         for window in self.order.windows() {
             if is_plain {
                 zones.extend(&window.values(&lows), |&number| Some(number.into()));
             } else {
-                let numbers = window.read(None, &columns, Numbers::get);
+                let numbers = window.read(None, &columns, NumericColumn::get);
                 zones.extend(&numbers, |&number| number);
                 first = first.or_else(|| numbers.into_iter().flatten().next());
             }
         }
-        let bands = self.bands(sink, field, &columns, &zones)?;
+        let bands = self.bands(out, field, &columns, &zones)?;
 
         // A NULL takes a number that is there anyway, so as not to widen the lanes.
         let half = |half: fn((i64, i64)) -> i64| {
             let columns = columns.clone();
-            let read = move |it: &Numbers, doc| half(split(it.get(doc).or(first).unwrap_or(0)));
-            move |window: &Window| window.read(0, &columns, read)
+            let read =
+                move |it: &NumericColumn, doc| half(split(it.get(doc).or(first).unwrap_or(0)));
+            move |window: &DocWindow| window.read(0, &columns, read)
         };
         let (low, high) = match is_plain {
-            true => (sink.copy(lows), sink.copy(lanes(|it| it.high))),
-            false => (sink.column(half(|it| it.0)), sink.column(half(|it| it.1))),
+            true => (out.copy(lows), out.copy(int_arrays(|it| it.high))),
+            false => (out.column(half(|it| it.0)), out.column(half(|it| it.1))),
         };
         let extremes = zones.extremes;
-        let zones = zone_map(sink, &zones, !is_plain)?;
-        Ok(FieldLayout::Numbers { present: sink.copy(present), low, high, zones, extremes, bands })
+        let zones = zone_map(out, &zones, !is_plain)?;
+        Ok(FieldLayout::Numbers { present: out.copy(present), low, high, zones, extremes, bands })
     }
 
     /// The codes, the bases that they are added to, and the zone map.
     pub(super) fn keyword(
         self,
-        sink: &mut Sink<'a>,
+        out: &mut SegmentFileWriter<'a>,
         field: FieldId,
         ordinals: OrdinalMap,
-    ) -> io::Result<(LaneId, Option<LaneId>, ZoneMapLayout)> {
+    ) -> io::Result<(PackedIntsId, Option<PackedIntsId>, ZoneMapLayout)> {
         let columns = self.each(|part| part.keywords(field));
-        let new = move |window: &Window| {
+        let new = move |window: &DocWindow| {
             let mut old = Vec::new();
-            window.deal(0, |input, docs, codes| {
+            window.read_in_new_order(0, |input, docs, codes| {
                 columns[input].gather(docs, &mut old);
                 // NULL is −1, which is next to the real ordinals and reads back as `Ordinal::NULL`.
                 let new =
@@ -124,38 +131,38 @@ impl<'a> Plan<'a> {
         };
         let base = |block: &[i64]| block[0].min(block[block.len() - 1]);
         let mut bases = Vec::new();
-        let mut zones = GrowingBounds::new();
+        let mut zones = ZoneMapBuilder::new();
         let mut has_nulls = false;
         for window in self.order.windows() {
             let codes = new(&window);
-            bases.extend(codes.chunks(Keywords::BLOCK_DOCS).map(base));
+            bases.extend(codes.chunks(KeywordColumn::BLOCK_DOCS).map(base));
             zones.extend(&codes, |&code| (code >= 0).then_some(code.into()));
             has_nulls |= codes.contains(&-1);
         }
-        let zones = zone_map(sink, &zones, has_nulls)?;
+        let zones = zone_map(out, &zones, has_nulls)?;
         if self.mapping.sort.first().is_none_or(|sort| sort.field != field) {
-            return Ok((sink.column(new), None, zones));
+            return Ok((out.column(new), None, zones));
         }
-        let distances = move |window: &Window| {
+        let distances = move |window: &DocWindow| {
             let mut codes = new(window);
-            for block in codes.chunks_mut(Keywords::BLOCK_DOCS) {
+            for block in codes.chunks_mut(KeywordColumn::BLOCK_DOCS) {
                 let base = base(block);
                 block.iter_mut().for_each(|code| *code -= base);
             }
             codes
         };
-        Ok((sink.column(distances), Some(sink.lane(bases.iter().copied())?), zones))
+        Ok((out.column(distances), Some(out.ints(bases.iter().copied())?), zones))
     }
 
     pub(super) fn arrays(
         self,
-        sink: &mut Sink<'a>,
+        out: &mut SegmentFileWriter<'a>,
         field: FieldId,
         ordinals: &OrdinalMap,
-    ) -> io::Result<(LaneId, SpansLayout, ZoneMapLayout)> {
+    ) -> io::Result<(PackedIntsId, OffsetTableLayout, ZoneMapLayout)> {
         let columns = self.each(|part| part.keywords(field));
         // The codes of a window's elements, and which of them belong to each doc.
-        let read = |window: Window| {
+        let read = |window: DocWindow| {
             let mut codes = Vec::new();
             let mut arrays = Vec::new();
             let spans = window.read((0, 0), &columns, |keywords, doc| {
@@ -164,39 +171,47 @@ impl<'a> Plan<'a> {
             });
             for ((input, _), (start, end)) in window.origins().into_iter().zip(spans) {
                 codes.extend((start..end).map(|at| {
-                    let old = Element::from_code(columns[input].codes.get(at));
+                    let old = ArrayElement::from_code(columns[input].codes.get(at));
                     let ordinal = ordinals[input].get(old.ordinal.index());
-                    Element { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }.code()
+                    ArrayElement { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }
+                        .code()
                 }));
                 arrays.push(codes.len() - (end - start)..codes.len());
             }
             (codes, arrays)
         };
-        let mut ends = Ascending::default();
+        let mut ends = DeltaVarintList::default();
         let mut written = 0;
-        let mut zones = GrowingBounds::new();
+        let mut zones = ZoneMapBuilder::new();
         let mut has_nulls = false;
-        let coding = Coding::fitting(self.order.windows().map(read).flat_map(|(codes, arrays)| {
-            let ordinals = |array: &Range<usize>| {
-                let elements = codes[array.clone()].iter().map(|&code| Element::from_code(code));
-                elements.filter(|it| it.counts).map(|it| i128::from(it.ordinal.0))
-            };
-            zones.extend(&arrays, ordinals);
-            has_nulls = has_nulls || arrays.iter().any(|array| ordinals(array).next().is_none());
-            arrays.iter().for_each(|array| ends.push(written + array.end));
-            written += codes.len();
-            codes
-        }));
-        let lane = sink.coded(coding, self.order.windows().flat_map(|window| read(window).0))?;
-        let zones = zone_map(sink, &zones, has_nulls)?;
-        Ok((lane, sink.spans(&ends)?, zones))
+        let encoding =
+            IntEncoding::fitting(self.order.windows().map(read).flat_map(|(codes, arrays)| {
+                let ordinals = |array: &Range<usize>| {
+                    let elements =
+                        codes[array.clone()].iter().map(|&code| ArrayElement::from_code(code));
+                    elements.filter(|it| it.counts).map(|it| i128::from(it.ordinal.0))
+                };
+                zones.extend(&arrays, ordinals);
+                has_nulls =
+                    has_nulls || arrays.iter().any(|array| ordinals(array).next().is_none());
+                arrays.iter().for_each(|array| ends.push(written + array.end));
+                written += codes.len();
+                codes
+            }));
+        let ints = out.coded(encoding, self.order.windows().flat_map(|window| read(window).0))?;
+        let zones = zone_map(out, &zones, has_nulls)?;
+        Ok((ints, out.spans(&ends)?, zones))
     }
 }
 
-fn zone_map(sink: &mut Sink, zones: &GrowingBounds, has_nulls: bool) -> io::Result<ZoneMapLayout> {
+fn zone_map(
+    out: &mut SegmentFileWriter,
+    zones: &ZoneMapBuilder,
+    has_nulls: bool,
+) -> io::Result<ZoneMapLayout> {
     let widen = |all: [i64; 2], zone: &[i64; 2]| [all[0].min(zone[0]), all[1].max(zone[1])];
     let coarse_zones = zones.blocks.as_chunks().0.chunks(ZoneMap::ZONES_PER_COARSE_ZONE as usize);
     let coarse = coarse_zones.flat_map(|zones| zones.iter().fold([i64::MAX, i64::MIN], widen));
-    let bounds = sink.lane(zones.blocks.iter().copied())?;
-    Ok(ZoneMapLayout { bounds, coarse_bounds: sink.lane(coarse)?, has_nulls })
+    let bounds = out.ints(zones.blocks.iter().copied())?;
+    Ok(ZoneMapLayout { bounds, coarse_bounds: out.ints(coarse)?, has_nulls })
 }

@@ -8,13 +8,15 @@ use std::io;
 
 use snapdex_schema::{FieldId, FieldType};
 
-use super::Plan;
-use super::sink::Sink;
-use super::union::{Holder, Union};
+use super::MergeContext;
+use super::file_writer::SegmentFileWriter;
+use super::term_merger::{InputTerm, TermMerger};
 use crate::ids::{Doc, Ordinal};
-use crate::reader::Reader;
+use crate::reader::PartReader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
-use crate::terms::{Decoder, ListWriter, Norms, Occurrence, Source, Terms};
+use crate::terms::{
+    DecodeBuffers, Norms, Occurrence, OccurrenceReader, PostingsWriter, TermDictionary,
+};
 
 const LONG_LIST_DOCS: usize = 1 << 14;
 const STRETCH_DOCS: usize = 1 << 16;
@@ -26,98 +28,106 @@ const RADIX_OCCURRENCES: usize = 256;
 pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
 
 /// What making lists needs. The buffers are kept from one to the next, since most are tiny.
-struct Lists<'a> {
-    plan: Plan<'a>,
-    sources: Vec<(usize, Source<'a>)>,
-    decoder: Decoder,
+struct PostingsMerger<'a> {
+    plan: MergeContext<'a>,
+    sources: Vec<(usize, OccurrenceReader<'a>)>,
+    decoder: DecodeBuffers,
     batch: Vec<Occurrence>,
-    writer: ListWriter,
+    writer: PostingsWriter,
 }
 
-impl<'a> Plan<'a> {
+impl<'a> MergeContext<'a> {
     pub(super) fn terms(
         self,
-        sink: &mut Sink<'a>,
+        out: &mut SegmentFileWriter<'a>,
         field: FieldId,
     ) -> io::Result<(TermsLayout, OrdinalMap)> {
-        let (dictionary, ordinals) = self.dictionary(sink, field)?;
-        let present = sink.copy(self.each(|part| part.lengths(field).present));
+        let (dictionary, ordinals) = self.dictionary(out, field)?;
+        let present = out.copy(self.each(|part| part.lengths(field).present));
         let lengths = match self.mapping.field(field).kind {
             FieldType::Keyword { array: false } => present,
             // Scoring and `exists` read the lengths of many docs, and no other column with them.
             FieldType::Text | FieldType::Keyword { array: true } => {
-                let lengths = sink.copy(self.each(|part| part.lengths(field).lengths));
-                sink.keep_apart(lengths)
+                let lengths = out.copy(self.each(|part| part.lengths(field).lengths));
+                out.keep_apart(lengths)
             }
             FieldType::Long
             | FieldType::Integer
             | FieldType::Double
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
-            | FieldType::Date => sink.copy(self.each(|part| part.lengths(field).lengths)),
+            | FieldType::Date => out.copy(self.each(|part| part.lengths(field).lengths)),
         };
         Ok((TermsLayout { dictionary, present, lengths }, ordinals))
     }
 
     fn dictionary(
         self,
-        sink: &mut Sink<'a>,
+        out: &mut SegmentFileWriter<'a>,
         field: FieldId,
     ) -> io::Result<(DictionaryLayout, OrdinalMap)> {
         let is_text = self.mapping.field(field).kind == FieldType::Text;
-        let terms = |(input, part): (usize, &'a Reader)| match self.order.map.takes_from(input) {
+        let terms = |(input, part): (usize, &'a PartReader)| match self.order.map.takes_from(input)
+        {
             true => part.terms(field),
-            false => Terms::none(),
+            false => TermDictionary::none(),
         };
         let terms: Vec<_> = self.inputs.iter().enumerate().map(terms).collect();
-        let mut union = Union::new(terms.clone());
-        let unmapped =
-            |terms: &Terms| vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }];
+        let mut union = TermMerger::new(terms.clone());
+        let unmapped = |terms: &TermDictionary| {
+            vec![Ordinal::NULL; if is_text { 0 } else { terms.len() as usize }]
+        };
         let mut ordinals: OrdinalMap = terms.iter().map(unmapped).collect();
-        let writer = ListWriter::new(is_text.then(|| self.norms(field)));
+        let writer = PostingsWriter::new(is_text.then(|| self.norms(field)));
         let sources = Vec::new();
-        let decoder = Decoder::new();
+        let decoder = DecodeBuffers::new();
         let batch = Vec::new();
-        let mut maker = Lists { plan: self, sources, decoder, batch, writer };
+        let mut maker = PostingsMerger { plan: self, sources, decoder, batch, writer };
 
-        let mut lists = sink.strings();
-        let mut holders = Vec::new();
+        let mut lists = out.strings();
+        let mut input_terms = Vec::new();
         let mut kept = Vec::new();
-        while union.next(&mut holders) {
-            let Some(list) = maker.make(&terms, &holders) else { continue };
+        while union.next(&mut input_terms) {
+            let Some(list) = maker.make(&terms, &input_terms) else { continue };
             lists.push(&list)?;
-            for holder in holders.iter().filter(|_| !is_text) {
-                ordinals[holder.input()][holder.ordinal.index()] = Ordinal(kept.len() as u32);
+            for input_term in input_terms.iter().filter(|_| !is_text) {
+                ordinals[input_term.input()][input_term.ordinal.index()] =
+                    Ordinal(kept.len() as u32);
             }
             if kept.len() == kept.capacity() {
                 kept.reserve_exact(kept.len() / 4 + 1024);
             }
-            kept.push(holders[0]);
+            kept.push(input_terms[0]);
         }
         let lists = lists.finish()?;
-        let text = |holder: &Holder| terms[holder.input()].bytes(holder.ordinal);
-        let mut texts = sink.strings();
-        kept.iter().try_for_each(|holder| texts.push(&[text(holder)]))?;
+        let text = |input_term: &InputTerm| terms[input_term.input()].bytes(input_term.ordinal);
+        let mut texts = out.strings();
+        kept.iter().try_for_each(|input_term| texts.push(&[text(input_term)]))?;
         let texts = texts.finish()?;
-        let guides = kept.iter().step_by(Terms::GUIDE_STEP);
-        let guide = sink.lane(guides.map(|holder| Terms::guide_entry(text(holder))))?;
-        Ok((DictionaryLayout { len: kept.len() as u32, texts, guide, lists }, ordinals))
+        let sampled = kept.iter().step_by(TermDictionary::SPARSE_INDEX_STEP);
+        let sparse_index = out
+            .ints(sampled.map(|input_term| TermDictionary::sparse_index_entry(text(input_term))))?;
+        Ok((DictionaryLayout { len: kept.len() as u32, texts, sparse_index, lists }, ordinals))
     }
 
     fn norms(self, field: FieldId) -> Norms {
-        let lanes = self.each(|part| part.lengths(field).lengths);
-        let lengths = self.order.windows().flat_map(|window| window.values(&lanes));
+        let int_arrays = self.each(|part| part.lengths(field).lengths);
+        let lengths = self.order.windows().flat_map(|window| window.values(&int_arrays));
         Norms::new(lengths.map(|length| length as u32))
     }
 }
 
-impl<'a> Lists<'a> {
-    /// The list of the term that `holders` have, unless it is empty.
-    fn make(&mut self, terms: &[Terms<'a>], holders: &[Holder]) -> Option<[&[u8]; 3]> {
+impl<'a> PostingsMerger<'a> {
+    /// The list of the term that `input_terms` have, unless it is empty.
+    fn make(
+        &mut self,
+        terms: &[TermDictionary<'a>],
+        input_terms: &[InputTerm],
+    ) -> Option<[&[u8]; 3]> {
         self.batch.clear();
         self.sources.clear();
-        let open = |it: &Holder| (it.input(), terms[it.input()].source(it.ordinal));
-        self.sources.extend(holders.iter().map(open));
+        let open = |it: &InputTerm| (it.input(), terms[it.input()].source(it.ordinal));
+        self.sources.extend(input_terms.iter().map(open));
         if self.sources.iter().map(|(_, source)| source.len()).sum::<usize>() >= LONG_LIST_DOCS {
             self.push_stretches();
         } else {

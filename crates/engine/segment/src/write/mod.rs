@@ -9,15 +9,15 @@
 //!
 //! The writer reads its inputs as a search does, so it cannot tell a tail from a segment either.
 
-mod ascending;
-mod bands;
 mod columns;
+mod delta_varint_list;
 mod dictionary;
-mod order;
-mod sink;
+mod doc_order;
+mod doc_window;
+mod file_writer;
+mod range_postings;
 mod stored;
-mod union;
-mod window;
+mod term_merger;
 
 use std::fs::{self, File};
 use std::io;
@@ -26,30 +26,30 @@ use std::sync::Arc;
 
 use snapdex_schema::{FieldId, FieldType, Mapping};
 
-pub use self::order::DocMap;
-use self::order::Order;
-use self::sink::Sink;
-use self::stored::Codecs;
+pub use self::doc_order::DocMap;
+use self::doc_order::DocOrder;
+use self::file_writer::SegmentFileWriter;
+use self::stored::FsstCompressors;
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::part::Part;
-use crate::reader::Reader;
+use crate::reader::PartReader;
 use crate::segment::Segment;
-use crate::segment::layout::{FieldLayout, Layout};
+use crate::segment::layout::{FieldLayout, SegmentLayout};
 
 /// Writes the segments of one shard, and keeps what it learns from one for the next.
 pub struct SegmentWriter {
     mapping: Arc<Mapping>,
-    codecs: Codecs,
+    codecs: FsstCompressors,
 }
 
 /// The inputs, and what becomes of their docs.
 #[derive(Clone, Copy)]
-struct Plan<'a> {
+struct MergeContext<'a> {
     mapping: &'a Mapping,
-    codecs: &'a Codecs,
-    inputs: &'a [Reader<'a>],
-    order: &'a Order,
+    codecs: &'a FsstCompressors,
+    inputs: &'a [PartReader<'a>],
+    order: &'a DocOrder,
 }
 
 /// [Writes](SegmentWriter::write) a segment by itself, and [makes its tables](Segment::make_tables).
@@ -66,7 +66,7 @@ pub fn write(
 impl SegmentWriter {
     /// One that has learnt nothing yet.
     pub fn new(mapping: Arc<Mapping>) -> Self {
-        SegmentWriter { mapping, codecs: Codecs::default() }
+        SegmentWriter { mapping, codecs: FsstCompressors::default() }
     }
 
     /// Writes one segment with the docs that `keep(input number, doc)` accepts, in the order of the
@@ -86,47 +86,48 @@ impl SegmentWriter {
             || inputs.iter().filter_map(Part::segment).try_for_each(Segment::verify);
         verify_inputs()?;
         let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
-        let order = Order::new(mapping, &inputs, keep);
+        let order = DocOrder::new(mapping, &inputs, keep);
         // Truncating an older file would pull it from under whoever has it mapped.
         let _ = fs::remove_file(path);
-        let segment = (Plan { mapping, codecs, inputs: &inputs, order: &order }.write(path))
-            .map_err(SegmentError::io(path))
-            .and_then(|()| verify_inputs())
-            .and_then(|()| Segment::open(path, mapping.clone()))
-            .inspect_err(|_| drop(fs::remove_file(path)))?;
+        let segment = (MergeContext { mapping, codecs, inputs: &inputs, order: &order }
+            .write(path))
+        .map_err(SegmentError::io(path))
+        .and_then(|()| verify_inputs())
+        .and_then(|()| Segment::open(path, mapping.clone()))
+        .inspect_err(|_| drop(fs::remove_file(path)))?;
         Ok((segment, order.map))
     }
 }
 
-impl<'a> Plan<'a> {
+impl<'a> MergeContext<'a> {
     fn write(self, path: &Path) -> io::Result<()> {
-        let mut sink = Sink::new(File::create_new(path)?, self.order);
-        let fields = self.mapping.iter().map(|(field, _)| self.field(&mut sink, field));
-        let layout = Layout {
+        let mut out = SegmentFileWriter::new(File::create_new(path)?, self.order);
+        let fields = self.mapping.iter().map(|(field, _)| self.field(&mut out, field));
+        let layout = SegmentLayout {
             mapping: self.mapping.clone(),
             docs: self.order.docs as u32,
             fields: fields.collect::<io::Result<_>>()?,
-            keys: self.keys(&mut sink)?,
-            key_table: self.key_table(&mut sink)?,
-            lanes: sink.finish_lanes()?,
+            keys: self.keys(&mut out)?,
+            key_table: self.key_table(&mut out)?,
+            int_arrays: out.finish_columns()?,
         };
-        sink.finish(&layout)
+        out.finish(&layout)
     }
 
-    fn field(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<FieldLayout> {
+    fn field(self, out: &mut SegmentFileWriter<'a>, field: FieldId) -> io::Result<FieldLayout> {
         Ok(match self.mapping.field(field).kind {
             FieldType::Text => FieldLayout::Text {
-                terms: self.terms(sink, field)?.0,
-                stored: self.mapping.source.then(|| self.stored(sink, field)).transpose()?,
+                terms: self.terms(out, field)?.0,
+                stored: self.mapping.source.then(|| self.stored(out, field)).transpose()?,
             },
             FieldType::Keyword { array: false } => {
-                let (terms, ordinals) = self.terms(sink, field)?;
-                let (codes, bases, zones) = self.keyword(sink, field, ordinals)?;
+                let (terms, ordinals) = self.terms(out, field)?;
+                let (codes, bases, zones) = self.keyword(out, field, ordinals)?;
                 FieldLayout::Keyword { terms, codes, bases, spans: None, zones }
             }
             FieldType::Keyword { array: true } => {
-                let (terms, ordinals) = self.terms(sink, field)?;
-                let (codes, spans, zones) = self.arrays(sink, field, &ordinals)?;
+                let (terms, ordinals) = self.terms(out, field)?;
+                let (codes, spans, zones) = self.arrays(out, field, &ordinals)?;
                 FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans), zones }
             }
             FieldType::Long
@@ -134,12 +135,12 @@ impl<'a> Plan<'a> {
             | FieldType::Double
             | FieldType::ScaledFloat { .. }
             | FieldType::Boolean
-            | FieldType::Date => self.numbers(sink, field)?,
+            | FieldType::Date => self.numbers(out, field)?,
         })
     }
 
     /// Opens something in every input.
-    fn each<T>(self, open: impl Fn(&'a Reader<'a>) -> T) -> Vec<T> {
+    fn each<T>(self, open: impl Fn(&'a PartReader<'a>) -> T) -> Vec<T> {
         self.inputs.iter().map(open).collect()
     }
 }

@@ -12,9 +12,9 @@ use fsst::Compressor;
 use parking_lot::Mutex;
 use snapdex_schema::FieldId;
 
-use super::Plan;
-use super::sink::Sink;
-use crate::column::{Stored, Symbol};
+use super::MergeContext;
+use super::file_writer::SegmentFileWriter;
+use crate::column::{FsstSymbol, StoredText};
 use crate::ids::Doc;
 use crate::segment::layout::StoredLayout;
 
@@ -23,25 +23,29 @@ const SAMPLE_DOCS: usize = 4096;
 const SAMPLE_TEXT_BYTES: usize = 1024;
 
 /// With less of a sample than this, learning is not worth its time.
-const LEAST_SAMPLE_BYTES: usize = 32 << 10;
+const MIN_SAMPLE_BYTES: usize = 32 << 10;
 
 /// A segment with fewer docs takes the table in use on trust.
 const TRIAL_DOCS: usize = 1 << 15;
 
 /// A new table must save one part in this many to replace it.
-const LEAST_SAVING: usize = 64;
+const MIN_SAVING_DIVISOR: usize = 64;
 
 /// The table in use for each field.
 #[derive(Default)]
-pub(super) struct Codecs(Mutex<HashMap<FieldId, Arc<Compressor>>>);
+pub(super) struct FsstCompressors(Mutex<HashMap<FieldId, Arc<Compressor>>>);
 
-impl<'a> Plan<'a> {
-    pub(super) fn stored(self, sink: &mut Sink<'a>, field: FieldId) -> io::Result<StoredLayout> {
+impl<'a> MergeContext<'a> {
+    pub(super) fn stored(
+        self,
+        out: &mut SegmentFileWriter<'a>,
+        field: FieldId,
+    ) -> io::Result<StoredLayout> {
         let columns = self.each(|part| part.stored(field));
         let compressor = self.compressor(field, &columns);
-        let symbols = compressor.as_deref().map(Symbol::table_of).unwrap_or_default();
+        let symbols = compressor.as_deref().map(FsstSymbol::table_of).unwrap_or_default();
         let is_ready: Vec<bool> = columns.iter().map(|stored| stored.symbols == symbols).collect();
-        let mut texts = sink.strings();
+        let mut texts = out.strings();
         let mut buffer = Vec::new();
         for (input, doc) in self.order.windows().flat_map(|window| window.origins()) {
             let stored = &columns[input];
@@ -55,13 +59,13 @@ impl<'a> Plan<'a> {
     }
 
     /// A compressor for the texts, unless there are too few to learn from or it is of no use.
-    fn compressor(self, field: FieldId, columns: &[Stored]) -> Option<Arc<Compressor>> {
+    fn compressor(self, field: FieldId, columns: &[StoredText]) -> Option<Arc<Compressor>> {
         let known = self.codecs.0.lock().get(&field).cloned();
         if known.is_some() && self.order.docs < TRIAL_DOCS {
             return known;
         }
         let sample = self.sample(columns);
-        if sample.iter().map(Vec::len).sum::<usize>() < LEAST_SAMPLE_BYTES {
+        if sample.iter().map(Vec::len).sum::<usize>() < MIN_SAMPLE_BYTES {
             return known;
         }
         let half = |first| sample.iter().skip(first).step_by(2).map(Vec::as_slice);
@@ -73,13 +77,13 @@ impl<'a> Plan<'a> {
             self.codecs.0.lock().remove(&field);
             return None;
         }
-        let best = known.filter(|known| bytes(known) <= new_bytes + new_bytes / LEAST_SAVING);
+        let best = known.filter(|known| bytes(known) <= new_bytes + new_bytes / MIN_SAVING_DIVISOR);
         let best = best.unwrap_or_else(|| Arc::new(new));
         self.codecs.0.lock().insert(field, best.clone());
         Some(best)
     }
 
-    fn sample(self, columns: &[Stored]) -> Vec<Vec<u8>> {
+    fn sample(self, columns: &[StoredText]) -> Vec<Vec<u8>> {
         let step = self.order.docs.div_ceil(SAMPLE_DOCS).max(1);
         let mut buffer = Vec::new();
         let docs = self.inputs.iter().enumerate().flat_map(|(input, part)| {

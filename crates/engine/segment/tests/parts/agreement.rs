@@ -105,11 +105,11 @@ fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
 fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
     let mapping = plain_mapping();
     let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
-    let scribe = SegmentWriter::new(mapping.clone());
+    let writer = SegmentWriter::new(mapping.clone());
     let dir = tempfile::tempdir().unwrap();
     let row = |id, text: &str| Row { key: Key::Int(id), values: vec![Value::Text(text.repeat(9))] };
-    let write = |scribe: &SegmentWriter, inputs: &[Part]| {
-        Arc::new(scribe.write(&dir.path().join("segment"), inputs, |_, _| true).unwrap().0)
+    let write = |writer: &SegmentWriter, inputs: &[Part]| {
+        Arc::new(writer.write(&dir.path().join("segment"), inputs, |_, _| true).unwrap().0)
     };
     let mut sealed = Vec::new();
     let mut rows = Vec::new();
@@ -119,11 +119,11 @@ fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
         let first = rows.len();
         rows.extend(ids.map(|id| row(id, text)));
         let tail = [tail_of(&mapping, &rows[first..])];
-        let kept = write(&scribe, &tail);
+        let kept = write(&writer, &tail);
         let afresh = write(&SegmentWriter::new(mapping.clone()), &tail);
         assert!(kept.size_bytes() <= afresh.size_bytes() * 11 / 10);
         sealed.push(Part::Segment(kept));
-        let merged = Part::Segment(write(&scribe, &sealed));
+        let merged = Part::Segment(write(&writer, &sealed));
         assert!((0..).zip(&rows).all(|(doc, row)| merged.row(Doc(doc)) == *row));
     }
 }

@@ -6,7 +6,8 @@ use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value, analysis};
 use snapdex_segment::{
-    Bands, Doc, Lengths, Numbers, Ordinal, Part, Postings, Reader, Terms, double_to_number,
+    Doc, LengthColumn, NumericColumn, Ordinal, Part, PartReader, Postings, RangePostings,
+    TermDictionary, double_to_number,
 };
 
 use crate::rows::edges;
@@ -101,7 +102,7 @@ fn check_rows(part: &Part, rows: &[Row]) {
     }
 }
 
-fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Value]) {
+fn check_numbers(numbers: NumericColumn<'_>, bands: Option<RangePostings<'_>>, values: &[&Value]) {
     let docs = docs(values.len());
     let mut gathered = Vec::new();
     let expected: Vec<_> = values.iter().map(|value| number(value)).collect();
@@ -114,11 +115,11 @@ fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Valu
         };
         assert!(!numbers.is_narrow() || i128::from(gathered[doc.index()]) == expected);
         assert!(numbers.bounds().contains(&expected));
-        assert!(numbers.zone_bounds(doc.0 / Numbers::ZONE_DOCS).contains(&expected));
+        assert!(numbers.zone_bounds(doc.0 / NumericColumn::ZONE_DOCS).contains(&expected));
     }
     let is_narrow = expected.iter().flatten().all(|&number| i64::try_from(number).is_ok());
     assert_eq!(numbers.is_narrow(), is_narrow);
-    for (block, expected) in (0..).zip(expected.chunks(Numbers::ZONE_DOCS as usize)) {
+    for (block, expected) in (0..).zip(expected.chunks(NumericColumn::ZONE_DOCS as usize)) {
         match (expected.iter().flatten().min(), expected.iter().flatten().max()) {
             (Some(&least), Some(&most)) => {
                 assert!(!is_narrow || numbers.zone_bounds(block) == (least..=most));
@@ -156,7 +157,7 @@ fn check_numbers(numbers: Numbers<'_>, bands: Option<Bands<'_>>, values: &[&Valu
     }
 }
 
-fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
+fn check_keywords(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
     let keywords = reader.keywords(field);
     let terms = reader.terms(field);
     let docs = docs(values.len());
@@ -179,7 +180,7 @@ fn check_keywords(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: 
     }
 }
 
-fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
+fn check_terms(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
     let terms = reader.terms(field);
     let lengths = reader.lengths(field);
     let mut lists = BTreeMap::<String, List>::new();
@@ -200,7 +201,7 @@ fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&
         assert_eq!(terms.doc_count(ordinal) as usize, list.len());
         assert_eq!(terms.find(&format!("{term}~")), None);
         check_blocks(terms.postings(ordinal), list, lengths);
-        assert_eq!(Terms::find_all(&[(terms, "~"), (terms, term)])[1], Some(ordinal));
+        assert_eq!(TermDictionary::find_all(&[(terms, "~"), (terms, term)])[1], Some(ordinal));
         for stride in [1, 7, 300, 2500] {
             check_seeks(terms.postings(ordinal), list, stride);
         }
@@ -208,7 +209,7 @@ fn check_terms(reader: &Reader<'_>, field: FieldId, kind: FieldType, values: &[&
     check_enumeration(terms, &lists.keys().map(String::as_str).collect::<Vec<_>>());
 }
 
-fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: Lengths<'_>) {
+fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: LengthColumn<'_>) {
     let best = postings.best();
     let mut found = Vec::new();
     while postings.next_block() {
@@ -273,7 +274,7 @@ fn check_seeks(mut postings: Postings<'_>, list: &List, stride: u32) {
     assert_eq!((postings.seek(target), postings.seek(target)), (None, None));
 }
 
-fn check_enumeration(terms: Terms<'_>, all: &[&str]) {
+fn check_enumeration(terms: TermDictionary<'_>, all: &[&str]) {
     let agrees = |mut found: Vec<_>, wanted: &dyn Fn(&str) -> bool| {
         found.sort();
         assert_eq!(found, Vec::from_iter(all.iter().copied().filter(|term| wanted(term))));

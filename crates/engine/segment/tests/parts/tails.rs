@@ -6,7 +6,7 @@ use std::thread;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use snapdex_schema::{FieldId, FieldType, Row};
-use snapdex_segment::{Doc, Numbers, Part, Tail, View};
+use snapdex_segment::{Doc, NumericColumn, Part, Tail, View};
 
 use crate::model::check;
 use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
@@ -35,7 +35,8 @@ fn summary(part: &Part, field: FieldId) -> String {
         return format!("{} terms", reader.terms(field).len());
     }
     let numbers = reader.numbers(field);
-    let zones = (0..part.len().div_ceil(Numbers::ZONE_DOCS)).map(|zone| numbers.zone_bounds(zone));
+    let zones =
+        (0..part.len().div_ceil(NumericColumn::ZONE_DOCS)).map(|zone| numbers.zone_bounds(zone));
     format!(
         "{:?}",
         (numbers.is_full(), numbers.is_narrow(), numbers.bounds(), Vec::from_iter(zones))

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How a [`Lane`](super::Lane)'s integers are coded, and where in each record they lie.
+/// How a [`PackedInts`](super::PackedInts)'s integers are coded, and where in each record they lie.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Coding {
+pub(crate) struct IntEncoding {
     /// Over 57 this must be 64, at the start of a byte, or a code could span nine bytes.
     pub width_bits: u8,
     pub stride_bits: u16,
@@ -13,10 +13,10 @@ pub(crate) struct Coding {
     pub step: i64,
 }
 
-impl Coding {
+impl IntEncoding {
     /// Plain codes, end to end.
     pub const fn packed(width_bits: u8) -> Self {
-        Coding { width_bits, stride_bits: width_bits as u16, offset_bits: 0, base: 0, step: 1 }
+        IntEncoding { width_bits, stride_bits: width_bits as u16, offset_bits: 0, base: 0, step: 1 }
     }
 
     /// The narrowest coding for `values`. The step is what makes dates in whole seconds, and prices
@@ -34,8 +34,8 @@ impl Coding {
         });
         let step = step.max(1);
         let width_bits = width_of(most.abs_diff(least) / step);
-        let packed = Coding::packed(if width_bits > 57 { 64 } else { width_bits });
-        Coding { base: least, step: step as i64, ..packed }
+        let packed = IntEncoding::packed(if width_bits > 57 { 64 } else { width_bits });
+        IntEncoding { base: least, step: step as i64, ..packed }
     }
 
     #[inline]

@@ -16,14 +16,14 @@
 
 use std::ops::RangeInclusive;
 
-use super::gaps::{
-    BLOCK_DOCS, Gaps, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
+use super::doc_gaps::{
+    BLOCK_DOCS, DocGapEncoding, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
 use super::impact::{BlockMax, Impact, Norms};
 use super::occurrence::{Occurrence, by_doc};
-use super::postings::Piece;
-use crate::bitmap::spell_range;
-use crate::column::{BitWriter, Lane, partition_point};
+use super::postings::PostingsChunk;
+use crate::bitmap::decode_bitmap_range;
+use crate::column::{BitWriter, PackedInts, partition_point};
 use crate::ids::Doc;
 use crate::simd::prefetch;
 
@@ -37,13 +37,13 @@ const HAS_BITMAP: u8 = 2;
 /// A list gets a bitmap if that takes at most this many times the bytes that its docs take in blocks.
 const MAX_BITMAP_GROWTH: usize = 2;
 /// A list's bitmap is visited this many words at a time.
-const PIECE_WORDS: usize = 512;
+const WORDS_PER_CHUNK: usize = 512;
 /// How far ahead of a reader a block is asked for.
 const BLOCKS_AHEAD: usize = 6;
 
 /// Encodes lists, and keeps its buffers from one to the next.
 #[derive(Default)]
-pub(crate) struct ListWriter {
+pub(crate) struct PostingsWriter {
     /// How many docs of the list have been written.
     len: usize,
     head: BitWriter,
@@ -59,10 +59,10 @@ pub(crate) struct ListWriter {
     least_penalty: u16,
 }
 
-impl ListWriter {
+impl PostingsWriter {
     /// Given each doc's length, it writes impacts too.
     pub fn new(norms: Option<Norms>) -> Self {
-        ListWriter { norms, ..ListWriter::default() }
+        PostingsWriter { norms, ..PostingsWriter::default() }
     }
 
     /// Takes whole blocks from the front of the list's next `occurrences`, which are in order and
@@ -102,12 +102,12 @@ impl ListWriter {
     fn move_docs_to_bitmap(&mut self, words: usize) {
         let mut old_table = std::mem::take(&mut self.table);
         let mut old_blocks = std::mem::take(&mut self.blocks);
-        let mut old = ListReader {
+        let mut old = PostingsReader {
             len: self.len as u32,
             table: old_table.finish(),
             entry_bytes: ENTRY_BYTES + if self.norms.is_some() { Impact::BYTES } else { 0 },
             blocks: old_blocks.finish(),
-            ..ListReader::new(&[])
+            ..PostingsReader::new(&[])
         };
         let mut bitmap = vec![0; 8 * words];
         let mut docs = [0; BLOCK_DOCS];
@@ -116,7 +116,7 @@ impl ListWriter {
             let len = old.read_block(&mut docs);
             docs[..len].iter().for_each(|&doc| bitmap[doc as usize / 8] |= 1 << (doc % 8));
             let frequencies_start = old.blocks.len() - old.repeats.0.len();
-            let widths = Widths { gaps: Gaps::Even { bits: 0 }, ..widths };
+            let widths = BlockBitWidths { gaps: DocGapEncoding::Even { bits: 0 }, ..widths };
             self.blocks.push(widths.to_header().into(), 16);
             self.blocks.push_bytes(&old.blocks[frequencies_start..old.end(block)]);
             self.table.push(old.last_doc(block).into(), LAST_DOC_BITS);
@@ -170,8 +170,8 @@ impl ListWriter {
         }
         assert!(u32::try_from(taken).is_ok(), "a reader numbers a block's positions in 32 bits");
         let positions = all[..taken].iter().map(|occurrence| occurrence.position);
-        let widths = Widths {
-            gaps: Gaps::choose(&self.docs, after),
+        let widths = BlockBitWidths {
+            gaps: DocGapEncoding::choose(&self.docs, after),
             repeat: widest(self.repeats.iter().copied()),
             position: widest(positions.clone()),
         };
@@ -205,27 +205,27 @@ fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
 }
 
 #[derive(Clone, Copy)]
-struct Widths {
-    gaps: Gaps,
+struct BlockBitWidths {
+    gaps: DocGapEncoding,
     repeat: u8,
     position: u8,
 }
 
-impl Widths {
+impl BlockBitWidths {
     /// No text has 2³¹ words, so five bits will do for the last two.
     fn to_header(self) -> u16 {
         u16::from(self.gaps.code()) | u16::from(self.repeat) << 6 | u16::from(self.position) << 11
     }
 
     fn from_header(header: u16) -> Self {
-        let gaps = Gaps::from_code(header as u8 & 63);
-        Widths { gaps, repeat: (header >> 6) as u8 & 31, position: (header >> 11) as u8 }
+        let gaps = DocGapEncoding::from_code(header as u8 & 63);
+        BlockBitWidths { gaps, repeat: (header >> 6) as u8 & 31, position: (header >> 11) as u8 }
     }
 }
 
 /// A list, and how far it has been read.
 #[derive(Clone)]
-pub(super) struct ListReader<'a> {
+pub(super) struct PostingsReader<'a> {
     pub len: u32,
     table: &'a [u8],
     /// The size of an entry of the table, or 0 if there is no table.
@@ -239,15 +239,15 @@ pub(super) struct ListReader<'a> {
     next: usize,
     /// Of the block that was read last, with their width.
     repeats: (&'a [u8], u8),
-    pub positions: Lane<'a>,
+    pub positions: PackedInts<'a>,
 }
 
-impl<'a> ListReader<'a> {
+impl<'a> PostingsReader<'a> {
     /// `bytes` may go on beyond the list.
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         let (len, rest) = split_varint(bytes);
-        let mut list = ListReader {
+        let mut list = PostingsReader {
             len,
             table: &[],
             entry_bytes: 0,
@@ -257,7 +257,7 @@ impl<'a> ListReader<'a> {
             mean_length: 1.0,
             next: 0,
             repeats: (&[], 0),
-            positions: Lane::default(),
+            positions: PackedInts::default(),
         };
         let Some((&flags, mut rest)) = rest.split_first().filter(|_| len as usize > BLOCK_DOCS)
         else {
@@ -294,7 +294,7 @@ impl<'a> ListReader<'a> {
     }
 
     pub fn restart(&self) -> Self {
-        ListReader { next: 0, ..self.clone() }
+        PostingsReader { next: 0, ..self.clone() }
     }
 
     /// How many blocks the table lists.
@@ -373,12 +373,12 @@ impl<'a> ListReader<'a> {
 
     /// The next block's widths, the rest of its bytes, and the doc before it.
     #[inline]
-    fn next_block(&self) -> Option<(Widths, &'a [u8], Option<u32>)> {
+    fn next_block(&self) -> Option<(BlockBitWidths, &'a [u8], Option<u32>)> {
         (self.next * BLOCK_DOCS < self.len as usize).then_some(())?;
         let before = self.next.checked_sub(1);
         let start = before.map_or(0, |block| self.end(block));
         let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
-        let widths = Widths::from_header(u16::from_le_bytes(*header));
+        let widths = BlockBitWidths::from_header(u16::from_le_bytes(*header));
         // Positions lie between the blocks' docs, and the processor does not guess its way past them.
         if self.next + BLOCKS_AHEAD < self.entries() {
             prefetch::<3>(skip(self.blocks, self.end(self.next + BLOCKS_AHEAD - 1)));
@@ -388,39 +388,44 @@ impl<'a> ListReader<'a> {
 
     /// Visits all the docs of the list in these bytes. `docs` is room for a block.
     #[inline(always)]
-    pub fn each_piece_of<E>(
+    pub fn each_chunk_of<E>(
         bytes: &'a [u8],
         docs: &mut [u32; BLOCK_DOCS],
-        mut each: impl FnMut(Piece) -> Result<(), E>,
+        mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         // Most lists are one short block, which is read sooner than a reader is made.
         if let &[len @ 1..0x80, low, high, ref rest @ ..] = bytes {
             let docs = &mut docs[..len.into()];
-            let gaps = Widths::from_header(u16::from_le_bytes([low, high])).gaps;
+            let gaps = BlockBitWidths::from_header(u16::from_le_bytes([low, high])).gaps;
             let is_read = gaps.read(rest, None, docs).is_some();
-            return if is_read { each(Piece::Docs(bytemuck::cast_slice(docs))) } else { Ok(()) };
+            return if is_read {
+                each(PostingsChunk::Docs(bytemuck::cast_slice(docs)))
+            } else {
+                Ok(())
+            };
         }
-        ListReader::new(bytes).each_piece(docs, each)
+        PostingsReader::new(bytes).each_chunk(docs, each)
     }
 
     /// Visits all the docs, in whichever form is at hand. `docs` is room for a block.
     #[inline]
-    pub fn each_piece<E>(
+    pub fn each_chunk<E>(
         &mut self,
         docs: &mut [u32; BLOCK_DOCS],
-        mut each: impl FnMut(Piece) -> Result<(), E>,
+        mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         if !self.bitmap.is_empty() {
-            let firsts = (0..).map(|piece: u32| Doc(64 * PIECE_WORDS as u32 * piece));
-            let mut pieces = self.bitmap.chunks(PIECE_WORDS).zip(firsts);
-            return pieces.try_for_each(|(words, first)| each(Piece::Bits { first, words }));
+            let firsts = (0..).map(|chunk: u32| Doc(64 * WORDS_PER_CHUNK as u32 * chunk));
+            let mut pieces = self.bitmap.chunks(WORDS_PER_CHUNK).zip(firsts);
+            return pieces
+                .try_for_each(|(words, first)| each(PostingsChunk::Bits { first, words }));
         }
         while let Some((widths, bytes, after)) = self.next_block() {
-            if let Gaps::Bitmap = widths.gaps
+            if let DocGapEncoding::Bitmap = widths.gaps
                 && let Some((first, words, _)) = read_bitmap(bytes, after)
             {
                 self.next += 1;
-                each(Piece::Bits { first, words })?;
+                each(PostingsChunk::Bits { first, words })?;
                 continue;
             }
             let len = BLOCK_DOCS.min(self.len as usize - self.next * BLOCK_DOCS);
@@ -428,7 +433,7 @@ impl<'a> ListReader<'a> {
                 break;
             }
             self.next += 1;
-            each(Piece::Docs(bytemuck::cast_slice(&docs[..len])))?;
+            each(PostingsChunk::Docs(bytemuck::cast_slice(&docs[..len])))?;
         }
         Ok(())
     }
@@ -446,7 +451,7 @@ impl<'a> ListReader<'a> {
         let Some(repeats) = repeats else { return 0 };
         self.repeats = (repeats, widths.repeat);
         self.positions =
-            Lane::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);
+            PackedInts::packed(skip(repeats, run_bytes(len, widths.repeat)), widths.position);
         self.next += 1;
         len
     }
@@ -454,12 +459,17 @@ impl<'a> ListReader<'a> {
     /// The same, but it decodes the docs wherever they are.
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let len = self.enter_block(docs);
-        if len == 0 || self.bitmap.is_empty() { len } else { self.spell_block(&mut docs[..len]) }
+        if len == 0 || self.bitmap.is_empty() {
+            len
+        } else {
+            self.decode_bitmap_block(&mut docs[..len])
+        }
     }
 
     /// Decodes the docs of the present block from the bitmap, and returns how many they are.
-    pub fn spell_block(&self, docs: &mut [u32]) -> usize {
-        let is_whole = spell_range(bytemuck::cast_slice_mut(docs), self.bitmap, self.block_range());
+    pub fn decode_bitmap_block(&self, docs: &mut [u32]) -> usize {
+        let is_whole =
+            decode_bitmap_range(bytemuck::cast_slice_mut(docs), self.bitmap, self.block_range());
         if is_whole { docs.len() } else { 0 }
     }
 
@@ -500,49 +510,51 @@ impl<'a> ListReader<'a> {
 }
 
 /// A list as a writer reads it: every occurrence, from the first to the last.
-pub(crate) struct Source<'a>(Unread<'a>);
+pub(crate) struct OccurrenceReader<'a>(RemainingOccurrences<'a>);
 
-enum Unread<'a> {
+enum RemainingOccurrences<'a> {
     Growing(&'a [Occurrence]),
-    Sealed(ListReader<'a>),
+    Sealed(PostingsReader<'a>),
 }
 
 /// Room for a block. Most lists have a doc or two, so it is kept from one to the next.
-pub(crate) struct Decoder {
+pub(crate) struct DecodeBuffers {
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
 }
 
-impl Decoder {
+impl DecodeBuffers {
     pub fn new() -> Self {
-        Decoder { docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
+        DecodeBuffers { docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
     }
 }
 
-impl<'a> Source<'a> {
+impl<'a> OccurrenceReader<'a> {
     pub(super) fn growing(occurrences: &'a [Occurrence]) -> Self {
-        Source(Unread::Growing(occurrences))
+        OccurrenceReader(RemainingOccurrences::Growing(occurrences))
     }
 
-    pub(super) fn sealed(list: ListReader<'a>) -> Self {
-        Source(Unread::Sealed(list))
+    pub(super) fn sealed(list: PostingsReader<'a>) -> Self {
+        OccurrenceReader(RemainingOccurrences::Sealed(list))
     }
 
     /// At least as many as it has docs.
     pub fn len(&self) -> usize {
         match &self.0 {
-            Unread::Growing(occurrences) => occurrences.len(),
-            Unread::Sealed(list) => list.len as usize,
+            RemainingOccurrences::Growing(occurrences) => occurrences.len(),
+            RemainingOccurrences::Sealed(list) => list.len as usize,
         }
     }
 
     /// Appends a segment's next block, or the whole of a tail's list. False at the end.
     #[inline]
-    pub fn read_more(&mut self, decoder: &mut Decoder, into: &mut Vec<Occurrence>) -> bool {
+    pub fn read_more(&mut self, decoder: &mut DecodeBuffers, into: &mut Vec<Occurrence>) -> bool {
         let list = match &mut self.0 {
-            Unread::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => list,
-            Unread::Sealed(_) => return false,
-            Unread::Growing(occurrences) => {
+            RemainingOccurrences::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => {
+                list
+            }
+            RemainingOccurrences::Sealed(_) => return false,
+            RemainingOccurrences::Growing(occurrences) => {
                 into.extend_from_slice(occurrences);
                 return !std::mem::take(occurrences).is_empty();
             }

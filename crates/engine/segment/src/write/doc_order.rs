@@ -10,11 +10,11 @@ use std::collections::binary_heap::PeekMut;
 
 use snapdex_schema::{FieldType, IndexSort, Mapping};
 
-use super::union::Union;
-use crate::column::{KeyRef, Keys, Keywords, Numbers};
+use super::term_merger::TermMerger;
+use crate::column::{KeyColumn, KeyRef, KeywordColumn, NumericColumn};
 use crate::ids::Doc;
-use crate::reader::Reader;
-use crate::terms::{Occurrence, Terms};
+use crate::reader::PartReader;
+use crate::terms::{Occurrence, TermDictionary};
 
 /// Where each doc of a [`write`](crate::write())'s inputs went.
 #[derive(Debug)]
@@ -23,7 +23,7 @@ pub struct DocMap(pub(super) Vec<Vec<Doc>>);
 pub(super) const DROPPED: Doc = Doc(u32::MAX);
 
 /// The kept docs by the mapping's sort, then by key, and then as the inputs have them.
-pub(super) struct Order {
+pub(super) struct DocOrder {
     pub docs: usize,
     pub map: DocMap,
     /// For each input whose own order is another, its kept docs in the new one.
@@ -57,15 +57,15 @@ impl DocMap {
     }
 }
 
-impl Order {
+impl DocOrder {
     pub fn new<'a>(
         mapping: &Mapping,
-        inputs: &'a [Reader<'a>],
+        inputs: &'a [PartReader<'a>],
         keep: impl Fn(usize, Doc) -> bool,
     ) -> Self {
-        let ranking = &Ranking {
-            sorts: mapping.sort.iter().map(|&sort| Sort::new(mapping, inputs, sort)).collect(),
-            keys: inputs.iter().map(Reader::keys).collect(),
+        let ranking = &IndexSortComparator {
+            sorts: mapping.sort.iter().map(|&sort| SortField::new(mapping, inputs, sort)).collect(),
+            keys: inputs.iter().map(PartReader::keys).collect(),
         };
         let keep = &keep;
         let kept =
@@ -93,7 +93,7 @@ impl Order {
         let mut heads = BinaryHeap::from_iter((0..inputs.len()).filter_map(&mut next));
         let mut docs = 0;
         while let Some(mut head) = heads.peek_mut() {
-            let Ranked { input, doc, .. } = head.0;
+            let SortableDoc { input, doc, .. } = head.0;
             map[input as usize][doc.index()] = Doc(docs as u32);
             docs += 1;
             match next(input as usize) {
@@ -101,40 +101,40 @@ impl Order {
                 None => drop(PeekMut::pop(head)),
             }
         }
-        Order { docs, map: DocMap(map), sorted }
+        DocOrder { docs, map: DocMap(map), sorted }
     }
 }
 
 /// What decides the order, in every input.
-struct Ranking<'a> {
-    sorts: Vec<Sort<'a>>,
-    keys: Vec<Keys<'a>>,
+struct IndexSortComparator<'a> {
+    sorts: Vec<SortField<'a>>,
+    keys: Vec<KeyColumn<'a>>,
 }
 
 /// A doc of one of the inputs, which orders as the new segment does.
 #[derive(Clone, Copy)]
-struct Ranked<'a> {
+struct SortableDoc<'a> {
     prefix: i128,
     input: u32,
     doc: Doc,
-    ranking: &'a Ranking<'a>,
+    ranking: &'a IndexSortComparator<'a>,
 }
 
-impl Ranking<'_> {
+impl IndexSortComparator<'_> {
     #[inline]
-    fn of(&self, input: usize, doc: Doc) -> Ranked<'_> {
+    fn of(&self, input: usize, doc: Doc) -> SortableDoc<'_> {
         let word = |place: usize| match self.sorts.get(place) {
             Some(sort) => sort.word(input, doc),
             None if place > self.sorts.len() => 0,
             None => match self.keys[input].get(doc) {
                 KeyRef::Int(key) => key,
-                KeyRef::Text(key) => Terms::guide_entry(key),
+                KeyRef::Text(key) => TermDictionary::sparse_index_entry(key),
             },
         };
         // Several values share each extreme, so what comes after one of those decides nothing.
         let first = word(0);
         let second = if first == i64::MIN || first == i64::MAX { 0 } else { word(1) };
-        Ranked {
+        SortableDoc {
             prefix: (i128::from(first) << 64) + i128::from((second ^ i64::MIN) as u64),
             input: input as u32,
             doc,
@@ -143,69 +143,73 @@ impl Ranking<'_> {
     }
 }
 
-impl Ranked<'_> {
+impl SortableDoc<'_> {
     #[cold]
     fn break_tie(&self, other: &Self) -> Ordering {
-        let Ranking { sorts, keys } = self.ranking;
+        let IndexSortComparator { sorts, keys } = self.ranking;
         let [a, b] = [self, other].map(|ranked| (ranked.input as usize, ranked.doc));
         let by_fields = sorts.iter().map(|sort| sort.compare(a, b)).find(|order| order.is_ne());
         by_fields.unwrap_or_else(|| (keys[a.0].get(a.1), a).cmp(&(keys[b.0].get(b.1), b)))
     }
 }
 
-impl Ord for Ranked<'_> {
+impl Ord for SortableDoc<'_> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.prefix.cmp(&other.prefix).then_with(|| self.break_tie(other))
     }
 }
 
-impl PartialOrd for Ranked<'_> {
+impl PartialOrd for SortableDoc<'_> {
     #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for Ranked<'_> {
+impl PartialEq for SortableDoc<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl Eq for Ranked<'_> {}
+impl Eq for SortableDoc<'_> {}
 
-struct Sort<'a> {
+struct SortField<'a> {
     descending: bool,
-    columns: Vec<Column<'a>>,
+    columns: Vec<SortColumn<'a>>,
 }
 
-enum Column<'a> {
-    Numbers(Numbers<'a>),
+enum SortColumn<'a> {
+    Numbers(NumericColumn<'a>),
     /// With each ordinal's rank among the terms of all inputs.
-    Keywords(Keywords<'a>, Vec<u32>),
+    Keywords(KeywordColumn<'a>, Vec<u32>),
 }
 
-impl<'a> Sort<'a> {
-    fn new(mapping: &Mapping, inputs: &'a [Reader<'a>], sort: IndexSort) -> Self {
+impl<'a> SortField<'a> {
+    fn new(mapping: &Mapping, inputs: &'a [PartReader<'a>], sort: IndexSort) -> Self {
         let IndexSort { field, descending } = sort;
         let columns = if let FieldType::Keyword { .. } = mapping.field(field).kind {
-            let ranks = Union::new(inputs.iter().map(|part| part.terms(field)).collect()).ranks();
-            let column =
-                |(part, ranks): (&'a Reader, _)| Column::Keywords(part.keywords(field), ranks);
+            let ranks =
+                TermMerger::new(inputs.iter().map(|part| part.terms(field)).collect()).ranks();
+            let column = |(part, ranks): (&'a PartReader, _)| {
+                SortColumn::Keywords(part.keywords(field), ranks)
+            };
             inputs.iter().zip(ranks).map(column).collect()
         } else {
-            inputs.iter().map(|part| Column::Numbers(part.numbers(field))).collect()
+            inputs.iter().map(|part| SortColumn::Numbers(part.numbers(field))).collect()
         };
-        Sort { descending, columns }
+        SortField { descending, columns }
     }
 
     /// A number that orders as the doc's value is to, or `None` for NULL.
     #[inline]
     fn value(&self, input: usize, doc: Doc) -> Option<i128> {
         let value = match &self.columns[input] {
-            Column::Numbers(numbers) => numbers.get(doc)?,
-            Column::Keywords(keywords, ranks) => (*ranks.get(keywords.first(doc)?.index())?).into(),
+            SortColumn::Numbers(numbers) => numbers.get(doc)?,
+            SortColumn::Keywords(keywords, ranks) => {
+                (*ranks.get(keywords.first(doc)?.index())?).into()
+            }
         };
         Some(if self.descending { !value } else { value })
     }

@@ -15,13 +15,13 @@ const EMPTY: u64 = 0;
 
 /// Numbers by hash. Clones share their slots, and only the tail's newest state may add to them.
 #[derive(Clone, Default)]
-pub(super) struct Table {
+pub(super) struct AtomicHashTable {
     /// None, or a power of two, of which at most half are used.
     slots: Option<Arc<[AtomicU64]>>,
     len: usize,
 }
 
-impl Table {
+impl AtomicHashTable {
     /// The number with this hash that `is_it` accepts, which may have been added after this clone was made.
     #[inline]
     pub fn find(&self, hash: u32, is_it: impl FnMut(u32) -> bool) -> Option<u32> {
@@ -41,7 +41,7 @@ impl Table {
 
     /// Brings the first slot for a hash into the cache.
     #[inline]
-    pub fn warm(&self, hash: u32) {
+    pub fn prefetch(&self, hash: u32) {
         let slots = self.slots();
         let slot = slots.get(hash as usize & slots.len().wrapping_sub(1));
         std::hint::black_box(slot.map(|slot| slot.load(Relaxed)));

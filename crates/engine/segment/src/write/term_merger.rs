@@ -5,16 +5,16 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use crate::ids::Ordinal;
-use crate::terms::Terms;
+use crate::terms::TermDictionary;
 
 /// A term as one input has it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Holder {
+pub(super) struct InputTerm {
     input: u32,
     pub ordinal: Ordinal,
 }
 
-impl Holder {
+impl InputTerm {
     #[inline]
     pub fn input(self) -> usize {
         self.input as usize
@@ -22,40 +22,40 @@ impl Holder {
 }
 
 /// A term as its first eight bytes, their number, and any others, which seldom need to be compared.
-type Spelling<'a> = (i64, u8, Option<&'a [u8]>);
+type TermSortKey<'a> = (i64, u8, Option<&'a [u8]>);
 
 /// An input's next term.
-type Head<'a> = Reverse<(Spelling<'a>, Holder)>;
+type TermHeapEntry<'a> = Reverse<(TermSortKey<'a>, InputTerm)>;
 
-pub(super) struct Union<'a> {
-    terms: Vec<Terms<'a>>,
+pub(super) struct TermMerger<'a> {
+    terms: Vec<TermDictionary<'a>>,
     /// For each input, the ordinals yet to come.
     queues: Vec<Box<dyn Iterator<Item = Ordinal> + 'a>>,
-    heads: BinaryHeap<Head<'a>>,
+    heads: BinaryHeap<TermHeapEntry<'a>>,
 }
 
-impl<'a> Union<'a> {
-    pub fn new(terms: Vec<Terms<'a>>) -> Self {
+impl<'a> TermMerger<'a> {
+    pub fn new(terms: Vec<TermDictionary<'a>>) -> Self {
         let mut queues: Vec<_> = terms.iter().map(in_byte_order).collect();
         let firsts = queues
             .iter_mut()
             .zip(0..)
-            .filter_map(|(queue, input)| Some(Holder { input, ordinal: queue.next()? }));
-        let heads = firsts.map(|holder| head_of(&terms, holder)).collect();
-        Union { terms, queues, heads }
+            .filter_map(|(queue, input)| Some(InputTerm { input, ordinal: queue.next()? }));
+        let heads = firsts.map(|input_term| head_of(&terms, input_term)).collect();
+        TermMerger { terms, queues, heads }
     }
 
-    /// Replaces `holders` with the inputs that have the next term, in order. False at the end.
-    pub fn next(&mut self, holders: &mut Vec<Holder>) -> bool {
+    /// Replaces `input_terms` with the inputs that have the next term, in order. False at the end.
+    pub fn next(&mut self, input_terms: &mut Vec<InputTerm>) -> bool {
         let Some(&Reverse((term, _))) = self.heads.peek() else { return false };
-        holders.clear();
+        input_terms.clear();
         while let Some(mut head) = self.heads.peek_mut()
-            && (holders.is_empty() || head.0.0 == term)
+            && (input_terms.is_empty() || head.0.0 == term)
         {
-            let holder = head.0.1;
-            holders.push(holder);
-            match self.queues[holder.input()].next() {
-                Some(ordinal) => *head = head_of(&self.terms, Holder { ordinal, ..holder }),
+            let input_term = head.0.1;
+            input_terms.push(input_term);
+            match self.queues[input_term.input()].next() {
+                Some(ordinal) => *head = head_of(&self.terms, InputTerm { ordinal, ..input_term }),
                 None => drop(PeekMut::pop(head)),
             }
         }
@@ -65,29 +65,32 @@ impl<'a> Union<'a> {
     /// For each input, where each of its ordinals comes in the union.
     pub fn ranks(mut self) -> Vec<Vec<u32>> {
         let mut ranks: Vec<_> = self.terms.iter().map(|all| vec![0; all.len() as usize]).collect();
-        let mut holders = Vec::new();
+        let mut input_terms = Vec::new();
         let mut rank = 0;
-        while self.next(&mut holders) {
-            holders.iter().for_each(|holder| ranks[holder.input()][holder.ordinal.index()] = rank);
+        while self.next(&mut input_terms) {
+            input_terms.iter().for_each(|input_term| {
+                ranks[input_term.input()][input_term.ordinal.index()] = rank
+            });
             rank += 1;
         }
         ranks
     }
 }
 
-fn head_of<'a>(terms: &[Terms<'a>], holder: Holder) -> Head<'a> {
-    let term = terms[holder.input()].bytes(holder.ordinal);
+fn head_of<'a>(terms: &[TermDictionary<'a>], input_term: InputTerm) -> TermHeapEntry<'a> {
+    let term = terms[input_term.input()].bytes(input_term.ordinal);
     let rest = term.get(8..).filter(|rest| !rest.is_empty());
-    Reverse(((Terms::guide_entry(term), term.len().min(8) as u8, rest), holder))
+    Reverse(((TermDictionary::sparse_index_entry(term), term.len().min(8) as u8, rest), input_term))
 }
 
-fn in_byte_order<'a>(&terms: &Terms<'a>) -> Box<dyn Iterator<Item = Ordinal> + 'a> {
+fn in_byte_order<'a>(&terms: &TermDictionary<'a>) -> Box<dyn Iterator<Item = Ordinal> + 'a> {
     let ordinals = (0..terms.len()).map(Ordinal);
     if terms.is_sorted() {
         return Box::new(ordinals);
     }
-    let mut sorted: Vec<_> =
-        ordinals.map(|ordinal| (Terms::guide_entry(terms.bytes(ordinal)), ordinal)).collect();
+    let mut sorted: Vec<_> = ordinals
+        .map(|ordinal| (TermDictionary::sparse_index_entry(terms.bytes(ordinal)), ordinal))
+        .collect();
     sorted.sort_unstable_by(|a, b| {
         a.0.cmp(&b.0).then_with(|| terms.bytes(a.1).cmp(terms.bytes(b.1)))
     });
@@ -96,7 +99,7 @@ fn in_byte_order<'a>(&terms: &Terms<'a>) -> Box<dyn Iterator<Item = Ordinal> + '
     let sorted: Vec<_> = sorted.into_iter().map(|(_, ordinal)| ordinal).collect();
     Box::new((0..sorted.len()).map(move |at| {
         if at % AHEAD == 0 {
-            terms.warm_sources(&sorted[at..sorted.len().min(at + AHEAD)]);
+            terms.prefetch_terms(&sorted[at..sorted.len().min(at + AHEAD)]);
         }
         sorted[at]
     }))

@@ -21,99 +21,99 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::inotify::{AddWatchFlags, InitFlags, Inotify, WatchDescriptor};
 use parking_lot::Mutex;
 
-static REPORTS: LazyLock<Option<Reports>> = LazyLock::new(Reports::open);
+static INOTIFY: LazyLock<Option<InotifyQueue>> = LazyLock::new(InotifyQueue::open);
 
 /// Trips when its file is written to, and stays so.
-pub(crate) struct Tripwire {
-    tripped: Arc<AtomicBool>,
-    sensor: Sensor,
+pub(crate) struct FileWatch {
+    modified: Arc<AtomicBool>,
+    method: WatchMethod,
 }
 
-enum Sensor {
+enum WatchMethod {
     Watch(WatchDescriptor),
     Stamp(File, (u64, SystemTime)),
 }
 
 /// Shows that the reports which had come by some moment have tripped their wires.
 #[derive(Clone, Copy)]
-pub(crate) struct Look(());
+pub(crate) struct EventsDrained(());
 
-struct Reports {
+struct InotifyQueue {
     queue: Inotify,
     /// A file that is open twice has one watch.
-    wires: Mutex<HashMap<WatchDescriptor, Vec<Arc<AtomicBool>>>>,
+    flags: Mutex<HashMap<WatchDescriptor, Vec<Arc<AtomicBool>>>>,
     /// Set while there are reports that have left the queue, and have yet to trip their wires.
     is_draining: AtomicBool,
 }
 
-impl Tripwire {
+impl FileWatch {
     /// Starts watching `file`, which is at `path`.
-    pub fn set(path: &Path, file: File) -> io::Result<Tripwire> {
-        let tripped = Arc::new(AtomicBool::new(false));
-        match REPORTS.as_ref().and_then(|reports| reports.watch(path, &tripped)) {
-            Some(watch) => Ok(Tripwire { tripped, sensor: Sensor::Watch(watch) }),
-            None => Tripwire::unwatched(file),
+    pub fn set(path: &Path, file: File) -> io::Result<FileWatch> {
+        let modified = Arc::new(AtomicBool::new(false));
+        match INOTIFY.as_ref().and_then(|reports| reports.watch(path, &modified)) {
+            Some(watch) => Ok(FileWatch { modified, method: WatchMethod::Watch(watch) }),
+            None => FileWatch::unwatched(file),
         }
     }
 
-    fn unwatched(file: File) -> io::Result<Tripwire> {
+    fn unwatched(file: File) -> io::Result<FileWatch> {
         let first = stamp(&file)?;
-        Ok(Tripwire { tripped: Arc::default(), sensor: Sensor::Stamp(file, first) })
+        Ok(FileWatch { modified: Arc::default(), method: WatchMethod::Stamp(file, first) })
     }
 
-    pub fn trip(&self) {
-        self.tripped.store(true, SeqCst);
+    pub fn mark_modified(&self) {
+        self.modified.store(true, SeqCst);
     }
 
     /// Whether nothing had written to the file before the look.
-    pub fn holds(&self, _: Look) -> bool {
-        if let Sensor::Stamp(file, first) = &self.sensor
+    pub fn is_unmodified(&self, _: EventsDrained) -> bool {
+        if let WatchMethod::Stamp(file, first) = &self.method
             && stamp(file).ok() != Some(*first)
         {
-            self.trip();
+            self.mark_modified();
         }
-        !self.tripped.load(SeqCst)
+        !self.modified.load(SeqCst)
     }
 }
 
-impl Drop for Tripwire {
+impl Drop for FileWatch {
     fn drop(&mut self) {
-        if let (Sensor::Watch(watch), Some(reports)) = (&self.sensor, &*REPORTS) {
-            reports.unwatch(*watch, &self.tripped);
+        if let (WatchMethod::Watch(watch), Some(reports)) = (&self.method, &*INOTIFY) {
+            reports.unwatch(*watch, &self.modified);
         }
     }
 }
 
-impl Look {
-    pub fn now() -> Look {
-        REPORTS.iter().for_each(Reports::drain);
-        Look(())
+impl EventsDrained {
+    pub fn now() -> EventsDrained {
+        INOTIFY.iter().for_each(InotifyQueue::drain);
+        EventsDrained(())
     }
 }
 
-impl Reports {
-    fn open() -> Option<Reports> {
+impl InotifyQueue {
+    fn open() -> Option<InotifyQueue> {
         let queue = Inotify::init(InitFlags::IN_NONBLOCK | InitFlags::IN_CLOEXEC).ok()?;
-        Some(Reports { queue, wires: Mutex::default(), is_draining: AtomicBool::new(false) })
+        Some(InotifyQueue { queue, flags: Mutex::default(), is_draining: AtomicBool::new(false) })
     }
 
-    fn watch(&self, path: &Path, wire: &Arc<AtomicBool>) -> Option<WatchDescriptor> {
-        let mut wires = self.wires.lock();
+    fn watch(&self, path: &Path, flag: &Arc<AtomicBool>) -> Option<WatchDescriptor> {
+        let mut flags = self.flags.lock();
         let watch = self.queue.add_watch(path, AddWatchFlags::IN_MODIFY).ok()?;
-        wires.entry(watch).or_default().push(wire.clone());
+        flags.entry(watch).or_default().push(flag.clone());
         Some(watch)
     }
 
     /// The kernel reports the end of a watch too, and such reports must not fill the queue.
-    fn unwatch(&self, watch: WatchDescriptor, wire: &Arc<AtomicBool>) {
-        let mut wires = self.wires.lock();
-        let sharing = wires.entry(watch).or_default();
-        sharing.retain(|other| !Arc::ptr_eq(other, wire));
+    fn unwatch(&self, watch: WatchDescriptor, flag: &Arc<AtomicBool>) {
+        let mut flags = self.flags.lock();
+        let sharing = flags.entry(watch).or_default();
+        sharing.retain(|other| !Arc::ptr_eq(other, flag));
         if sharing.is_empty() {
-            wires.remove(&watch);
+            flags.remove(&watch);
             let _ = self.queue.rm_watch(watch);
         }
-        drop(wires);
+        drop(flags);
         self.drain();
     }
 
@@ -122,14 +122,14 @@ impl Reports {
         if poll(&mut queue, PollTimeout::ZERO) == Ok(0) && !self.is_draining.load(SeqCst) {
             return;
         }
-        let wires = self.wires.lock();
+        let flags = self.flags.lock();
         self.is_draining.store(true, SeqCst);
         for report in std::iter::from_fn(|| self.queue.read_events().ok()).flatten() {
-            let trip = |wire: &Arc<AtomicBool>| wire.store(true, SeqCst);
+            let mark_modified = |flag: &Arc<AtomicBool>| flag.store(true, SeqCst);
             if report.mask.contains(AddWatchFlags::IN_Q_OVERFLOW) {
-                wires.values().flatten().for_each(trip);
+                flags.values().flatten().for_each(mark_modified);
             } else if report.mask.contains(AddWatchFlags::IN_MODIFY) {
-                wires.get(&report.wd).into_iter().flatten().for_each(trip);
+                flags.get(&report.wd).into_iter().flatten().for_each(mark_modified);
             }
         }
         self.is_draining.store(false, SeqCst);
@@ -158,14 +158,14 @@ mod tests {
             std::fs::write(&path, "sound").unwrap();
             let open = || File::open(&path).unwrap();
             open().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-            let wires = [Tripwire::set(&path, open()), Tripwire::unwatched(open())];
-            let wires = wires.map(Result::unwrap);
-            drop(Tripwire::set(&path, open()));
+            let flags = [FileWatch::set(&path, open()), FileWatch::unwatched(open())];
+            let flags = flags.map(Result::unwrap);
+            drop(FileWatch::set(&path, open()));
 
             std::fs::rename(&path, &moved).unwrap();
-            assert!(wires.iter().all(|wire| wire.holds(Look::now())));
+            assert!(flags.iter().all(|flag| flag.is_unmodified(EventsDrained::now())));
             harm(File::options().write(true).open(moved).unwrap()).unwrap();
-            assert!(wires.iter().all(|wire| !wire.holds(Look::now())));
+            assert!(flags.iter().all(|flag| !flag.is_unmodified(EventsDrained::now())));
         }
     }
 }

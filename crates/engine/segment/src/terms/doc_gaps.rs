@@ -17,24 +17,24 @@ use std::ops::Range;
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::cast_slice_mut;
 
-use crate::bitmap::spell;
-use crate::column::{BitWriter, Lane, width_of};
+use crate::bitmap::decode_bitmap;
+use crate::column::{BitWriter, PackedInts, width_of};
 use crate::ids::Doc;
 use crate::simd::prefix_sums;
 
 pub(super) const BLOCK_DOCS: usize = BitPacker4x::BLOCK_LEN;
 /// The most words that a block takes as a bitmap.
-const MOST_WORDS: usize = 24;
+const MAX_WORDS: usize = 24;
 
 /// Most terms have fewer docs than this, and patching theirs would save a byte at best.
-const LEAST_PATCHED_DOCS: usize = 6;
+const MIN_PATCHED_DOCS: usize = 6;
 
 /// A word of a bitmap, little-endian.
 type Word = [u8; 8];
 
 /// How one block's gaps are coded.
 #[derive(Clone, Copy)]
-pub(super) enum Gaps {
+pub(super) enum DocGapEncoding {
     Even {
         bits: u8,
     },
@@ -45,21 +45,21 @@ pub(super) enum Gaps {
     Bitmap,
 }
 
-impl Gaps {
+impl DocGapEncoding {
     const FIRST_PATCHED: u8 = 33;
     const BITMAP: u8 = 63;
 
     /// The best coding for some ascending docs, of which the one before was `after`.
-    pub fn choose(docs: &[u32], after: Option<u32>) -> Gaps {
-        if docs.len() < LEAST_PATCHED_DOCS {
-            return Gaps::Even { bits: widest(gaps(docs, after)) };
+    pub fn choose(docs: &[u32], after: Option<u32>) -> DocGapEncoding {
+        if docs.len() < MIN_PATCHED_DOCS {
+            return DocGapEncoding::Even { bits: widest(gaps(docs, after)) };
         }
         let mut counts = [0; 33];
         gaps(docs, after).for_each(|gap| counts[usize::from(width_of(gap.into()))] += 1);
         let widest = counts.iter().rposition(|&count| count > 0).unwrap_or(0);
         let words = words_of(docs, after).len();
-        if docs.len() == BLOCK_DOCS && widest > 0 && words <= MOST_WORDS.min(2 * (widest + 3)) {
-            return Gaps::Bitmap;
+        if docs.len() == BLOCK_DOCS && widest > 0 && words <= MAX_WORDS.min(2 * (widest + 3)) {
+            return DocGapEncoding::Bitmap;
         }
         let mut best = (docs.len() * widest.saturating_sub(2), None);
         let mut wider = 0;
@@ -71,36 +71,38 @@ impl Gaps {
                 best = (bits, Some(low as u8));
             }
         }
-        best.1.map_or(Gaps::Even { bits: widest as u8 }, |low_bits| Gaps::Patched { low_bits })
+        best.1.map_or(DocGapEncoding::Even { bits: widest as u8 }, |low_bits| {
+            DocGapEncoding::Patched { low_bits }
+        })
     }
 
     /// The coding as six bits.
     pub fn code(self) -> u8 {
         match self {
-            Gaps::Even { bits } => bits,
-            Gaps::Patched { low_bits } => Self::FIRST_PATCHED + low_bits,
-            Gaps::Bitmap => Self::BITMAP,
+            DocGapEncoding::Even { bits } => bits,
+            DocGapEncoding::Patched { low_bits } => Self::FIRST_PATCHED + low_bits,
+            DocGapEncoding::Bitmap => Self::BITMAP,
         }
     }
 
     #[inline]
-    pub fn from_code(code: u8) -> Gaps {
+    pub fn from_code(code: u8) -> DocGapEncoding {
         match code.checked_sub(Self::FIRST_PATCHED) {
-            _ if code == Self::BITMAP => Gaps::Bitmap,
-            None => Gaps::Even { bits: code },
-            Some(low_bits) => Gaps::Patched { low_bits },
+            _ if code == Self::BITMAP => DocGapEncoding::Bitmap,
+            None => DocGapEncoding::Even { bits: code },
+            Some(low_bits) => DocGapEncoding::Patched { low_bits },
         }
     }
 
     pub fn write(self, out: &mut BitWriter, docs: &[u32], after: Option<u32>) {
         match self {
-            Gaps::Even { bits } if docs.len() == BLOCK_DOCS => {
+            DocGapEncoding::Even { bits } if docs.len() == BLOCK_DOCS => {
                 let mut bytes = [0; 4 * BLOCK_DOCS];
                 let len =
                     BitPacker4x::new().compress_strictly_sorted(after, docs, &mut bytes, bits);
                 out.push_bytes(&bytes[..len]);
             }
-            Gaps::Bitmap => {
+            DocGapEncoding::Bitmap => {
                 let places = words_of(docs, after);
                 let mut words = vec![0u64; places.len()];
                 docs.iter()
@@ -108,8 +110,8 @@ impl Gaps {
                 out.push_bytes(&[words.len() as u8]);
                 words.iter().for_each(|word| out.push_bytes(&word.to_le_bytes()));
             }
-            Gaps::Even { bits } => push_run(out, gaps(docs, after), bits),
-            Gaps::Patched { low_bits } => {
+            DocGapEncoding::Even { bits } => push_run(out, gaps(docs, after), bits),
+            DocGapEncoding::Patched { low_bits } => {
                 let lows = gaps(docs, after).map(|gap| gap & !(u32::MAX << low_bits));
                 push_block(out, &lows.collect::<Vec<_>>(), low_bits);
                 let highs = || gaps(docs, after).map(|gap| gap >> low_bits);
@@ -130,17 +132,17 @@ impl Gaps {
         docs: &mut [u32],
     ) -> Option<&'a [u8]> {
         let rest = match self {
-            Gaps::Even { bits } if docs.len() == BLOCK_DOCS => {
+            DocGapEncoding::Even { bits } if docs.len() == BLOCK_DOCS => {
                 let rest = bytes.get(run_bytes(BLOCK_DOCS, bits)..)?;
                 BitPacker4x::new().decompress_strictly_sorted(after, bytes, docs, bits);
                 return Some(rest);
             }
-            Gaps::Bitmap => {
+            DocGapEncoding::Bitmap => {
                 let (first, words, rest) = read_bitmap(bytes, after)?;
-                return spell(cast_slice_mut(docs), first, words).then_some(rest);
+                return decode_bitmap(cast_slice_mut(docs), first, words).then_some(rest);
             }
-            Gaps::Even { bits } => read_block(bytes, bits, docs)?,
-            Gaps::Patched { low_bits } => {
+            DocGapEncoding::Even { bits } => read_block(bytes, bits, docs)?,
+            DocGapEncoding::Patched { low_bits } => {
                 patch(read_block(bytes, low_bits, docs)?, low_bits, docs)?
             }
         };
@@ -162,7 +164,7 @@ fn first_word(after: Option<u32>) -> Doc {
 /// The doc of a bitmap's first bit, its words, and what follows it.
 #[inline]
 pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Word], &[u8])> {
-    let (&len, bytes) = bytes.split_first().filter(|it| usize::from(*it.0) <= MOST_WORDS)?;
+    let (&len, bytes) = bytes.split_first().filter(|it| usize::from(*it.0) <= MAX_WORDS)?;
     let (bytes, rest) = bytes.split_at_checked(8 * usize::from(len))?;
     Some((first_word(after), bytes.as_chunks().0, rest))
 }
@@ -171,7 +173,7 @@ pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Wo
 fn patch<'a>(bytes: &'a [u8], low_bits: u8, gaps: &mut [u32]) -> Option<&'a [u8]> {
     let (&high_bits, bytes) = bytes.split_first()?;
     let (marks, bytes) = bytes.split_at_checked(run_bytes(gaps.len(), 1))?;
-    let highs = Lane::packed(bytes, high_bits);
+    let highs = PackedInts::packed(bytes, high_bits);
     let mut taken = 0;
     for (marks, gaps) in marks.chunks(8).zip(gaps.chunks_mut(64)) {
         let mut marks = marks.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
@@ -199,7 +201,7 @@ pub(super) fn run_bytes(len: usize, width_bits: u8) -> usize {
     (len * usize::from(width_bits)).div_ceil(8)
 }
 
-/// Writes numbers end to end, as a [`Lane`] reads them.
+/// Writes numbers end to end, as a [`PackedInts`] reads them.
 pub(super) fn push_run(out: &mut BitWriter, numbers: impl Iterator<Item = u32>, width_bits: u8) {
     if width_bits > 0 {
         numbers.for_each(|number| out.push(number.into(), width_bits));
@@ -228,7 +230,7 @@ pub(super) fn read_block<'a>(
     if numbers.len() == BLOCK_DOCS {
         BitPacker4x::new().decompress(bytes, numbers, width_bits);
     } else {
-        Lane::packed(bytes, width_bits).read_first(numbers);
+        PackedInts::packed(bytes, width_bits).read_first(numbers);
     }
     Some(rest)
 }
@@ -255,12 +257,12 @@ mod tests {
                 *last
             });
             let docs: Vec<_> = docs.collect();
-            let coding = Gaps::choose(&docs, after);
+            let encoding = DocGapEncoding::choose(&docs, after);
             let mut out = BitWriter::default();
-            coding.write(&mut out, &docs, after);
+            encoding.write(&mut out, &docs, after);
             out.push_bytes(b"next");
             let mut read = vec![0; docs.len()];
-            let rest = Gaps::from_code(coding.code()).read(out.finish(), after, &mut read);
+            let rest = DocGapEncoding::from_code(encoding.code()).read(out.finish(), after, &mut read);
             prop_assert_eq!((rest, read), (Some(&b"next"[..]), docs));
         }
     }

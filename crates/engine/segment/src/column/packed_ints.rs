@@ -15,12 +15,12 @@
 
 use std::ops::Range;
 
-use super::bits::Coding;
+use super::bit_packing::IntEncoding;
 use crate::simd::prefetch;
 
 /// A lane does not know its length. Reading past its end gives some integer, and never panics.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Lane<'a> {
+pub(crate) struct PackedInts<'a> {
     pub(super) bytes: &'a [u8],
     pub(super) stride_bits: usize,
     pub(super) offset_bits: usize,
@@ -31,20 +31,20 @@ pub(crate) struct Lane<'a> {
     pub(super) copy_start: usize,
 }
 
-impl<'a> Lane<'a> {
+impl<'a> PackedInts<'a> {
     #[inline]
-    pub fn new(bytes: &'a [u8], coding: Coding) -> Self {
-        let Coding { width_bits, stride_bits, offset_bits, base, step } = coding;
+    pub fn new(bytes: &'a [u8], encoding: IntEncoding) -> Self {
+        let IntEncoding { width_bits, stride_bits, offset_bits, base, step } = encoding;
         let mask = u64::MAX.unbounded_shr(64u32.saturating_sub(width_bits.into()));
         let stride_bits = stride_bits.into();
         let offset_bits = offset_bits.into();
-        Lane { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
+        PackedInts { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
     }
 
     /// The same lane, with a packed copy at this offset in its bytes unless that is 0.
     #[inline]
     pub fn with_copy(self, copy_start: usize) -> Self {
-        Lane { copy_start, ..self }
+        PackedInts { copy_start, ..self }
     }
 
     /// The packed copy, or the lane itself if it has none.
@@ -53,7 +53,7 @@ impl<'a> Lane<'a> {
         let Some(bytes) = self.bytes.get(self.copy_start..).filter(|_| self.copy_start > 0) else {
             return *self;
         };
-        Lane {
+        PackedInts {
             bytes,
             stride_bits: self.mask.count_ones() as usize,
             offset_bits: 0,
@@ -78,12 +78,12 @@ impl<'a> Lane<'a> {
     /// Plain codes, end to end.
     #[inline]
     pub fn packed(bytes: &'a [u8], width_bits: u8) -> Self {
-        Lane::new(bytes, Coding::packed(width_bits))
+        PackedInts::new(bytes, IntEncoding::packed(width_bits))
     }
 
     /// The same value everywhere.
     pub fn constant(value: i64) -> Self {
-        Lane { bytes: &[0; 8], base: value, ..Lane::default() }
+        PackedInts { bytes: &[0; 8], base: value, ..PackedInts::default() }
     }
 
     /// The value, if the lane has room for only one.
@@ -115,7 +115,7 @@ impl<'a> Lane<'a> {
     pub fn skip(&self, index: usize) -> Self {
         debug_assert!(index.is_multiple_of(8));
         let bytes = self.bytes.get(index / 8 * self.stride_bits..).unwrap_or_default();
-        Lane { bytes, copy_start: 0, ..*self }
+        PackedInts { bytes, copy_start: 0, ..*self }
     }
 }
 

@@ -13,15 +13,15 @@
 
 use bytemuck::cast_slice;
 
-use super::order::{DROPPED, Order};
-use crate::column::Lane;
+use super::doc_order::{DROPPED, DocOrder};
+use crate::column::PackedInts;
 use crate::ids::Doc;
 
 /// How many docs a window has, unless it is the last. Every kind of block divides it.
 pub(super) const WINDOW_DOCS: usize = 4096;
 
 /// Some consecutive docs of the new segment.
-pub(super) struct Window {
+pub(super) struct DocWindow {
     /// The new number of the first.
     pub first: usize,
     /// Their old numbers, input by input.
@@ -32,18 +32,18 @@ pub(super) struct Window {
     ends: Vec<usize>,
 }
 
-impl Order {
+impl DocOrder {
     /// The whole of the new segment.
-    pub fn windows(&self) -> impl Iterator<Item = Window> + Clone {
+    pub fn windows(&self) -> impl Iterator<Item = DocWindow> + Clone {
         let mut passed = vec![0; self.map.0.len()];
         (0..self.docs).step_by(WINDOW_DOCS).map(move |first| self.window(first, &mut passed))
     }
 
     /// `passed` says how far each input has been walked.
-    fn window(&self, first: usize, passed: &mut [usize]) -> Window {
+    fn window(&self, first: usize, passed: &mut [usize]) -> DocWindow {
         let docs = Vec::with_capacity(WINDOW_DOCS);
         let places = Vec::with_capacity(WINDOW_DOCS);
-        let mut window = Window { first, docs, places, ends: Vec::with_capacity(passed.len()) };
+        let mut window = DocWindow { first, docs, places, ends: Vec::with_capacity(passed.len()) };
         for ((map, sorted), passed) in self.map.0.iter().zip(&self.sorted).zip(passed) {
             *passed += match sorted {
                 Some(sorted) => {
@@ -58,7 +58,7 @@ impl Order {
     }
 }
 
-impl Window {
+impl DocWindow {
     /// Takes one input's docs, given as old and new, up to the window's end. Returns how many it passed.
     fn take(&mut self, docs: impl Iterator<Item = (Doc, Doc)>) -> usize {
         let mut passed = 0;
@@ -78,23 +78,27 @@ impl Window {
     }
 
     /// What `read` gives for each input's number and docs, in the new order.
-    pub fn deal<T: Copy>(&self, blank: T, mut read: impl FnMut(usize, &[Doc], &mut [T])) -> Vec<T> {
+    pub fn read_in_new_order<T: Copy>(
+        &self,
+        blank: T,
+        mut read: impl FnMut(usize, &[Doc], &mut [T]),
+    ) -> Vec<T> {
         let (mut values, mut start) = (vec![blank; self.docs.len()], 0);
         for (input, &end) in self.ends.iter().enumerate() {
             read(input, &self.docs[start..end], &mut values[start..end]);
             start = end;
         }
-        let mut dealt = vec![blank; values.len()];
+        let mut ordered = vec![blank; values.len()];
         self.places
             .iter()
             .zip(values)
-            .for_each(|(&place, value)| dealt[usize::from(place)] = value);
-        dealt
+            .for_each(|(&place, value)| ordered[usize::from(place)] = value);
+        ordered
     }
 
     /// The same, a doc at a time, from one of `columns` for each input.
     pub fn read<C, T: Copy>(&self, blank: T, columns: &[C], read: impl Fn(&C, Doc) -> T) -> Vec<T> {
-        self.deal(blank, |input, docs, values| {
+        self.read_in_new_order(blank, |input, docs, values| {
             values
                 .iter_mut()
                 .zip(docs)
@@ -103,13 +107,15 @@ impl Window {
     }
 
     /// Each doc's value, given a lane for each input.
-    pub fn values(&self, lanes: &[Lane]) -> Vec<i64> {
-        self.deal(0, |input, docs, values| lanes[input].gather(cast_slice(docs), values))
+    pub fn values(&self, int_arrays: &[PackedInts]) -> Vec<i64> {
+        self.read_in_new_order(0, |input, docs, values| {
+            int_arrays[input].gather(cast_slice(docs), values)
+        })
     }
 
     /// Each doc's input, and its number there.
     pub fn origins(&self) -> Vec<(usize, Doc)> {
-        self.deal((0, Doc(0)), |input, docs, origins| {
+        self.read_in_new_order((0, Doc(0)), |input, docs, origins| {
             origins.iter_mut().zip(docs).for_each(|(origin, &doc)| *origin = (input, doc));
         })
     }

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
-use crate::column::Strings;
+use crate::column::StringArray;
 use crate::ids::Ordinal;
 
 /// The ordinals of some terms, by the hash of their text.
@@ -20,7 +20,7 @@ pub(crate) struct TermTable {
 
 impl TermTable {
     /// A table of the first `len` texts, which are distinct.
-    pub fn of(texts: Strings<'_>, len: u32) -> Self {
+    pub fn of(texts: StringArray<'_>, len: u32) -> Self {
         let mut ordinals = HashTable::with_capacity(len as usize);
         let hasher = RandomState::default();
         let hash = |ordinal: &Ordinal| hasher.hash_one(texts.get(ordinal.index()));

@@ -7,24 +7,24 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::packed::ListReader;
-use super::postings::{Piece, Postings};
-use super::sketch::Sketch;
-use crate::column::{Lane, Strings, partition_point};
+use super::column_sketch::ColumnSketch;
+use super::postings::{Postings, PostingsChunk};
+use super::postings_format::PostingsReader;
+use crate::column::{PackedInts, StringArray, partition_point};
 
 /// The bands of one field of one segment, in ascending order.
 #[derive(Clone, Copy)]
-pub struct Bands<'a> {
+pub struct RangePostings<'a> {
     pub(crate) len: u32,
     /// Each band's least and greatest number in turn.
-    pub(crate) bounds: Lane<'a>,
+    pub(crate) bounds: PackedInts<'a>,
     /// How many docs there are before each band, and after the last.
-    pub(crate) starts: Lane<'a>,
-    pub(crate) lists: Strings<'a>,
-    pub(crate) sketch: Option<Sketch<'a>>,
+    pub(crate) starts: PackedInts<'a>,
+    pub(crate) lists: StringArray<'a>,
+    pub(crate) sketch: Option<ColumnSketch<'a>>,
 }
 
-impl<'a> Bands<'a> {
+impl<'a> RangePostings<'a> {
     /// A posting takes about two bits more than the logarithm of the number of bands. So a segment
     /// aims at this many, whatever its size, within the limits on a band's docs.
     const TARGET_BANDS: usize = 4096;
@@ -64,7 +64,7 @@ impl<'a> Bands<'a> {
     }
 
     /// The sketch, which only a column that is not clustered has.
-    pub fn sketch(&self) -> Option<&Sketch<'a>> {
+    pub fn sketch(&self) -> Option<&ColumnSketch<'a>> {
         self.sketch.as_ref()
     }
 
@@ -107,19 +107,19 @@ impl<'a> Bands<'a> {
 
     /// One band's docs.
     pub fn postings(&self, band: usize) -> Postings<'a> {
-        Postings::sealed(ListReader::new(self.lists.onwards(band)))
+        Postings::sealed(PostingsReader::new(self.lists.onwards(band)))
     }
 
     /// Visits the docs of each of some bands in turn, without the cost of opening their postings.
     #[inline]
-    pub fn each_piece<E>(
+    pub fn each_chunk<E>(
         &self,
         mut bands: impl Iterator<Item = usize>,
-        mut each: impl FnMut(Piece) -> Result<(), E>,
+        mut each: impl FnMut(PostingsChunk) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut block = [0; Postings::BLOCK_DOCS];
         bands.try_for_each(|band| {
-            ListReader::each_piece_of(self.lists.onwards(band), &mut block, &mut each)
+            PostingsReader::each_chunk_of(self.lists.onwards(band), &mut block, &mut each)
         })
     }
 }

@@ -36,11 +36,11 @@ fn fold_words<T: Copy, S>(
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
         // SAFETY: the processor has what the function needs.
-        return unsafe { wide::fold_words(values, test, first, fold) };
+        return unsafe { avx512::fold_words(values, test, first, fold) };
     }
     vectorised(
         #[inline(always)]
-        move || plain::fold_words(values, test, first, fold, plain::word_of),
+        move || scalar::fold_words(values, test, first, fold, scalar::word_of),
     )
 }
 
@@ -50,10 +50,10 @@ pub fn compact<T: Pod>(values: &mut Vec<T>, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && matches!(size_of::<T>(), 4 | 8) {
         // SAFETY: the processor has what the function needs.
-        let kept = unsafe { wide::compact(values, words) };
+        let kept = unsafe { avx512::compact(values, words) };
         return values.truncate(kept);
     }
-    let kept = plain::compact(values, words, 0, 0);
+    let kept = scalar::compact(values, words, 0, 0);
     values.truncate(kept);
 }
 
@@ -64,9 +64,9 @@ pub fn look_up(table: &[u32], indexes: &[u32], to: &mut Vec<u32>) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && to.len() >= 16 && i32::try_from(table.len()).is_ok() {
         // SAFETY: the processor has what the function needs.
-        return unsafe { wide::look_up(table, indexes, to) };
+        return unsafe { avx512::look_up(table, indexes, to) };
     }
-    plain::look_up(table, indexes, to);
+    scalar::look_up(table, indexes, to);
 }
 
 /// The least and the greatest of some values, if there are any.
@@ -87,7 +87,7 @@ pub fn bounds_of<T: Copy + Ord>(values: &[T]) -> Option<(T, T)> {
     ))
 }
 
-mod plain {
+mod scalar {
     /// `word_of` makes a word from 64 bytes that are each 0 or 255.
     #[inline(always)]
     pub fn fold_words<T: Copy, S>(
@@ -154,7 +154,7 @@ mod plain {
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) mod wide {
+pub(crate) mod avx512 {
     use std::arch::x86_64::*;
 
     use bytemuck::{Pod, cast};
@@ -188,7 +188,7 @@ pub(crate) mod wide {
         first: S,
         fold: impl FnMut(S, u64) -> S,
     ) -> S {
-        super::plain::fold_words(values, test, first, fold, |flags| {
+        super::scalar::fold_words(values, test, first, fold, |flags| {
             _mm512_movepi8_mask(cast(flags))
         })
     }
@@ -215,7 +215,7 @@ pub(crate) mod wide {
                 kept += bits.count_ones() as usize;
             }
         }
-        super::plain::compact(values, words, whole, kept)
+        super::scalar::compact(values, words, whole, kept)
     }
 
     /// There must be at least sixteen indexes, and fewer than 2^31 entries but at least one.
@@ -279,7 +279,7 @@ mod tests {
             let expected = Vec::from_iter(values.iter().copied().filter(|&value| value <= limit));
             prop_assert_eq!(count_where(&values, |value| value <= limit) as usize, expected.len());
             let push = |words: Vec<u64>, word| [words, vec![word]].concat();
-            let plain_words = plain::fold_words(&values, |it| it <= limit, Vec::new(), push, plain::word_of);
+            let plain_words = scalar::fold_words(&values, |it| it <= limit, Vec::new(), push, scalar::word_of);
             prop_assert_eq!(&plain_words, &words);
             let halve = |values: &[u64]| Vec::from_iter(values.iter().map(|&it| it as u32));
 
@@ -287,7 +287,7 @@ mod tests {
             compact(&mut halves, &words);
             prop_assert_eq!(halves, halve(&expected));
             let mut plainly = values.clone();
-            let kept = plain::compact(&mut plainly, &words, 0, 0);
+            let kept = scalar::compact(&mut plainly, &words, 0, 0);
             prop_assert_eq!(&plainly[..kept], &expected);
             let mut values = values;
             compact(&mut values, &words);
@@ -309,7 +309,7 @@ mod tests {
             let mut found = vec![7; 20];
             look_up(&table, &indexes, &mut found);
             let mut expected = vec![0; indexes.len()];
-            plain::look_up(&table, &indexes, &mut expected);
+            scalar::look_up(&table, &indexes, &mut expected);
             prop_assert_eq!(found, expected);
         }
     }

@@ -44,23 +44,23 @@ pub(super) struct AppendVec<T> {
 #[derive(Default)]
 pub(super) struct Epoch {
     /// The buffers that were outgrown in this epoch, and the next epoch.
-    end: OnceLock<(Vec<Buffer>, Arc<Epoch>)>,
+    end: OnceLock<(Vec<RawBuffer>, Arc<Epoch>)>,
 }
 
 /// The right to append to one tail's arrays. A tail has at most one at a time.
 pub(super) struct Appender<'a> {
     epoch: &'a Epoch,
-    outgrown: Vec<Buffer>,
+    outgrown: Vec<RawBuffer>,
     added_bytes: usize,
 }
 
 /// Memory that is freed without dropping what is in it.
-struct Buffer(NonNull<u8>, Layout);
+struct RawBuffer(NonNull<u8>, Layout);
 
 // SAFETY: a buffer gives no access to its memory, and any thread may free it.
-unsafe impl Send for Buffer {}
+unsafe impl Send for RawBuffer {}
 // SAFETY: a shared reference to a buffer can do nothing.
-unsafe impl Sync for Buffer {}
+unsafe impl Sync for RawBuffer {}
 
 impl<T: Send + Sync> AppendVec<T> {
     /// The elements so far.
@@ -142,8 +142,8 @@ impl<T> AppendVec<T> {
     }
 
     /// Takes over the memory of an array of this length, if it has any.
-    fn as_buffer(buffer: *mut T, len: usize) -> Option<Buffer> {
-        NonNull::new(buffer.cast()).filter(|_| len > 0).map(|it| Buffer(it, Self::layout(len)))
+    fn as_buffer(buffer: *mut T, len: usize) -> Option<RawBuffer> {
+        NonNull::new(buffer.cast()).filter(|_| len > 0).map(|it| RawBuffer(it, Self::layout(len)))
     }
 }
 
@@ -164,7 +164,7 @@ impl<T> Drop for AppendVec<T> {
     }
 }
 
-impl Drop for Buffer {
+impl Drop for RawBuffer {
     fn drop(&mut self) {
         // SAFETY: it was allocated with this layout, and its array has let go of it.
         unsafe { dealloc(self.0.as_ptr(), self.1) };

@@ -15,19 +15,19 @@ use crate::simd::vectorised;
 
 pub(crate) const PAGE_WORDS: usize = 512;
 pub(crate) const PAGE_DOCS: usize = 64 * PAGE_WORDS;
-const SHELF_PAGES: usize = 16;
+const PAGES_PER_DIRECTORY: usize = 16;
 
 pub(crate) type Page = [u64; PAGE_WORDS];
-type Shelf = [Option<Arc<Page>>; SHELF_PAGES];
+type PageDirectory = [Option<Arc<Page>>; PAGES_PER_DIRECTORY];
 
 /// A bitmap that goes on for ever. The pages that it lacks are all zeros.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Pages(Vec<Arc<Shelf>>);
+pub(crate) struct PagedBitmap(Vec<Arc<PageDirectory>>);
 
-impl Pages {
+impl PagedBitmap {
     #[inline]
     pub fn get(&self, page: usize) -> Option<&Page> {
-        self.0.get(page / SHELF_PAGES)?[page % SHELF_PAGES].as_deref()
+        self.0.get(page / PAGES_PER_DIRECTORY)?[page % PAGES_PER_DIRECTORY].as_deref()
     }
 
     #[inline]
@@ -82,19 +82,24 @@ impl Pages {
 
     /// The words of the pages that it has, each with its index.
     pub fn words(&self) -> impl Iterator<Item = (usize, u64)> {
-        let pages = (0..self.0.len() * SHELF_PAGES).filter_map(|at| Some((at, self.get(at)?)));
+        let pages =
+            (0..self.0.len() * PAGES_PER_DIRECTORY).filter_map(|at| Some((at, self.get(at)?)));
         pages.flat_map(|(at, page)| (at * PAGE_WORDS..).zip(page.iter().copied()))
     }
 
     /// The pages that the two do not share, each with its number.
     pub fn unshared<'a>(
         &'a self,
-        other: &'a Pages,
+        other: &'a PagedBitmap,
     ) -> impl Iterator<Item = (usize, [Option<&'a Page>; 2])> {
-        let is_shared =
-            |shelf| self.0.get(shelf).map(Arc::as_ptr) == other.0.get(shelf).map(Arc::as_ptr);
-        let shelves = (0..self.0.len().max(other.0.len())).filter(move |&shelf| !is_shared(shelf));
-        let pages = shelves.flat_map(|shelf| shelf * SHELF_PAGES..(shelf + 1) * SHELF_PAGES);
+        let is_shared = |directory| {
+            self.0.get(directory).map(Arc::as_ptr) == other.0.get(directory).map(Arc::as_ptr)
+        };
+        let directories =
+            (0..self.0.len().max(other.0.len())).filter(move |&directory| !is_shared(directory));
+        let pages = directories.flat_map(|directory| {
+            directory * PAGES_PER_DIRECTORY..(directory + 1) * PAGES_PER_DIRECTORY
+        });
         pages.map(|at| (at, [self.get(at), other.get(at)])).filter(|(_, [ours, theirs])| {
             ours.map(std::ptr::from_ref) != theirs.map(std::ptr::from_ref)
         })
@@ -102,25 +107,25 @@ impl Pages {
 
     /// About how much memory so many pages take, with the pointers to those of `docs` docs.
     pub fn size_bytes(pages: usize, docs: u32) -> usize {
-        let shelves = (docs as usize).div_ceil(PAGE_DOCS * SHELF_PAGES);
+        let directories = (docs as usize).div_ceil(PAGE_DOCS * PAGES_PER_DIRECTORY);
         pages * size_of::<Page>()
-            + shelves.min(pages) * size_of::<Shelf>()
-            + shelves * size_of::<Arc<Shelf>>()
+            + directories.min(pages) * size_of::<PageDirectory>()
+            + directories * size_of::<Arc<PageDirectory>>()
     }
 
     fn page_mut(&mut self, page: usize) -> &mut Page {
-        let shelf = page / SHELF_PAGES;
-        if self.0.len() <= shelf {
-            self.0.resize_with(shelf + 1, Arc::default);
+        let directory = page / PAGES_PER_DIRECTORY;
+        if self.0.len() <= directory {
+            self.0.resize_with(directory + 1, Arc::default);
         }
-        let place = &mut Arc::make_mut(&mut self.0[shelf])[page % SHELF_PAGES];
+        let place = &mut Arc::make_mut(&mut self.0[directory])[page % PAGES_PER_DIRECTORY];
         Arc::make_mut(place.get_or_insert_with(|| Arc::new([0; PAGE_WORDS])))
     }
 }
 
-impl FromIterator<u64> for Pages {
+impl FromIterator<u64> for PagedBitmap {
     fn from_iter<I: IntoIterator<Item = u64>>(words: I) -> Self {
-        let mut pages = Pages::default();
+        let mut pages = PagedBitmap::default();
         let mut words = words.into_iter().peekable();
         for page in 0.. {
             if words.peek().is_none() {
@@ -141,7 +146,7 @@ mod tests {
 
     use super::*;
 
-    const SHELF_WORDS: usize = SHELF_PAGES * PAGE_WORDS;
+    const SHELF_WORDS: usize = PAGES_PER_DIRECTORY * PAGE_WORDS;
 
     proptest! {
         #[test]
@@ -150,7 +155,7 @@ mod tests {
             changes in vec((0..3 * SHELF_WORDS, 1..u64::MAX), 0..20),
         ) {
             let word = |index: usize| index.is_multiple_of(97).then_some(index as u64 + 1);
-            let mut pages: Pages = (0..len).map(|index| word(index).unwrap_or(0)).collect();
+            let mut pages: PagedBitmap = (0..len).map(|index| word(index).unwrap_or(0)).collect();
             let mut plain: BTreeMap<_, _> = (0..len).filter_map(|at| Some((at, word(at)?))).collect();
             let mut clones = vec![(pages.clone(), plain.clone())];
             for (index, word) in changes {

@@ -5,9 +5,9 @@
 
 use std::ops::RangeInclusive;
 
-use super::lane::Lane;
+use super::packed_ints::PackedInts;
 
-impl Lane<'_> {
+impl PackedInts<'_> {
     /// Whether it has one bit for each place, and nothing between them.
     pub(super) fn is_bitmap(&self) -> bool {
         (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
@@ -81,7 +81,7 @@ mod avx2 {
 
     use bytemuck::cast;
 
-    use super::Lane;
+    use super::PackedInts;
 
     /// A code may start seven bits into a load of 32.
     const WIDEST_MASK: u64 = (1 << 25) - 1;
@@ -89,32 +89,41 @@ mod avx2 {
     const AHEAD_BYTES: usize = 1024;
 
     /// The codes just below and just above those in `range`, if codes order as their values do.
-    fn fences(lane: &Lane, range: &RangeInclusive<i64>, widest_mask: u64) -> Option<[i64; 2]> {
+    fn fences(
+        ints: &PackedInts,
+        range: &RangeInclusive<i64>,
+        widest_mask: u64,
+    ) -> Option<[i64; 2]> {
         let most =
-            i64::try_from(lane.mask).ok().filter(|_| lane.mask <= widest_mask && lane.step > 0)?;
-        lane.base.checked_add(lane.step.checked_mul(most)?)?;
-        let code = |value: i128| (value - i128::from(lane.base)).div_euclid(lane.step.into());
+            i64::try_from(ints.mask).ok().filter(|_| ints.mask <= widest_mask && ints.step > 0)?;
+        ints.base.checked_add(ints.step.checked_mul(most)?)?;
+        let code = |value: i128| (value - i128::from(ints.base)).div_euclid(ints.step.into());
         let fences = [code(i128::from(*range.start()) - 1), code((*range.end()).into()) + 1];
         Some(fences.map(|code| code.clamp(-1, i128::from(most) + 1) as i64))
     }
 
     /// Says whether it could do it.
     #[target_feature(enable = "avx2")]
-    pub fn mask(lane: &Lane, first: usize, words: &mut [u64], range: &RangeInclusive<i64>) -> bool {
-        let Some(fences) = fences(lane, range, WIDEST_MASK) else { return false };
-        let eight_bytes = lane.stride_bits;
-        let end_byte = 8 * (first + words.len()) * eight_bytes + lane.offset_bits / 8 + 4;
-        if end_byte > lane.bytes.len() {
+    pub fn mask(
+        ints: &PackedInts,
+        first: usize,
+        words: &mut [u64],
+        range: &RangeInclusive<i64>,
+    ) -> bool {
+        let Some(fences) = fences(ints, range, WIDEST_MASK) else { return false };
+        let eight_bytes = ints.stride_bits;
+        let end_byte = 8 * (first + words.len()) * eight_bytes + ints.offset_bits / 8 + 4;
+        if end_byte > ints.bytes.len() {
             return false;
         }
-        let bits: [i32; 8] = from_fn(|at| (at * lane.stride_bits + lane.offset_bits) as i32);
+        let bits: [i32; 8] = from_fn(|at| (at * ints.stride_bits + ints.offset_bits) as i32);
         let [offsets, shifts]: [__m256i; 2] = cast([bits.map(|it| it / 8), bits.map(|it| it % 8)]);
         let [below, above, mask] =
-            [fences[0], fences[1], lane.mask as i64].map(|it| _mm256_set1_epi32(it as i32));
+            [fences[0], fences[1], ints.mask as i64].map(|it| _mm256_set1_epi32(it as i32));
         for (word, at) in words.iter_mut().zip(first..).filter(|(word, _)| **word != 0) {
             let mut passed = 0;
             for eighth in 0..8 {
-                let bytes = lane.bytes.as_ptr().wrapping_add((8 * at + eighth) * eight_bytes);
+                let bytes = ints.bytes.as_ptr().wrapping_add((8 * at + eighth) * eight_bytes);
                 _mm_prefetch::<_MM_HINT_T0>(bytes.wrapping_add(AHEAD_BYTES).cast());
                 // SAFETY: the last load of the last word ends at or before `end_byte`.
                 let loaded = unsafe { _mm256_i32gather_epi32::<1>(bytes.cast(), offsets) };
@@ -134,22 +143,22 @@ mod avx2 {
     /// a byte, which needs no gather. Only a processor with AVX-512 is sure to do that quickly.
     #[target_feature(enable = "avx512f,avx512bw,bmi2")]
     pub fn mask_packed(
-        lane: &Lane,
+        ints: &PackedInts,
         first: usize,
         words: &mut [u64],
         range: &RangeInclusive<i64>,
     ) -> bool {
-        let width = lane.stride_bits;
-        if width > 6 || lane.offset_bits > 0 || lane.mask != (1 << width) - 1 {
+        let width = ints.stride_bits;
+        if width > 6 || ints.offset_bits > 0 || ints.mask != (1 << width) - 1 {
             return false;
         }
-        let Some(fences) = fences(lane, range, WIDEST_MASK) else { return false };
-        let Some(bytes) = lane.bytes.get(8 * first * width..8 * (first + words.len()) * width + 8)
+        let Some(fences) = fences(ints, range, WIDEST_MASK) else { return false };
+        let Some(bytes) = ints.bytes.get(8 * first * width..8 * (first + words.len()) * width + 8)
         else {
             return false;
         };
         let [below, above] = fences.map(|fence| _mm512_set1_epi8(fence as i8));
-        let in_each_byte = lane.mask * (u64::MAX / 0xff);
+        let in_each_byte = ints.mask * (u64::MAX / 0xff);
         for (at, word) in words.iter_mut().enumerate().filter(|(_, word)| **word != 0) {
             let codes: __m512i = cast(from_fn::<u64, 8, _>(|eighth| {
                 let packed = bytemuck::pod_read_unaligned(&bytes[(8 * at + eighth) * width..][..8]);
@@ -161,36 +170,36 @@ mod avx2 {
     }
 
     /// The least and the greatest code in `range`, if codes are signed and order as their values do.
-    fn wide_codes(lane: &Lane, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
-        let is_whole_bytes = (lane.stride_bits | lane.offset_bits).is_multiple_of(8);
-        if (lane.mask, lane.base, lane.step) == (u64::MAX, 0, 1) && is_whole_bytes {
+    fn wide_codes(ints: &PackedInts, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
+        let is_whole_bytes = (ints.stride_bits | ints.offset_bits).is_multiple_of(8);
+        if (ints.mask, ints.base, ints.step) == (u64::MAX, 0, 1) && is_whole_bytes {
             return Some([*range.start(), *range.end()]);
         }
-        let [below, above] = fences(lane, range, u64::MAX >> 7)?;
+        let [below, above] = fences(ints, range, u64::MAX >> 7)?;
         Some([below + 1, above - 1])
     }
 
     /// The same by loads of 64 bits, as dates and a tail's numbers need.
     #[target_feature(enable = "avx2")]
     pub fn mask_wide(
-        lane: &Lane,
+        ints: &PackedInts,
         first: usize,
         words: &mut [u64],
         range: &RangeInclusive<i64>,
     ) -> bool {
-        let Some([least, most]) = wide_codes(lane, range) else { return false };
-        let eight_bytes = lane.stride_bits;
-        if 8 * (first + words.len()) * eight_bytes + lane.offset_bits / 8 + 8 > lane.bytes.len() {
+        let Some([least, most]) = wide_codes(ints, range) else { return false };
+        let eight_bytes = ints.stride_bits;
+        if 8 * (first + words.len()) * eight_bytes + ints.offset_bits / 8 + 8 > ints.bytes.len() {
             return false;
         }
-        let bits: [i64; 8] = from_fn(|at| (at * lane.stride_bits + lane.offset_bits) as i64);
+        let bits: [i64; 8] = from_fn(|at| (at * ints.stride_bits + ints.offset_bits) as i64);
         let [offsets, shifts]: [[__m256i; 2]; 2] =
             cast([bits.map(|it| it / 8), bits.map(|it| it % 8)]);
-        let [least, most, mask] = [least, most, lane.mask as i64].map(|it| _mm256_set1_epi64x(it));
+        let [least, most, mask] = [least, most, ints.mask as i64].map(|it| _mm256_set1_epi64x(it));
         for (word, at) in words.iter_mut().zip(first..).filter(|(word, _)| **word != 0) {
             let mut failed = 0;
             for four in 0..16 {
-                let bytes = lane.bytes.as_ptr().wrapping_add((8 * at + four / 2) * eight_bytes);
+                let bytes = ints.bytes.as_ptr().wrapping_add((8 * at + four / 2) * eight_bytes);
                 _mm_prefetch::<_MM_HINT_T0>(bytes.wrapping_add(AHEAD_BYTES).cast());
                 // SAFETY: the last load of the last word ends within the bytes, as checked above.
                 let loaded =
@@ -214,7 +223,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::column::Coding;
+    use crate::column::IntEncoding;
 
     fn number() -> impl Strategy<Value = i64> {
         prop_oneof![4 => -300..300i64, 2 => (any::<i64>(), 0..40).prop_map(|(bits, shift)| bits >> shift), 1 => Just(i64::MIN), 1 => Just(i64::MAX)]
@@ -232,11 +241,11 @@ mod tests {
             (first, words) in (0..3usize, vec(prop_oneof![Just(0), any::<u64>()], 0..4)),
         ) {
             let stride_bits = u16::from(width_bits) + gap_bits;
-            let lane = Lane::new(&bytes, Coding { width_bits, stride_bits, offset_bits, base, step });
+            let ints = PackedInts::new(&bytes, IntEncoding { width_bits, stride_bits, offset_bits, base, step });
             let mut fast = words.clone();
             let mut plain = words;
-            lane.mask(first, &mut fast, least..=most);
-            lane.mask_plainly(first, &mut plain, &(least..=most));
+            ints.mask(first, &mut fast, least..=most);
+            ints.mask_plainly(first, &mut plain, &(least..=most));
             prop_assert_eq!(fast, plain);
         }
     }

@@ -9,7 +9,7 @@
 //!                               └──── 3: doc 7                  a snapshot just behind it
 //! ```
 //!
-//! A view is at one flip, its [`Moment`]. Going back from two moments until they meet passes every
+//! A view is at one flip, its [`ViewId`]. Going back from two moments until they meet passes every
 //! doc in which their views can differ. The log forgets its oldest flips, and then it cannot say.
 
 use std::collections::VecDeque;
@@ -21,15 +21,15 @@ use parking_lot::RwLock;
 use crate::ids::Doc;
 
 /// The log has a flip for so many of the segment's docs, within these bounds.
-const DOCS_A_FLIP: usize = 512;
-const LEAST_FLIPS: usize = 256;
-const MOST_FLIPS: usize = 1 << 16;
+const DOCS_PER_FLIP: usize = 512;
+const MIN_FLIPS: usize = 256;
+const MAX_FLIPS: usize = 1 << 16;
 /// A change that would take more than one in so many of its places begins a new tree instead.
 const FLOOD_RATIO: usize = 4;
 
 /// Names what a view shows, without keeping it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Moment {
+pub struct ViewId {
     tree: u64,
     /// Flips are numbered from 1, and 0 is the origin.
     flip: u64,
@@ -37,51 +37,51 @@ pub struct Moment {
 
 /// A view's place among those that it is related to.
 #[derive(Clone, Debug)]
-pub(crate) struct Lineage {
-    moment: Moment,
-    log: Arc<RwLock<Log>>,
+pub(crate) struct ViewDiffLog {
+    id: ViewId,
+    log: Arc<RwLock<FlipRingBuffer>>,
 }
 
 #[derive(Debug)]
-struct Log {
+struct FlipRingBuffer {
     /// Each doc, and how far back the flip before it is.
     flips: VecDeque<(Doc, u32)>,
     forgotten: u64,
     room: usize,
 }
 
-impl Moment {
+impl ViewId {
     /// Only views with the same number can be told from each other. They are of one segment.
     pub fn tree(self) -> u64 {
         self.tree
     }
 }
 
-impl Lineage {
+impl ViewDiffLog {
     /// The origin of a new tree, for a segment of so many docs.
     pub fn new(docs: u32) -> Self {
-        Lineage::with_room((docs as usize / DOCS_A_FLIP).clamp(LEAST_FLIPS, MOST_FLIPS))
+        ViewDiffLog::with_room((docs as usize / DOCS_PER_FLIP).clamp(MIN_FLIPS, MAX_FLIPS))
     }
 
     fn with_room(room: usize) -> Self {
         static TREES: AtomicU64 = AtomicU64::new(0);
-        let moment = Moment { tree: TREES.fetch_add(1, Ordering::Relaxed), flip: 0 };
-        let log = Log { flips: VecDeque::new(), forgotten: 0, room };
-        Lineage { moment, log: Arc::new(RwLock::new(log)) }
+        let id = ViewId { tree: TREES.fetch_add(1, Ordering::Relaxed), flip: 0 };
+        let log = FlipRingBuffer { flips: VecDeque::new(), forgotten: 0, room };
+        ViewDiffLog { id, log: Arc::new(RwLock::new(log)) }
     }
 
-    pub fn moment(&self) -> Moment {
-        self.moment
+    pub fn id(&self) -> ViewId {
+        self.id
     }
 
     /// Moves on by some flips.
     pub fn note(&mut self, docs: &[Doc]) {
         let mut log = self.log.write();
         let room = log.room;
-        let behind = log.last() - self.moment.flip;
+        let behind = log.last() - self.id.flip;
         if docs.len() > room / FLOOD_RATIO || behind >= u32::MAX.into() {
             drop(log);
-            return *self = Lineage::with_room(room);
+            return *self = ViewDiffLog::with_room(room);
         }
         for &doc in docs {
             if log.flips.len() == room {
@@ -89,16 +89,16 @@ impl Lineage {
                 log.forgotten += 1;
             }
             let flip = log.last() + 1;
-            log.flips.push_back((doc, (flip - self.moment.flip) as u32));
-            self.moment.flip = flip;
+            log.flips.push_back((doc, (flip - self.id.flip) as u32));
+            self.id.flip = flip;
         }
     }
 
     /// The docs that are otherwise than at `then`, ascending, if that takes at most so many flips.
-    pub fn changes_since(&self, then: Moment, most: usize) -> Option<Vec<Doc>> {
-        let mut ends = [self.moment.flip, then.flip];
+    pub fn changes_since(&self, then: ViewId, most: usize) -> Option<Vec<Doc>> {
+        let mut ends = [self.id.flip, then.flip];
         let mut docs = Vec::new();
-        let log = (then.tree == self.moment.tree).then(|| self.log.read())?;
+        let log = (then.tree == self.id.tree).then(|| self.log.read())?;
         while ends[0] != ends[1] {
             // The later of two flips cannot be an ancestor of the other.
             let later = &mut ends[usize::from(ends[1] > ends[0])];
@@ -114,7 +114,7 @@ impl Lineage {
     }
 }
 
-impl Log {
+impl FlipRingBuffer {
     fn last(&self) -> u64 {
         self.forgotten + self.flips.len() as u64
     }
@@ -136,15 +136,15 @@ mod tests {
             steps in vec((any::<Index>(), btree_set((0..20u32).prop_map(Doc), 0..7)), 0..30),
             room in prop_oneof![Just(20), Just(1000)],
         ) {
-            let mut views = vec![(Lineage::with_room(room), BTreeSet::new())];
+            let mut views = vec![(ViewDiffLog::with_room(room), BTreeSet::new())];
             for (parent, flipped) in steps {
-                let (mut lineage, docs) = parent.get(&views).clone();
-                lineage.note(&Vec::from_iter(flipped.iter().copied()));
-                views.push((lineage, &docs ^ &flipped));
+                let (mut diff_log, docs) = parent.get(&views).clone();
+                diff_log.note(&Vec::from_iter(flipped.iter().copied()));
+                views.push((diff_log, &docs ^ &flipped));
             }
             for (now, ours) in &views {
                 for (then, theirs) in &views {
-                    let changes = now.changes_since(then.moment(), usize::MAX);
+                    let changes = now.changes_since(then.id(), usize::MAX);
                     let plain = Vec::from_iter(ours ^ theirs);
                     prop_assert!(changes == Some(plain) || room < 1000 && changes.is_none());
                 }

@@ -1,4 +1,4 @@
-//! Cutting a numeric field into [bands](Bands), without sorting its docs.
+//! Cutting a numeric field into [bands](RangePostings), without sorting its docs.
 //!
 //! It is enough to sort a sample, to see where the cuts should be. Then the docs go by in order,
 //! and each is added to its band's list.
@@ -8,21 +8,21 @@ use std::io;
 
 use snapdex_schema::{FieldId, FieldType};
 
-use super::Plan;
-use super::ascending::Ascending;
-use super::sink::Sink;
-use super::window::WINDOW_DOCS;
-use crate::column::{GrowingBounds, Numbers};
+use super::MergeContext;
+use super::delta_varint_list::DeltaVarintList;
+use super::doc_window::WINDOW_DOCS;
+use super::file_writer::SegmentFileWriter;
+use crate::column::{NumericColumn, ZoneMapBuilder};
 use crate::ids::Doc;
-use crate::segment::layout::{BandsLayout, SketchLayout};
-use crate::terms::{Bands, ListWriter, Occurrence, Sketch};
+use crate::segment::layout::{ColumnSketchLayout, RangePostingsLayout};
+use crate::terms::{ColumnSketch, Occurrence, PostingsWriter, RangePostings};
 
 /// A segment with more docs than this is sampled.
 const UNSAMPLED_DOCS: usize = 2048;
 const DOCS_PER_SAMPLE: usize = 8;
 
 /// How many docs are on their way through the search for their bands together.
-const ABREAST: usize = 16;
+const PARALLEL_SEARCHES: usize = 16;
 
 /// Integers that span less than this are each so common that a scan finds them about as soon.
 const MIN_LOOKUP_SPREAD: i64 = 64;
@@ -35,22 +35,22 @@ const MAX_ZONES_PER_NUMBER: usize = 96;
 const MIN_DOCS_FOR_SKETCH: usize = 1024;
 
 #[derive(Clone)]
-struct Band {
-    docs: Ascending,
+struct ValueRangeDocs {
+    docs: DeltaVarintList,
     least: i64,
     most: i64,
 }
 
-impl<'a> Plan<'a> {
+impl<'a> MergeContext<'a> {
     /// Writes the field's bands, if it needs any: to look up an integer, or to find a range in a
     /// column whose zone map is of no use.
     pub(super) fn bands(
         self,
-        sink: &mut Sink<'a>,
+        out: &mut SegmentFileWriter<'a>,
         field: FieldId,
-        columns: &[Numbers],
-        zones: &GrowingBounds,
-    ) -> io::Result<Option<BandsLayout>> {
+        columns: &[NumericColumn],
+        zones: &ZoneMapBuilder,
+    ) -> io::Result<Option<RangePostingsLayout>> {
         let (least, most) = zones.extremes;
         let is_integer =
             matches!(self.mapping.field(field).kind, FieldType::Long | FieldType::Integer);
@@ -58,19 +58,21 @@ impl<'a> Plan<'a> {
         // A column of one bit is a bitmap already.
         let needs_sketch = least.saturating_add(1) < most
             && self.order.docs >= MIN_DOCS_FOR_SKETCH
-            && columns.iter().all(Numbers::is_narrow)
+            && columns.iter().all(NumericColumn::is_narrow)
             && !self.is_clustered(columns, zones);
         if !needs_lookups && !needs_sketch {
             return Ok(None);
         }
 
         let cuts = self.cuts(columns);
-        let empty = Ascending::default();
-        let mut bands = vec![Band { docs: empty, least: i64::MAX, most: i64::MIN }; cuts.len() + 1];
-        let number = |numbers: &Numbers, doc| numbers.has(doc).then(|| numbers.narrow(doc));
+        let empty = DeltaVarintList::default();
+        let mut bands =
+            vec![ValueRangeDocs { docs: empty, least: i64::MAX, most: i64::MIN }; cuts.len() + 1];
+        let number = |numbers: &NumericColumn, doc| numbers.has(doc).then(|| numbers.narrow(doc));
         for window in self.order.windows() {
             let numbers = window.read(None, columns, number);
-            let places = numbers.chunks(ABREAST).flat_map(|numbers| places(&cuts, numbers));
+            let places =
+                numbers.chunks(PARALLEL_SEARCHES).flat_map(|numbers| places(&cuts, numbers));
             for ((number, place), doc) in numbers.iter().zip(places).zip(window.first..) {
                 let (Some(number), band) = (*number, &mut bands[place]) else { continue };
                 (band.least, band.most) = (band.least.min(number), band.most.max(number));
@@ -79,8 +81,8 @@ impl<'a> Plan<'a> {
         }
         bands.retain(|band| band.docs.len() > 0);
 
-        let mut lists = sink.strings();
-        let mut writer = ListWriter::default();
+        let mut lists = out.strings();
+        let mut writer = PostingsWriter::default();
         let mut starts = vec![0];
         for band in &bands {
             let mut batch = Vec::new();
@@ -93,16 +95,16 @@ impl<'a> Plan<'a> {
             lists.push(&writer.finish(&batch))?;
             starts.push(starts[starts.len() - 1] + band.docs.len() as i64);
         }
-        Ok(Some(BandsLayout {
+        Ok(Some(RangePostingsLayout {
             len: bands.len() as u32,
             lists: lists.finish()?,
-            sketch: needs_sketch.then(|| self.sketch(sink, &bands)).transpose()?,
-            bounds: sink.lane(bands.iter().flat_map(|band| [band.least, band.most]))?,
-            starts: sink.lane(starts.iter().copied())?,
+            sketch: needs_sketch.then(|| self.sketch(out, &bands)).transpose()?,
+            bounds: out.ints(bands.iter().flat_map(|band| [band.least, band.most]))?,
+            starts: out.ints(starts.iter().copied())?,
         }))
     }
 
-    fn is_clustered(self, columns: &[Numbers], zones: &GrowingBounds) -> bool {
+    fn is_clustered(self, columns: &[NumericColumn], zones: &ZoneMapBuilder) -> bool {
         let sample = self.sample_numbers(columns, self.order.docs.div_ceil(CLUSTERING_SAMPLE_DOCS));
         let zones = zones.blocks.as_chunks().0;
         // A zone with only one number is never in doubt.
@@ -114,16 +116,20 @@ impl<'a> Plan<'a> {
     }
 
     /// Deals the bands into bins of about equal size, and writes each doc's bin as bit slices.
-    fn sketch(self, sink: &mut Sink, bands: &[Band]) -> io::Result<SketchLayout> {
+    fn sketch(
+        self,
+        out: &mut SegmentFileWriter,
+        bands: &[ValueRangeDocs],
+    ) -> io::Result<ColumnSketchLayout> {
         let total: usize = bands.iter().map(|band| band.docs.len()).sum();
         // A NULL stays in the first bin, and a reader takes it out again.
-        let mut bins = vec![0; 8 * Sketch::slice_bytes(self.order.docs)];
+        let mut bins = vec![0; 8 * ColumnSketch::slice_bytes(self.order.docs)];
         let mut first_bands = Vec::new();
         let mut docs_before = 0;
         let mut last_quantile = None;
         for (number, band) in (0..).zip(bands) {
             // Going by the middle of a band gives a common value a bin to itself.
-            let quantile = (docs_before + band.docs.len() / 2) * Sketch::MAX_BINS / total;
+            let quantile = (docs_before + band.docs.len() / 2) * ColumnSketch::MAX_BINS / total;
             if last_quantile.replace(quantile) != Some(quantile) {
                 first_bands.push(number);
             }
@@ -132,21 +138,21 @@ impl<'a> Plan<'a> {
         }
         let bin_count = first_bands.len();
         first_bands.push(bands.len() as i64);
-        let first_bands = sink.lane(first_bands.into_iter())?;
-        let start = sink.position();
-        for bit in 0..Sketch::slice_count(bin_count) {
-            sink.write(&Vec::from_iter(bins.as_chunks().0.iter().map(|&it| bit_of_each(it, bit))))?;
+        let first_bands = out.ints(first_bands.into_iter())?;
+        let start = out.position();
+        for bit in 0..ColumnSketch::slice_count(bin_count) {
+            out.write(&Vec::from_iter(bins.as_chunks().0.iter().map(|&it| bit_of_each(it, bit))))?;
         }
-        Ok(SketchLayout { bins: bin_count as u32, first_bands, start })
+        Ok(ColumnSketchLayout { bins: bin_count as u32, first_bands, start })
     }
 
-    fn cuts(self, columns: &[Numbers]) -> Vec<i64> {
+    fn cuts(self, columns: &[NumericColumn]) -> Vec<i64> {
         let weight = if self.order.docs > UNSAMPLED_DOCS { DOCS_PER_SAMPLE } else { 1 };
-        Bands::cuts(&self.sample_numbers(columns, weight), weight, self.order.docs)
+        RangePostings::cuts(&self.sample_numbers(columns, weight), weight, self.order.docs)
     }
 
     /// The numbers of about one doc in every `weight`, in ascending order.
-    fn sample_numbers(self, columns: &[Numbers], weight: usize) -> Vec<i64> {
+    fn sample_numbers(self, columns: &[NumericColumn], weight: usize) -> Vec<i64> {
         let mut sample = Vec::with_capacity(self.order.docs / weight);
         for (input, (numbers, part)) in columns.iter().zip(self.inputs).enumerate() {
             // One doc in each few, but not always the same one, in case the numbers repeat in step.
@@ -162,8 +168,8 @@ impl<'a> Plan<'a> {
 
 /// For each number, how many cuts are not above it. The searches go in step, so that their loads
 /// overlap.
-fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; ABREAST] {
-    let (mut places, mut left) = ([0; ABREAST], cuts.len() + 1);
+fn places(cuts: &[i64], numbers: &[Option<i64>]) -> [usize; PARALLEL_SEARCHES] {
+    let (mut places, mut left) = ([0; PARALLEL_SEARCHES], cuts.len() + 1);
     while left > 1 {
         let half = left / 2;
         for (place, number) in places.iter_mut().zip(numbers) {

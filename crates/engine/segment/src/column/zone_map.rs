@@ -6,18 +6,18 @@
 //! Every kind of column is summed up as integers. Numbers stand for themselves, keywords are their
 //! ordinals, and a text primary key is [abbreviated](abbreviate).
 
-use super::lane::Lane;
-use super::numbers::Bounds;
+use super::numbers::MinMax;
+use super::packed_ints::PackedInts;
 
 /// The zone map of one column of one part.
 #[derive(Clone, Copy, Debug)]
 pub struct ZoneMap<'a> {
     /// The least and the greatest value of each zone in turn.
-    pub(crate) bounds: Lane<'a>,
+    pub(crate) bounds: PackedInts<'a>,
     /// The same for the coarse zones of a segment.
-    pub(crate) coarse_bounds: Option<Lane<'a>>,
+    pub(crate) coarse_bounds: Option<PackedInts<'a>>,
     /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
-    pub(crate) open_zone: Option<(u32, Bounds)>,
+    pub(crate) open_zone: Option<(u32, MinMax)>,
     pub(crate) has_nulls: bool,
 }
 
@@ -46,7 +46,7 @@ impl ZoneMap<'_> {
     }
 
     fn gather(&self, zones: &[u32], end: usize, values: &mut Vec<i64>) {
-        let every_other = Lane {
+        let every_other = PackedInts {
             stride_bits: 2 * self.bounds.stride_bits,
             offset_bits: self.bounds.offset_bits + end * self.bounds.stride_bits,
             ..self.bounds

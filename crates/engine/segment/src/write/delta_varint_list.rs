@@ -5,13 +5,13 @@
 
 /// A list that can only be added to, and read from its start.
 #[derive(Clone, Default)]
-pub(super) struct Ascending {
+pub(super) struct DeltaVarintList {
     steps: Vec<u8>,
     last: usize,
     len: usize,
 }
 
-impl Ascending {
+impl DeltaVarintList {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -56,7 +56,7 @@ mod tests {
     proptest! {
         #[test]
         fn numbers_read_back(steps in prop::collection::vec((0..200_usize, 0..40), 0..300)) {
-            let mut numbers = Ascending::default();
+            let mut numbers = DeltaVarintList::default();
             let mut plain = Vec::new();
             for (step, shift) in steps {
                 plain.push(plain.last().unwrap_or(&0) + (step << shift));

@@ -1,6 +1,6 @@
 //! Finding the docs of a wide range of numbers, without reading a posting for each.
 //!
-//! A column sketch (Hentschel, Kester and Idreos, SIGMOD 2018) groups the [bands](super::Bands) into
+//! A column sketch (Hentschel, Kester and Idreos, SIGMOD 2018) groups the [bands](super::RangePostings) into
 //! at most 32 bins of about equal size, and gives each doc the number of its bin. Those numbers are
 //! bit-sliced (O'Neil and Quass, SIGMOD 1997): there is one bitmap for each of their bits, so a few
 //! logical operations compare 512 docs at once. The bands between each end of a range and the
@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use crate::column::Lane;
+use crate::column::PackedInts;
 use crate::ids::Doc;
 use crate::simd::{prefetch, vectorised};
 
@@ -19,18 +19,18 @@ const PREFETCH_BYTES: usize = 1024;
 
 /// The sketch of one numeric column of one segment.
 #[derive(Clone, Copy)]
-pub struct Sketch<'a> {
+pub struct ColumnSketch<'a> {
     pub(crate) docs: u32,
     pub(crate) bins: usize,
     /// The first band of each bin, and last the number of bands.
-    pub(crate) first_bands: Lane<'a>,
+    pub(crate) first_bands: PackedInts<'a>,
     /// One bitmap after another, from the lowest bit of the bin numbers to the highest.
     pub(crate) slices: &'a [u8],
     /// Which docs are not NULL.
-    pub(crate) present: Lane<'a>,
+    pub(crate) present: PackedInts<'a>,
 }
 
-impl Sketch<'_> {
+impl ColumnSketch<'_> {
     pub(crate) const MAX_BINS: usize = 32;
 
     /// How many slices it takes to number so many bins.
@@ -74,8 +74,8 @@ impl Sketch<'_> {
     /// The docs of some bins, in the group of words that begins at `word`.
     #[inline(always)]
     fn group(&self, bins: &Range<usize>, word: usize) -> [u64; GROUP_WORDS] {
-        let slice_count = Sketch::slice_count(self.bins);
-        let slice_bytes = Sketch::slice_bytes(self.docs as usize);
+        let slice_count = ColumnSketch::slice_count(self.bins);
+        let slice_bytes = ColumnSketch::slice_bytes(self.docs as usize);
         let limits = [bins.start, bins.end];
         // The docs whose bins are at least each limit. Going from the lowest bit up, a higher bit
         // that differs overrules all those below it.

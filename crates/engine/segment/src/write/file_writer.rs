@@ -1,0 +1,263 @@
+//! A segment's file while it is being written, from front to back.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use super::delta_varint_list::DeltaVarintList;
+use super::doc_order::DocOrder;
+use super::doc_window::DocWindow;
+use crate::column::{BitWriter, IntEncoding, OffsetTable, PackedInts};
+use crate::segment::layout::{
+    FORMAT, MAGIC, OffsetTableLayout, PackedIntsId, PackedIntsLayout, SegmentLayout,
+    StringArrayLayout,
+};
+
+/// The file is written a whole huge page at a time, so that the kernel can cache it in those.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Commits wait for the log's fsyncs, which queue behind ours. So ours are kept short.
+const SYNC_EVERY_BYTES: usize = 8 << 20;
+
+/// How wide the lanes that lie among each other may be together. Wider records bring fields that
+/// nobody counts into the cache, and slow the scanning of any one lane: see `journal/segment-format.md`.
+const RECORD_BITS: u16 = 96;
+
+/// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
+const MAX_INTERLEAVED_BITS: u8 = 32;
+
+/// A lane also gets a packed copy if its records are at least this many times as wide as it is.
+const MIN_COPY_RATIO: u16 = 6;
+
+/// A lane's value for each doc of a window.
+type WindowValuesFn<'a> = Box<dyn Fn(&DocWindow) -> Vec<i64> + 'a>;
+
+pub(super) struct SegmentFileWriter<'a> {
+    file: File,
+    buffer: Vec<u8>,
+    flushed_bytes: usize,
+    checksum: crc32fast::Hasher,
+    int_arrays: Vec<PackedIntsLayout>,
+    order: &'a DocOrder,
+    /// Lanes with a value for each doc, which wait until all are known.
+    columns: Vec<(PackedIntsId, WindowValuesFn<'a>)>,
+    /// Those of them that are to lie alone.
+    apart: Vec<u32>,
+}
+
+impl<'a> SegmentFileWriter<'a> {
+    pub fn new(file: File, order: &'a DocOrder) -> Self {
+        let buffer = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
+        let (checksum, int_arrays, columns) = Default::default();
+        SegmentFileWriter {
+            file,
+            buffer,
+            flushed_bytes: 0,
+            checksum,
+            int_arrays,
+            order,
+            columns,
+            apart: Vec::new(),
+        }
+    }
+
+    /// Writes a lane now.
+    pub fn ints(&mut self, values: impl Iterator<Item = i64> + Clone) -> io::Result<PackedIntsId> {
+        self.coded(IntEncoding::fitting(values.clone()), values)
+    }
+
+    /// The same, with a coding that is known to fit.
+    pub fn coded(
+        &mut self,
+        encoding: IntEncoding,
+        values: impl Iterator<Item = i64>,
+    ) -> io::Result<PackedIntsId> {
+        // A multiple of eight values ends on a whole byte.
+        const BATCH: usize = 4096;
+        let id = self.allocate_id(encoding);
+        let mut bits = BitWriter::default();
+        self.int_arrays[id.0 as usize].start = self.position();
+        for (value, count) in values.zip(1_usize..) {
+            bits.push(encoding.code(value), encoding.width_bits);
+            if count.is_multiple_of(BATCH) {
+                self.write(bits.finish())?;
+                bits.clear();
+            }
+        }
+        self.write(bits.finish()).map(|()| id)
+    }
+
+    /// Promises a lane with a value for each doc.
+    pub fn column(&mut self, values: impl Fn(&DocWindow) -> Vec<i64> + 'a) -> PackedIntsId {
+        let id =
+            self.allocate_id(IntEncoding::fitting(self.order.windows().flat_map(|it| values(&it))));
+        if self.encoding(id).width_bits > 0 {
+            self.columns.push((id, Box::new(values)));
+        }
+        id
+    }
+
+    /// Promises a lane with the values that each input has in one of `int_arrays`.
+    pub fn copy(&mut self, int_arrays: Vec<PackedInts<'a>>) -> PackedIntsId {
+        let constant = int_arrays.first().and_then(PackedInts::as_constant);
+        match constant.filter(|_| int_arrays.iter().all(|ints| ints.as_constant() == constant)) {
+            Some(value) => self.allocate_id(IntEncoding::fitting([value].into_iter())),
+            None => self.column(move |window| window.values(&int_arrays)),
+        }
+    }
+
+    /// Keeps a promised lane from lying among others, because it is read without them.
+    pub fn keep_apart(&mut self, id: PackedIntsId) -> PackedIntsId {
+        self.apart.push(id.0);
+        id
+    }
+
+    /// Writes the spans with these ends.
+    pub fn spans(&mut self, ends: &DeltaVarintList) -> io::Result<OffsetTableLayout> {
+        let bases: Vec<i64> =
+            ends.iter().step_by(OffsetTable::BLOCK).map(|end| end as i64).collect();
+        let distances =
+            ends.iter().enumerate().map(|(at, end)| end as i64 - bases[at / OffsetTable::BLOCK]);
+        Ok(OffsetTableLayout {
+            bases: self.ints(bases.iter().copied())?,
+            ends: self.ints(distances)?,
+        })
+    }
+
+    /// Writes a run of strings. Nothing else can be written until it ends.
+    pub fn strings(&mut self) -> StringArrayWriter<'_, 'a> {
+        StringArrayWriter { start: self.position(), ends: DeltaVarintList::default(), out: self }
+    }
+
+    /// Writes the promised lanes, and returns where every lane lies. The narrowest are put together
+    /// first, because few values are what makes a field a facet.
+    pub fn finish_columns(&mut self) -> io::Result<Vec<PackedIntsLayout>> {
+        let promised = std::mem::take(&mut self.columns);
+        // A lane of one bit that lies alone is a bitmap, which a filter reads 64 docs at a time.
+        let is_apart =
+            |id: PackedIntsId| self.apart.contains(&id.0) || self.encoding(id).width_bits == 1;
+        let (apart, mut columns): (Vec<_>, Vec<_>) =
+            promised.into_iter().partition(|it| is_apart(it.0));
+        apart.chunks(1).try_for_each(|ints| self.records(ints))?;
+        columns.sort_by_key(|&(id, _)| self.encoding(id).width_bits);
+        let mut rest = &columns[..];
+        while !rest.is_empty() {
+            let mut bits = 0;
+            let sharing = rest.iter().take_while(|&&(id, _)| {
+                let width_bits = self.encoding(id).width_bits;
+                bits += u16::from(width_bits);
+                width_bits <= MAX_INTERLEAVED_BITS && bits <= RECORD_BITS
+            });
+            let together;
+            (together, rest) = rest.split_at(sharing.count().max(1));
+            self.records(together)?;
+        }
+        Ok(std::mem::take(&mut self.int_arrays))
+    }
+
+    /// Ends the file and syncs it.
+    pub fn finish(mut self, layout: &SegmentLayout) -> io::Result<()> {
+        let start = self.position() as u64;
+        self.write(&postcard::to_stdvec(layout).map_err(io::Error::other)?)?;
+        self.write(&start.to_le_bytes())?;
+        self.checksum.update(&self.buffer);
+        self.buffer.extend(self.checksum.finalize().to_le_bytes());
+        self.file.write_all(&self.buffer)?;
+        self.file.sync_all()
+    }
+
+    /// Writes a record for each doc, with its value of each lane.
+    fn records(&mut self, int_arrays: &[(PackedIntsId, WindowValuesFn<'_>)]) -> io::Result<()> {
+        let encodings: Vec<IntEncoding> =
+            int_arrays.iter().map(|&(id, _)| self.encoding(id)).collect();
+        let stride_bits = encodings.iter().map(|encoding| u16::from(encoding.width_bits)).sum();
+        let start = self.position();
+        let mut offset_bits = 0;
+        for ((id, _), &encoding) in int_arrays.iter().zip(&encodings) {
+            let encoding = IntEncoding { stride_bits, offset_bits, ..encoding };
+            self.int_arrays[id.0 as usize] = PackedIntsLayout { start, encoding, copy_offset: 0 };
+            offset_bits += u16::from(encoding.width_bits);
+        }
+        let mut bits = BitWriter::default();
+        let copy = |encoding: &IntEncoding| {
+            (MIN_COPY_RATIO * u16::from(encoding.width_bits) <= stride_bits)
+                .then(BitWriter::default)
+        };
+        let mut copies = Vec::from_iter(encodings.iter().map(copy));
+        for window in self.order.windows() {
+            let mut records = Vec::new();
+            for ((id, values), copy) in int_arrays.iter().zip(&mut copies) {
+                let values = values(&window);
+                let encoding = self.encoding(*id);
+                records.resize(values.len(), 0_u128);
+                for (record, value) in records.iter_mut().zip(values) {
+                    let code = encoding.code(value);
+                    *record |= u128::from(code) << encoding.offset_bits;
+                    copy.iter_mut().for_each(|copy| copy.push(code, encoding.width_bits));
+                }
+            }
+            let low_bits = u16::min(stride_bits, 64);
+            for record in records {
+                bits.push(record as u64, low_bits as u8);
+                bits.push((record >> 64) as u64, (stride_bits - low_bits) as u8);
+            }
+            // A whole window ends on a whole byte.
+            self.write(bits.finish())?;
+            bits.clear();
+        }
+        for ((id, _), copy) in int_arrays.iter().zip(copies) {
+            if let Some(mut copy) = copy {
+                self.int_arrays[id.0 as usize].copy_offset = self.position() - start;
+                copy.finish().chunks(HUGE_PAGE_BYTES).try_for_each(|bytes| self.write(bytes))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn allocate_id(&mut self, encoding: IntEncoding) -> PackedIntsId {
+        self.int_arrays.push(PackedIntsLayout { encoding, ..PackedIntsLayout::default() });
+        PackedIntsId(self.int_arrays.len() as u32 - 1)
+    }
+
+    fn encoding(&self, id: PackedIntsId) -> IntEncoding {
+        self.int_arrays[id.0 as usize].encoding
+    }
+
+    pub fn position(&self) -> usize {
+        self.flushed_bytes + self.buffer.len()
+    }
+
+    #[inline]
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= HUGE_PAGE_BYTES {
+            let whole = self.buffer.len() - self.buffer.len() % HUGE_PAGE_BYTES;
+            self.checksum.update(&self.buffer[..whole]);
+            self.file.write_all(&self.buffer[..whole])?;
+            if self.flushed_bytes % SYNC_EVERY_BYTES + whole >= SYNC_EVERY_BYTES {
+                self.file.sync_data()?;
+            }
+            self.flushed_bytes += whole;
+            self.buffer.drain(..whole);
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct StringArrayWriter<'s, 'a> {
+    out: &'s mut SegmentFileWriter<'a>,
+    start: usize,
+    ends: DeltaVarintList,
+}
+
+impl StringArrayWriter<'_, '_> {
+    /// Writes one string, which comes in pieces.
+    pub fn push(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        pieces.iter().filter(|it| !it.is_empty()).try_for_each(|chunk| self.out.write(chunk))?;
+        self.ends.push(self.out.position() - self.start);
+        Ok(())
+    }
+
+    pub fn finish(self) -> io::Result<StringArrayLayout> {
+        Ok(StringArrayLayout { start: self.start, spans: self.out.spans(&self.ends)? })
+    }
+}
