@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use snapdex_larkspur::{Catalogue, Rows, table};
+use snapdex_larkspur::{Catalogue, CopyRowSource, table};
 use tokio_postgres::{Client, NoTls};
 
 use super::Shape;
@@ -18,7 +18,7 @@ pub struct Table {
     pub create: &'static str,
     /// A create-index body, which maps the other columns in their order.
     pub index: Value,
-    pub rows: Rows,
+    pub rows: CopyRowSource,
 }
 
 /// What a run's options change in any create-index body.
@@ -30,7 +30,12 @@ pub struct Indexing {
 impl Table {
     pub fn listings(catalogue: &Catalogue) -> Table {
         let index = serde_json::from_str(&table::index_body(1, 0)).expect("the body is JSON");
-        Table { name: table::NAME, create: table::CREATE, index, rows: Rows::of(catalogue) }
+        Table {
+            name: table::NAME,
+            create: table::CREATE,
+            index,
+            rows: CopyRowSource::of(catalogue),
+        }
     }
 
     /// Copies the rows into a database that has the table already.

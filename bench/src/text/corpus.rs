@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use flate2::read::GzDecoder;
 use serde_json::json;
-use snapdex_larkspur::{Random, Rows};
+use snapdex_larkspur::{CopyRowSource, Random};
 
 use crate::options::Scenario;
 use crate::system::Table;
@@ -54,7 +54,8 @@ impl Corpus {
             "letters": {"type": "integer"},
         }}});
         let corpus = self.clone();
-        let rows = Rows::new(0..self.rows as i64, move |numbers| corpus.copy_text(numbers));
+        let rows =
+            CopyRowSource::new(0..self.rows as i64, move |numbers| corpus.copy_text(numbers));
         Table { name: Scenario::Text.table_name(), create: CREATE, index, rows }
     }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use snapdex_larkspur::Rows;
+use snapdex_larkspur::CopyRowSource;
 
 use super::column::Values;
 use super::kinds::Request;
@@ -52,12 +52,13 @@ impl Engine {
             Engine::Snapdex(snapdex) => {
                 let sessions = try_join_all((0..COPY_SESSIONS).map(|_| snapdex.session())).await?;
                 sessions[0].batch_execute(&schema.create_table()).await?;
-                let rows = Rows::new(numbers, move |rows| schemas[position].copy_text(rows));
+                let rows =
+                    CopyRowSource::new(numbers, move |rows| schemas[position].copy_text(rows));
                 rows.copy(schema.name(), &sessions, drop).await?;
                 snapdex.create_named_index(schema.name(), &schema.index()).await
             }
             Engine::OpenSearch(opensearch) => {
-                let actions = Rows::new(numbers, move |rows| {
+                let actions = CopyRowSource::new(numbers, move |rows| {
                     rows.map(|row| schemas[position].bulk_index(row as u64, 0)).collect()
                 });
                 opensearch.wait_until_ready().await?;

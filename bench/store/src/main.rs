@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, value_parser};
 use snapdex_larkspur::{Catalogue, names, table};
 use snapdex_protocol::{Cluster, Member};
-use snapdex_rows::{Base, Datum, Schema};
+use snapdex_rows::{Datum, RowGenerator, Schema};
 
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
@@ -41,7 +41,7 @@ struct Arguments {
 
 struct Listings(Catalogue);
 
-impl Base for Listings {
+impl RowGenerator for Listings {
     fn rows(&self, schema: &Schema) -> u32 {
         if schema.name == table::NAME { self.0.rows() as u32 } else { 0 }
     }
@@ -77,7 +77,10 @@ fn main() -> Result<()> {
     let log = tracing_subscriber::fmt().with_env_filter("info,raft_engine=error");
     log.with_ansi(false).with_writer(std::io::stderr).init();
     rlimit::increase_nofile_limit(u64::MAX)?;
-    snapdex_rows::install_base(Box::leak(Box::new(Listings(Catalogue::new(seed, rows.into())))));
+    snapdex_rows::install_row_generator(Box::leak(Box::new(Listings(Catalogue::new(
+        seed,
+        rows.into(),
+    )))));
 
     let cluster = Cluster { name: cluster, nodes, stores };
     let config = snapdex_store::Config {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use snapdex_larkspur::{Criteria, Listing, Order, Wording, names};
+use snapdex_larkspur::{HitOrder, Listing, MatchMode, SearchCriteria, names};
 
 use super::Question;
 use super::history::History;
@@ -32,7 +32,7 @@ pub fn compare(
     same("the hits", &ids, page.iter().map(|(_, id)| id.to_string()).collect())?;
     for (hit, (score, id)) in found.iter().zip(page) {
         let found_score = hit["_score"].to_string().parse::<f32>().ok();
-        let score = (criteria.order == Order::Best).then_some(score);
+        let score = (criteria.order == HitOrder::Best).then_some(score);
         ensure!(found_score == score, "row {id} scores {found_score:?}, and not {score:?}");
         if let Some(source) = hit.get("_source") {
             let listing = history.row(id, question.moment).context("a hit has no row")?;
@@ -52,7 +52,7 @@ fn same(what: &str, found: &Value, expected: Value) -> Result<()> {
 }
 
 /// The scores and ids of the hits.
-fn page(criteria: &Criteria, tally: &Tally, titles: Titles) -> Vec<(f32, i64)> {
+fn page(criteria: &SearchCriteria, tally: &Tally, titles: Titles) -> Vec<(f32, i64)> {
     let mut hits = Vec::new();
     for (profile, page) in &tally.pages {
         let score = score(criteria, profile, tally, titles);
@@ -63,7 +63,7 @@ fn page(criteria: &Criteria, tally: &Tally, titles: Titles) -> Vec<(f32, i64)> {
 }
 
 /// Lucene's BM25, with its roundings. No title is long enough for its length to be rounded.
-fn score(criteria: &Criteria, profile: &Profile, tally: &Tally, titles: Titles) -> f32 {
+fn score(criteria: &SearchCriteria, profile: &Profile, tally: &Tally, titles: Titles) -> f32 {
     let rows = titles.rows as f64;
     let idf = |&with: &u64| (1.0 + (rows - with as f64 + 0.5) / (with as f64 + 0.5)).ln() as f32;
     let mean_length = (titles.words as f64 / rows) as f32;
@@ -72,7 +72,7 @@ fn score(criteria: &Criteria, profile: &Profile, tally: &Tally, titles: Titles) 
         let weight = rows_with.iter().map(idf).map(f64::from).sum::<f64>() as f32;
         f64::from(weight - weight / (1.0 + f32::from(frequency) * inverse))
     };
-    let run = if criteria.wording == Wording::Phrase { criteria.words.len() } else { 1 };
+    let run = if criteria.match_mode == MatchMode::Phrase { criteria.words.len() } else { 1 };
     let clauses = tally.rows_with[..criteria.words.len()].chunks(run).zip(profile.frequencies);
     clauses.map(clause).sum::<f64>() as f32
 }

@@ -6,7 +6,7 @@
 use std::iter::Sum;
 
 use foldhash::HashMap;
-use snapdex_larkspur::{Criteria, Listing, Order, Search, Wording};
+use snapdex_larkspur::{HitOrder, Listing, MatchMode, Search, SearchCriteria};
 
 pub const HITS: usize = 20;
 const MOST_WORDS: usize = 3;
@@ -69,12 +69,13 @@ impl Tally {
         for (facet, counts) in self.facets[..*facets].iter_mut().enumerate() {
             each_rank(listing, facet, |rank| *counts.entry(rank).or_default() += 1);
         }
-        if criteria.ticked_brands.is_empty() || criteria.ticked_brands.contains(&listing.brand) {
+        if criteria.selected_brands.is_empty() || criteria.selected_brands.contains(&listing.brand)
+        {
             self.total += 1;
             let sorted_by = match criteria.order {
-                Order::Best => 0,
-                Order::Cheapest => listing.price_cents,
-                Order::Newest => -listing.listed_at_seconds,
+                HitOrder::Best => 0,
+                HitOrder::Cheapest => listing.price_cents,
+                HitOrder::Newest => -listing.listed_at_seconds,
             };
             self.offer(profile, (sorted_by, listing.id));
         }
@@ -101,21 +102,24 @@ impl Tally {
 }
 
 /// The listing's profile, if its title matches.
-fn profile(Criteria { words, wording, .. }: &Criteria, listing: &Listing) -> Option<Profile> {
+fn profile(
+    SearchCriteria { words, match_mode, .. }: &SearchCriteria,
+    listing: &Listing,
+) -> Option<Profile> {
     if words.is_empty() {
         return Some(Profile::default());
     }
     let times =
         |run: &[u32]| listing.words.windows(run.len()).filter(|at| *at == run).count() as u8;
     let (mut frequencies, run) =
-        ([0; MOST_WORDS], if *wording == Wording::Phrase { words.len() } else { 1 });
+        ([0; MOST_WORDS], if *match_mode == MatchMode::Phrase { words.len() } else { 1 });
     frequencies.iter_mut().zip(words.chunks(run)).for_each(|(found, run)| *found = times(run));
     let found = frequencies.iter().filter(|&&times| times > 0).count();
-    let needed = if *wording == Wording::All { words.len() } else { 1 };
+    let needed = if *match_mode == MatchMode::All { words.len() } else { 1 };
     (found >= needed).then_some(Profile { length: listing.words.len() as u8, frequencies })
 }
 
-fn passes(criteria: &Criteria, listing: &Listing) -> bool {
+fn passes(criteria: &SearchCriteria, listing: &Listing) -> bool {
     criteria.category.is_none_or(|category| category == listing.category && listing.stock > 0)
         && criteria.price_cents.as_ref().is_none_or(|cents| cents.contains(&listing.price_cents))
         && criteria.seller_id.is_none_or(|seller_id| seller_id == listing.seller_id)

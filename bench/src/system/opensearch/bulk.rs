@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use hyper::Method;
 use serde_json::{Value, json};
-use snapdex_larkspur::Rows;
+use snapdex_larkspur::CopyRowSource;
 
 use super::OpenSearch;
 use crate::system::http::Http;
@@ -32,7 +32,12 @@ impl OpenSearch {
     }
 
     /// Builds any index from its create-index body, and from rows in the form of bulk actions.
-    pub async fn build_index(&self, index: &str, mut body: Value, actions: &Rows) -> Result<Value> {
+    pub async fn build_index(
+        &self,
+        index: &str,
+        mut body: Value,
+        actions: &CopyRowSource,
+    ) -> Result<Value> {
         let ask = async |method, path: &str, body| {
             self.http.ask(method, &format!("/{index}{path}"), body).await
         };
@@ -49,7 +54,7 @@ impl OpenSearch {
 
         let began = Instant::now();
         ask(Method::PUT, "", body).await?;
-        actions.share_out(0..REQUESTS_AT_ONCE, |_, actions| self.bulk(index, actions)).await?;
+        actions.distribute(0..REQUESTS_AT_ONCE, |_, actions| self.bulk(index, actions)).await?;
         ask(Method::POST, "/_flush", Value::Null).await?;
         ask(Method::PUT, "/_settings", serving).await?;
         self.wait_for_green(index).await?;

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use snapdex_larkspur::{Catalogue, Rows, table};
+use snapdex_larkspur::{Catalogue, CopyRowSource, table};
 
 use super::dev_folder::{DemoState, DevFolder};
 use crate::client::Client;
@@ -52,6 +52,6 @@ async fn fill(client: &Client, rows: u64) -> Result<()> {
     session.batch_execute(&table::create_index(SHARDS, REPLICAS)).await?;
 
     let sessions = try_join_all((0..SESSIONS).map(|_| client.session())).await?;
-    let rows = Rows::of(&Catalogue::new(SEED, rows));
+    let rows = CopyRowSource::of(&Catalogue::new(SEED, rows));
     rows.copy(table::NAME, &sessions, |copied| bar.inc(copied)).await
 }

@@ -1,7 +1,7 @@
 //! Which tables there are.
 //!
 //! As in PostgreSQL, a statement finds tables as they are now, whatever its snapshot. A [`Table`]
-//! is immutable: a [`Definition`] makes a new one around the same rows. So a transaction sees its
+//! is immutable: a [`CatalogueChange`] makes a new one around the same rows. So a transaction sees its
 //! own definitions by playing them over the committed table, with the code that will commit them.
 
 use std::collections::BTreeMap;
@@ -24,23 +24,23 @@ pub struct TableId(pub u64);
 /// A handle on a table, cheap to clone.
 #[derive(Clone)]
 pub struct Table {
-    pub(crate) description: Arc<Description>,
+    pub(crate) metadata: Arc<TableMetadata>,
     pub(crate) heap: Arc<Latch<Heap>>,
 }
 
 /// All that is known of a table, apart from its rows.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Description {
+pub(crate) struct TableMetadata {
     pub id: TableId,
     pub schema: Schema,
     pub created: Position,
-    pub indexes: Vec<Index>,
-    pub attachment: Option<Attachment>,
+    pub indexes: Vec<SecondaryIndexDefinition>,
+    pub attachment: Option<AttachedSearchIndex>,
 }
 
 /// What `CREATE INDEX` said.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Index {
+pub struct SecondaryIndexDefinition {
     /// Its name, which no table or other index has.
     pub name: String,
     /// The place of its column.
@@ -49,7 +49,7 @@ pub struct Index {
 
 /// A table's search index, of which this crate knows only that it comes and goes with commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attachment {
+pub struct AttachedSearchIndex {
     /// What was attached.
     pub descriptor: Bytes,
     /// The commit that attached it. To the attaching transaction itself, this is position 0.
@@ -58,32 +58,32 @@ pub struct Attachment {
 
 /// A change to the table with some name.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Definition {
+pub(crate) enum CatalogueChange {
     Create(TableId, Schema),
     Drop,
-    AddIndex(Index),
+    AddIndex(SecondaryIndexDefinition),
     Attach(Option<Bytes>),
 }
 
 impl Table {
     /// Its id.
     pub fn id(&self) -> TableId {
-        self.description.id
+        self.metadata.id
     }
 
     /// Its name and columns.
     pub fn schema(&self) -> &Schema {
-        &self.description.schema
+        &self.metadata.schema
     }
 
     /// Its secondary indexes.
-    pub fn indexes(&self) -> &[Index] {
-        &self.description.indexes
+    pub fn indexes(&self) -> &[SecondaryIndexDefinition] {
+        &self.metadata.indexes
     }
 
     /// Its search index.
-    pub fn attachment(&self) -> Option<&Attachment> {
-        self.description.attachment.as_ref()
+    pub fn attachment(&self) -> Option<&AttachedSearchIndex> {
+        self.metadata.attachment.as_ref()
     }
 
     /// The last commit that changed its rows. Snapshots from there on all see the same.
@@ -96,14 +96,14 @@ impl Table {
         self.heap.read().live()
     }
 
-    pub(crate) fn new(description: Description) -> Table {
-        let heap = Arc::new(Latch::new(Heap::new(&description.schema)));
-        Table { description: Arc::new(description), heap }
+    pub(crate) fn new(metadata: TableMetadata) -> Table {
+        let heap = Arc::new(Latch::new(Heap::new(&metadata.schema)));
+        Table { metadata: Arc::new(metadata), heap }
     }
 
     /// Builds the indexes that the rows lack. Only the thread that applies commits may call it.
     pub(crate) fn build_indexes(&self) {
-        for Index { column, .. } in self.indexes() {
+        for SecondaryIndexDefinition { column, .. } in self.indexes() {
             if self.heap.read().secondary(*column).is_none() {
                 let secondary = self.heap.read().build_secondary(*column);
                 self.heap.write().add_secondary(secondary);
@@ -112,27 +112,28 @@ impl Table {
     }
 }
 
-impl Definition {
+impl CatalogueChange {
     /// What becomes of `table` if this is committed at `position`.
     pub fn apply(&self, table: Option<Table>, position: Position) -> Option<Table> {
-        let amend = |change: &dyn Fn(&mut Description)| {
+        let amend = |change: &dyn Fn(&mut TableMetadata)| {
             let mut table = table?;
-            change(Arc::make_mut(&mut table.description));
+            change(Arc::make_mut(&mut table.metadata));
             Some(table)
         };
         match self {
-            Definition::Create(id, schema) => Some(Table::new(Description {
+            CatalogueChange::Create(id, schema) => Some(Table::new(TableMetadata {
                 id: *id,
                 schema: schema.clone(),
                 created: position,
                 indexes: Vec::new(),
                 attachment: None,
             })),
-            Definition::Drop => None,
-            Definition::AddIndex(index) => amend(&|table| table.indexes.push(index.clone())),
-            Definition::Attach(descriptor) => amend(&|table| {
-                table.attachment =
-                    descriptor.clone().map(|descriptor| Attachment { descriptor, since: position });
+            CatalogueChange::Drop => None,
+            CatalogueChange::AddIndex(index) => amend(&|table| table.indexes.push(index.clone())),
+            CatalogueChange::Attach(descriptor) => amend(&|table| {
+                table.attachment = descriptor
+                    .clone()
+                    .map(|descriptor| AttachedSearchIndex { descriptor, since: position });
             }),
         }
     }

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{Catalogue, Description};
-use crate::row::{Slot, append};
+use crate::catalogue::{Catalogue, TableMetadata};
+use crate::row::{RowSlot, append};
 use crate::{Database, Position, Row, Snapshot, Table};
 
 /// The last two bytes are the format's version.
@@ -32,7 +32,7 @@ const ENDED_CHUNK: usize = 256;
 const FRAME_BYTES: usize = 256 << 10;
 
 /// What a key held from a position on: a row, or none.
-type Stored = (Position, Option<Row>);
+type StoredVersion = (Position, Option<Row>);
 
 /// A moment of the database, waiting to be written.
 pub struct Checkpoint {
@@ -41,10 +41,10 @@ pub struct Checkpoint {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Frame<'a> {
+enum CheckpointFrame<'a> {
     Begin(Position),
-    Note(&'a [u8]),
-    Table(Box<Description>),
+    Blob(&'a [u8]),
+    Table(Box<TableMetadata>),
     /// Slot after slot, oldest first. A deletion has no row, and the key of the version before it.
     Versions(#[serde(borrow)] Vec<(Position, Option<&'a [u8]>)>),
     End,
@@ -55,23 +55,26 @@ enum Frame<'a> {
 impl Checkpoint {
     /// Fixes the moment, which takes no time.
     pub fn begin(database: &Database) -> Checkpoint {
-        let (catalogue, snapshot) = database.freeze("checkpoint");
+        let (catalogue, snapshot) = database.catalogue_and_snapshot("checkpoint");
         Checkpoint { catalogue, snapshot }
     }
 
     /// Writes it, along with `notes`: whatever else belongs to the same moment.
-    pub fn write(&self, notes: &[Bytes], out: &mut impl Write) -> io::Result<()> {
+    pub fn write(&self, blobs: &[Bytes], out: &mut impl Write) -> io::Result<()> {
         out.write_all(&MAGIC)?;
-        write_frame(out, &Frame::Begin(self.snapshot.position()))?;
-        for note in notes {
-            write_frame(out, &Frame::Note(note))?;
+        write_frame(out, &CheckpointFrame::Begin(self.snapshot.position()))?;
+        for blob in blobs {
+            write_frame(out, &CheckpointFrame::Blob(blob))?;
         }
         for table in self.catalogue.values() {
-            write_frame(out, &Frame::Table(Box::new(Description::clone(&table.description))))?;
+            write_frame(
+                out,
+                &CheckpointFrame::Table(Box::new(TableMetadata::clone(&table.metadata))),
+            )?;
             self.write_ended(table, out)?;
             self.write_versions(table, out)?;
         }
-        write_frame(out, &Frame::End)
+        write_frame(out, &CheckpointFrame::End)
     }
 
     /// Reads back a database and its notes.
@@ -82,44 +85,47 @@ impl Checkpoint {
             return Err(invalid("it is not a checkpoint, or is in another version's format"));
         }
         let mut position = Position(0);
-        let mut notes = Vec::new();
+        let mut blobs = Vec::new();
         let mut tables = Vec::<Table>::new();
         let mut buffer = Vec::new();
         let mut last_row = None;
         loop {
             match read_frame(input, &mut buffer)? {
-                Frame::Begin(at) => position = at,
-                Frame::Note(note) => notes.push(Bytes::copy_from_slice(note)),
-                Frame::Table(description) => tables.push(Table::new(*description)),
-                Frame::Versions(versions) => {
+                CheckpointFrame::Begin(at) => position = at,
+                CheckpointFrame::Blob(blob) => blobs.push(Bytes::copy_from_slice(blob)),
+                CheckpointFrame::Table(metadata) => tables.push(Table::new(*metadata)),
+                CheckpointFrame::Versions(versions) => {
                     let table = tables.last().ok_or_else(|| invalid("rows precede their table"))?;
                     load(table, versions, &mut last_row);
                 }
-                Frame::Ended(ended) => {
+                CheckpointFrame::Ended(ended) => {
                     let table = tables.last().ok_or_else(|| invalid("rows precede their table"))?;
                     let mut heap = table.heap.write();
                     for (slot, at) in ended {
-                        heap.computed.end(Slot(slot), at);
+                        heap.generated.end(RowSlot(slot), at);
                         heap.last_written = heap.last_written.max(at);
                     }
                 }
-                Frame::End => break,
+                CheckpointFrame::End => break,
             }
         }
         let database = Database::new();
         let named = tables.into_iter().map(|table| (table.schema().name.clone(), table));
         database.install(Arc::new(named.collect()), position);
-        Ok((database, notes))
+        Ok((database, blobs))
     }
 
     fn write_ended(&self, table: &Table, out: &mut impl Write) -> io::Result<()> {
-        let mut next = Slot(0);
+        let mut next = RowSlot(0);
         loop {
-            let chunk = Vec::from_iter(table.heap.read().computed.ended(next..).take(ENDED_CHUNK));
+            let chunk = Vec::from_iter(table.heap.read().generated.ended(next..).take(ENDED_CHUNK));
             let Some((last, _)) = chunk.last() else { return Ok(()) };
-            next = Slot(last.0 + 1);
+            next = RowSlot(last.0 + 1);
             let ended = chunk.into_iter().filter(|(_, at)| *at <= self.snapshot.position());
-            write_frame(out, &Frame::Ended(ended.map(|(slot, at)| (slot.0, at)).collect()))?;
+            write_frame(
+                out,
+                &CheckpointFrame::Ended(ended.map(|(slot, at)| (slot.0, at)).collect()),
+            )?;
         }
     }
 
@@ -129,7 +135,7 @@ impl Checkpoint {
         let mut bytes = 0;
         for start in (0..slots).step_by(CHUNK as usize) {
             for stored in self.chunk(table, start..slots.min(start.saturating_add(CHUNK))) {
-                bytes += size_of::<Stored>() + stored.1.as_ref().map_or(0, Row::size_bytes);
+                bytes += size_of::<StoredVersion>() + stored.1.as_ref().map_or(0, Row::size_bytes);
                 pending.push(stored);
                 if bytes >= FRAME_BYTES {
                     write_frame(out, &versions_frame(&pending))?;
@@ -140,11 +146,11 @@ impl Checkpoint {
         write_frame(out, &versions_frame(&pending))
     }
 
-    fn chunk(&self, table: &Table, slots: std::ops::Range<u32>) -> Vec<Stored> {
+    fn chunk(&self, table: &Table, slots: std::ops::Range<u32>) -> Vec<StoredVersion> {
         let heap = table.heap.read();
-        let mut chunk = Vec::<Stored>::new();
+        let mut chunk = Vec::<StoredVersion>::new();
         for slot in slots {
-            let mut versions = heap.versions(Slot(slot)).peekable();
+            let mut versions = heap.versions(RowSlot(slot)).peekable();
             while let Some(version) = versions.next() {
                 chunk.push((version.since, Some(version.row.clone())));
                 // A gap that cleanup left looks just like a deletion, and nobody will look into it.
@@ -158,9 +164,9 @@ impl Checkpoint {
     }
 }
 
-fn versions_frame(versions: &[Stored]) -> Frame<'_> {
+fn versions_frame(versions: &[StoredVersion]) -> CheckpointFrame<'_> {
     let borrowed = versions.iter().map(|(since, row)| (*since, row.as_ref().map(Row::bytes)));
-    Frame::Versions(borrowed.collect())
+    CheckpointFrame::Versions(borrowed.collect())
 }
 
 /// Where rows moved to is not kept: only a READ COMMITTED statement asks, and none outlives this.
@@ -176,7 +182,7 @@ fn load(table: &Table, versions: Vec<(Position, Option<&[u8]>)>, last_row: &mut 
     }
 }
 
-fn write_frame(out: &mut impl Write, frame: &Frame) -> io::Result<()> {
+fn write_frame(out: &mut impl Write, frame: &CheckpointFrame) -> io::Result<()> {
     let mut bytes = Vec::new();
     append(frame, &mut bytes);
     out.write_all(&(bytes.len() as u64).to_le_bytes())?;
@@ -184,7 +190,10 @@ fn write_frame(out: &mut impl Write, frame: &Frame) -> io::Result<()> {
     out.write_all(&bytes)
 }
 
-fn read_frame<'a>(input: &mut impl Read, buffer: &'a mut Vec<u8>) -> io::Result<Frame<'a>> {
+fn read_frame<'a>(
+    input: &mut impl Read,
+    buffer: &'a mut Vec<u8>,
+) -> io::Result<CheckpointFrame<'a>> {
     let (mut length, mut checksum) = ([0; 8], [0; 4]);
     input.read_exact(&mut length)?;
     input.read_exact(&mut checksum)?;

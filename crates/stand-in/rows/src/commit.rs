@@ -11,9 +11,9 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use snapdex_schema::Key;
 
-use crate::catalogue::{Catalogue, Definition};
-use crate::record::Step;
-use crate::{Database, Position, Record, Result, Row, SqlState, Table};
+use crate::catalogue::{Catalogue, CatalogueChange};
+use crate::commit_record::RecordOperation;
+use crate::{CommitRecord, Database, Position, Result, Row, SqlState, Table};
 
 /// So many changes are read before any is written. Readers may have to sleep for all of them.
 const CHANGES_PER_FLUSH: usize = 64;
@@ -33,10 +33,10 @@ pub struct PendingCommit {
     has_definitions: bool,
     table: Option<Table>,
     /// Changes to `table` that have been read and not yet written.
-    changes: Vec<(Key, Change, Position)>,
+    changes: Vec<(Key, HeapChange, Position)>,
 }
 
-enum Change {
+enum HeapChange {
     Put(Row),
     Remove { moved_to: Option<Key> },
 }
@@ -44,7 +44,7 @@ enum Change {
 impl PendingCommit {
     /// Begins to commit `record` at a future `position`. Other commits may come in between only if
     /// it creates, drops and alters no table.
-    pub fn begin(database: &Database, record: Record, position: Position) -> PendingCommit {
+    pub fn begin(database: &Database, record: CommitRecord, position: Position) -> PendingCommit {
         PendingCommit {
             database: database.clone(),
             position,
@@ -70,7 +70,7 @@ impl PendingCommit {
 
     /// Adds a commit at the next position. The two share their holds of the tables' locks, and are
     /// published together.
-    pub fn append(&mut self, record: Record) -> Result<()> {
+    pub fn append(&mut self, record: CommitRecord) -> Result<()> {
         self.read(usize::MAX)?;
         self.position.0 += 1;
         self.later_pieces = record.pieces.into_iter();
@@ -120,8 +120,8 @@ impl PendingCommit {
             SqlState::DATA_CORRUPTED.because(format!("a commit is unreadable: {error}"))
         })?;
         match (step, &self.table) {
-            (Step::Define(name, definition), _) => self.define(name, &definition),
-            (Step::Table(name), current) => {
+            (RecordOperation::Define(name, definition), _) => self.define(name, &definition),
+            (RecordOperation::Table(name), current) => {
                 let next = self.catalogue.get(name);
                 if !next.zip(current.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(&a.heap, &b.heap)) {
                     let next = next.cloned();
@@ -129,12 +129,16 @@ impl PendingCommit {
                     self.table = next;
                 }
             }
-            (Step::Remove { key, moved_to }, Some(_)) => {
-                self.changes.push((key, Change::Remove { moved_to }, self.position));
+            (RecordOperation::Remove { key, moved_to }, Some(_)) => {
+                self.changes.push((key, HeapChange::Remove { moved_to }, self.position));
             }
-            (Step::Put(bytes), Some(table)) => {
+            (RecordOperation::Put(bytes), Some(table)) => {
                 let row = Row::from_bytes(bytes);
-                self.changes.push((row.key(table.schema().key), Change::Put(row), self.position));
+                self.changes.push((
+                    row.key(table.schema().key),
+                    HeapChange::Put(row),
+                    self.position,
+                ));
             }
             (_, None) => {
                 return Err(SqlState::DATA_CORRUPTED.because("a commit names an unknown table"));
@@ -146,7 +150,7 @@ impl PendingCommit {
         Ok(())
     }
 
-    fn define(&mut self, name: &str, definition: &Definition) {
+    fn define(&mut self, name: &str, definition: &CatalogueChange) {
         self.has_definitions = true;
         let catalogue = Arc::make_mut(&mut self.catalogue);
         if let Some(table) = definition.apply(catalogue.remove(name), self.position) {
@@ -157,28 +161,28 @@ impl PendingCommit {
     fn flush(&mut self) {
         let Some(table) = self.table.as_ref().filter(|_| !self.changes.is_empty()) else { return };
         // Nearly all of a change's time is cache misses, so those are taken under the read latch.
-        let warm = |changes: &[(Key, Change, Position)]| {
+        let prefetch = |changes: &[(Key, HeapChange, Position)]| {
             for some in changes.chunks(CHANGES_PER_HOLD) {
                 let heap = table.heap.read();
-                some.iter().for_each(|(key, ..)| heap.warm(key));
+                some.iter().for_each(|(key, ..)| heap.prefetch(key));
             }
         };
         let mut changes = self.changes.drain(..);
         while changes.len() > 0 {
             let (first, rest) = changes.as_slice().split_at(changes.len().min(CHANGES_PER_HOLD));
-            warm(first);
+            prefetch(first);
             // Scans hold the latch for long. If we must wait for those, we do it only once.
             let (mut heap, count) = match table.heap.write_without_sleeping() {
                 Some(heap) => (heap, first.len()),
                 None => {
-                    warm(rest);
+                    prefetch(rest);
                     (table.heap.write(), changes.len())
                 }
             };
             for (key, change, position) in changes.by_ref().take(count) {
                 match change {
-                    Change::Put(row) => heap.put(key, row, position),
-                    Change::Remove { moved_to } => heap.remove(key, moved_to, position),
+                    HeapChange::Put(row) => heap.put(key, row, position),
+                    HeapChange::Remove { moved_to } => heap.remove(key, moved_to, position),
                 }
             }
         }

@@ -7,28 +7,29 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::catalogue::Catalogue;
 use crate::latch::Latch;
-use crate::locks::{LockTable, Locks, Owner};
-use crate::snapshot::{Reach, Register};
+use crate::locks::{HeldLocks, LockOwner, LockTable};
+use crate::snapshot::{SnapshotRegistry, SnapshotScope};
 use crate::{
-    Census, Kept, OpenSnapshot, PendingCommit, Position, Record, Result, Snapshot, Table, TableId,
+    CommitRecord, OpenSnapshot, PendingCommit, Position, Result, RetainedPositions, Snapshot,
+    Table, TableId, VersionCounts,
 };
 
 /// The most that cleanup does under one hold of a table's latch, and how often before it rests.
-const CHORES: usize = 8;
-const STEPS_BETWEEN_RESTS: usize = 16;
+const CLEANUP_STEP_ITEMS: usize = 8;
+const STEPS_BETWEEN_PAUSES: usize = 16;
 
 /// A set of tables. Clones are handles on the same one.
 #[derive(Clone, Default)]
-pub struct Database(Arc<Shared>);
+pub struct Database(Arc<DatabaseState>);
 
 #[derive(Default)]
-struct Shared {
+struct DatabaseState {
     catalogue: RwLock<Arc<Catalogue>>,
-    register: Arc<Register>,
+    registry: Arc<SnapshotRegistry>,
     locks: Arc<Latch<LockTable>>,
     /// Held while a commit is applied.
     applying: Mutex<()>,
-    /// Held throughout a cleanup, so that each works from a later [`Kept`] than the one before.
+    /// Held throughout a cleanup, so that each works from a later [`RetainedPositions`] than the one before.
     cleaning: Mutex<()>,
     /// Keeps cleanup from taking versions out from under a secondary index that is being built.
     indexing: Mutex<()>,
@@ -44,52 +45,54 @@ impl Database {
 
     /// The position of the last commit.
     pub fn position(&self) -> Position {
-        self.0.register.present()
+        self.0.registry.present()
     }
 
     /// Opens a snapshot of the present. `owner` says whose it is, in words for an operator.
     pub fn snapshot(&self, owner: impl Into<Arc<str>>) -> Snapshot {
-        self.0.register.open(None, owner.into(), Reach::Position)
+        self.0.registry.open(None, owner.into(), SnapshotScope::Position)
     }
 
     /// Opens a snapshot of a past position, which something else has kept open until now.
     pub fn snapshot_at(&self, position: Position, owner: impl Into<Arc<str>>) -> Snapshot {
-        self.0.register.open(Some(position), owner.into(), Reach::Position)
+        self.0.registry.open(Some(position), owner.into(), SnapshotScope::Position)
     }
 
     /// The snapshots that are open, in the order they were opened.
     pub fn open_snapshots(&self) -> Vec<OpenSnapshot> {
-        self.0.register.list()
+        self.0.registry.list()
     }
 
     /// The positions that an open or a future snapshot may have.
-    pub fn kept(&self) -> Kept {
-        self.0.register.kept()
+    pub fn retained(&self) -> RetainedPositions {
+        self.0.registry.retained()
     }
 
     /// Removes every version that has ended by now and that no open snapshot sees. It works in
     /// short steps, and after each calls `rest` with no lock held that others need.
-    pub fn clean(&self, mut rest: impl FnMut()) {
+    pub fn clean(&self, mut pause: impl FnMut()) {
         let _cleaning = self.0.cleaning.lock();
-        let kept = self.kept();
+        let retained = self.retained();
         for table in self.tables() {
             let step = || {
                 let _indexing = self.0.indexing.lock();
-                table.heap.read().warm_chores(&kept, CHORES);
-                table.heap.write().clean(&kept, table.schema().key, CHORES)
+                table.heap.read().prefetch_for_cleanup(&retained, CLEANUP_STEP_ITEMS);
+                table.heap.write().clean(&retained, table.schema().key, CLEANUP_STEP_ITEMS)
             };
-            while (0..STEPS_BETWEEN_RESTS).all(|_| step()) {
-                rest();
+            while (0..STEPS_BETWEEN_PAUSES).all(|_| step()) {
+                pause();
             }
         }
     }
 
     /// How many versions its tables hold.
-    pub fn census(&self) -> Census {
-        let kept = self.kept();
-        let mut census = Census::default();
-        self.tables().iter().for_each(|table| table.heap.read().count(&kept, &mut census));
-        census
+    pub fn version_counts(&self) -> VersionCounts {
+        let retained = self.retained();
+        let mut version_counts = VersionCounts::default();
+        self.tables()
+            .iter()
+            .for_each(|table| table.heap.read().count(&retained, &mut version_counts));
+        version_counts
     }
 
     /// How many transactions are waiting for a lock.
@@ -98,7 +101,7 @@ impl Database {
     }
 
     /// The transactions whose locks `waiter` is waiting for, as `pg_blocking_pids` tells.
-    pub fn blockers(&self, waiter: Owner) -> Vec<Owner> {
+    pub fn blockers(&self, waiter: LockOwner) -> Vec<LockOwner> {
         self.0.locks.read().awaited(waiter)
     }
 
@@ -120,7 +123,7 @@ impl Database {
 
     /// Commits `record` at the next position, which even an empty record takes up. It fails only
     /// if the record is corrupt, and the database must not be used after that.
-    pub fn apply(&self, record: &Record) -> Result<Position> {
+    pub fn apply(&self, record: &CommitRecord) -> Result<Position> {
         let _applying = self.0.applying.lock();
         let position = Position(self.position().0 + 1);
         PendingCommit::begin(self, record.clone(), position).publish()
@@ -131,7 +134,7 @@ impl Database {
     }
 
     pub(crate) fn publish(&self, position: Position) {
-        self.0.register.publish(position);
+        self.0.registry.publish(position);
     }
 
     /// Publishes a catalogue and a position, so that whoever sees either sees both.
@@ -143,22 +146,22 @@ impl Database {
         }
         let mut current = self.0.catalogue.write();
         *current = catalogue;
-        self.0.register.publish(position);
+        self.0.registry.publish(position);
     }
 
     /// The tables, and a snapshot of the same moment.
-    pub(crate) fn freeze(&self, owner: &str) -> (Arc<Catalogue>, Snapshot) {
+    pub(crate) fn catalogue_and_snapshot(&self, owner: &str) -> (Arc<Catalogue>, Snapshot) {
         let catalogue = self.0.catalogue.read();
         (catalogue.clone(), self.snapshot(owner))
     }
 
-    pub(crate) fn snapshot_reaching(&self, reach: Reach, owner: Arc<str>) -> Snapshot {
-        self.0.register.open(None, owner, reach)
+    pub(crate) fn snapshot_with_scope(&self, scope: SnapshotScope, owner: Arc<str>) -> Snapshot {
+        self.0.registry.open(None, owner, scope)
     }
 
-    pub(crate) fn new_locks(&self) -> Locks {
-        let owner = Owner(self.0.last_owner.fetch_add(1, Ordering::Relaxed));
-        Locks::new(self.0.locks.clone(), owner)
+    pub(crate) fn new_locks(&self) -> HeldLocks {
+        let owner = LockOwner(self.0.last_owner.fetch_add(1, Ordering::Relaxed));
+        HeldLocks::new(self.0.locks.clone(), owner)
     }
 
     pub(crate) fn new_table_id(&self) -> TableId {

@@ -40,7 +40,7 @@ pub enum ColumnType {
     /// `double precision`.
     Double,
     /// `numeric(p,s)`, or a bare `numeric`.
-    Numeric(Option<Digits>),
+    Numeric(Option<PrecisionAndScale>),
     /// `text`.
     Text,
     /// `boolean`.
@@ -53,7 +53,7 @@ pub enum ColumnType {
 
 /// The `(p,s)` of a `numeric`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Digits {
+pub struct PrecisionAndScale {
     /// Digits in all.
     pub precision: u16,
     /// Digits after the point.
@@ -101,9 +101,9 @@ impl ColumnType {
     }
 }
 
-impl Digits {
+impl PrecisionAndScale {
     fn fit(self, value: &mut BigDecimal) -> Result<()> {
-        let Digits { precision, scale } = self;
+        let PrecisionAndScale { precision, scale } = self;
         *value = value.with_scale_round(scale.into(), RoundingMode::HalfUp);
         if value.is_zero() || value.digits() <= precision.into() {
             return Ok(());
@@ -125,7 +125,7 @@ impl fmt::Display for ColumnType {
             Self::Integer => "integer",
             Self::Double => "double precision",
             Self::Numeric(None) => "numeric",
-            Self::Numeric(Some(Digits { precision, scale })) => {
+            Self::Numeric(Some(PrecisionAndScale { precision, scale })) => {
                 return write!(f, "numeric({precision},{scale})");
             }
             Self::Text => "text",

@@ -2,7 +2,7 @@
 //!
 //! Shared tables hold committed versions and nothing else. A [`Transaction`] keeps its writes to
 //! itself, and holds locks so that nobody makes conflicting ones. Its commit is then a plain
-//! [`Record`] that cannot fail, which every replica applies in the same way:
+//! [`CommitRecord`] that cannot fail, which every replica applies in the same way:
 //!
 //! ```text
 //!   Transaction ── record() ──► a replicated log ──► Database::apply ──► drop the transaction,
@@ -10,7 +10,7 @@
 //! ```
 //!
 //! A statement goes: [`Transaction::begin_statement`], [`Transaction::open`], read through a
-//! [`View`], and [`Transaction::lock`] each row before changing it. A statement that fails, or
+//! [`TableView`], and [`Transaction::lock`] each row before changing it. A statement that fails, or
 //! whose future is dropped, may have done part of its work: roll back to a savepoint from before
 //! it, or drop the transaction.
 //!
@@ -19,36 +19,38 @@
 mod catalogue;
 mod checkpoint;
 mod commit;
+mod commit_record;
 mod database;
 mod datum;
 mod error;
 mod heap;
 mod latch;
 mod locks;
-mod overlay;
-mod record;
+mod partitioned_map;
 mod row;
 mod schema;
-mod secondary;
+mod secondary_index;
 mod snapshot;
-mod split_map;
 mod transaction;
 mod view;
+mod write_set;
 
 pub use bigdecimal::{self, BigDecimal};
-pub use catalogue::{Attachment, Index, Table, TableId};
+pub use catalogue::{AttachedSearchIndex, SecondaryIndexDefinition, Table, TableId};
 pub use checkpoint::Checkpoint;
 pub use commit::PendingCommit;
+pub use commit_record::CommitRecord;
 pub use database::Database;
-pub use datum::{ColumnType, Datum, Digits};
+pub use datum::{ColumnType, Datum, PrecisionAndScale};
 pub use error::{Error, Result, SqlState};
-pub use heap::{Base, Census, install_base};
-pub use locks::Owner;
-pub use overlay::{Change, ChangeKind, Command};
-pub use record::Record;
+pub use heap::{RowGenerator, VersionCounts, install_row_generator};
+pub use locks::LockOwner;
 pub use row::{Row, Version};
 pub use schema::{Column, Schema};
 pub use snapdex_schema::Key;
-pub use snapshot::{Kept, OpenSnapshot, Position, Snapshot};
-pub use transaction::{Insertion, Isolation, Locked, OnConflict, Savepoint, Transaction};
-pub use view::{Rows, Selection, View};
+pub use snapshot::{OpenSnapshot, Position, RetainedPositions, Snapshot};
+pub use transaction::{
+    InsertOutcome, Isolation, OnConflict, RowLockOutcome, Savepoint, Transaction,
+};
+pub use view::{RowIterator, RowSelection, TableView};
+pub use write_set::{CommandId, RowChange, RowChangeKind};

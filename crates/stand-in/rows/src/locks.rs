@@ -13,8 +13,8 @@ use snapdex_schema::Key;
 use tokio::sync::Notify;
 
 use crate::latch::Latch;
-use crate::row::Slot;
-use crate::split_map::SplitMap;
+use crate::partitioned_map::PartitionedHashMap;
+use crate::row::RowSlot;
 use crate::{Result, SqlState, TableId};
 
 /// The most locks that are released under one hold of the table's latch.
@@ -23,36 +23,36 @@ const FEW_LOCKS: usize = 16;
 
 /// What can be locked.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) enum Name {
+pub(crate) enum LockTag {
     /// A table's or an index's name: shared to use it, exclusive to create or drop it.
     Relation(String),
     /// The right to attach a search index to a table, or to detach one.
     Attachment(TableId),
     /// The right to end a committed row.
-    Row(TableId, Slot),
+    Row(TableId, RowSlot),
     /// Held by whoever has made or ended a version with this key. Unique checks wait for it.
     Key(TableId, Key),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Mode {
+pub(crate) enum LockMode {
     Shared,
     Exclusive,
 }
 
 /// A transaction, as the holder of locks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Owner(pub(crate) u64);
+pub struct LockOwner(pub(crate) u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Claim {
-    owner: Owner,
-    mode: Mode,
+struct LockRequest {
+    owner: LockOwner,
+    mode: LockMode,
 }
 
-struct Wait {
-    name: Name,
-    claim: Claim,
+struct LockWaiter {
+    name: LockTag,
+    claim: LockRequest,
     wake: Arc<Notify>,
     /// How often the lock has changed hands during the wait.
     handovers: u64,
@@ -62,44 +62,44 @@ struct Wait {
 
 #[derive(Default)]
 pub(crate) struct LockTable {
-    holders: SplitMap<Name, SmallVec<[Claim; 1]>>,
-    queues: HashMap<Name, Vec<Claim>>,
-    waits: HashMap<Owner, Wait>,
+    holders: PartitionedHashMap<LockTag, SmallVec<[LockRequest; 1]>>,
+    queues: HashMap<LockTag, Vec<LockRequest>>,
+    waits: HashMap<LockOwner, LockWaiter>,
 }
 
 /// One transaction's locks, in the order it took them. Dropping it releases them.
-pub(crate) struct Locks {
+pub(crate) struct HeldLocks {
     table: Arc<Latch<LockTable>>,
-    owner: Owner,
-    held: Vec<(Name, Mode)>,
+    owner: LockOwner,
+    held: Vec<(LockTag, LockMode)>,
     waited: Duration,
 }
 
 /// A place in a queue. Dropping it gives up the place, or the lock if that came meanwhile.
-struct Queued<'a> {
+struct WaitQueueGuard<'a> {
     table: &'a Latch<LockTable>,
-    name: &'a Name,
-    claim: Claim,
+    name: &'a LockTag,
+    claim: LockRequest,
 }
 
-impl Claim {
-    fn conflicts_with(self, other: Claim) -> bool {
-        self.owner != other.owner && self.mode.max(other.mode) == Mode::Exclusive
+impl LockRequest {
+    fn conflicts_with(self, other: LockRequest) -> bool {
+        self.owner != other.owner && self.mode.max(other.mode) == LockMode::Exclusive
     }
 
     /// An owner holds a lock at most once in each mode, and an exclusive holder has no company. So
     /// of three holders two are different owners, all are shared, and any others change nothing.
-    fn is_compatible_with(self, holders: &[Claim]) -> bool {
+    fn is_compatible_with(self, holders: &[LockRequest]) -> bool {
         !holders.iter().take(3).any(|held| held.conflicts_with(self))
     }
 }
 
-impl Locks {
-    pub fn new(table: Arc<Latch<LockTable>>, owner: Owner) -> Locks {
-        Locks { table, owner, held: Vec::new(), waited: Duration::ZERO }
+impl HeldLocks {
+    pub fn new(table: Arc<Latch<LockTable>>, owner: LockOwner) -> HeldLocks {
+        HeldLocks { table, owner, held: Vec::new(), waited: Duration::ZERO }
     }
 
-    pub fn owner(&self) -> Owner {
+    pub fn owner(&self) -> LockOwner {
         self.owner
     }
 
@@ -108,12 +108,12 @@ impl Locks {
         self.waited
     }
 
-    /// How many are held: a point that [`Locks::release_from`] can return to.
+    /// How many are held: a point that [`HeldLocks::release_from`] can return to.
     pub fn count(&self) -> usize {
         self.held.len()
     }
 
-    pub async fn acquire(&mut self, name: Name, mode: Mode) -> Result<()> {
+    pub async fn acquire(&mut self, name: LockTag, mode: LockMode) -> Result<()> {
         self.acquire_while(name, mode, || true).await.map(drop)
     }
 
@@ -121,11 +121,11 @@ impl Locks {
     /// asked whether it is still `wanted`, so that nobody queues for a row that has gone.
     pub async fn acquire_while(
         &mut self,
-        name: Name,
-        mode: Mode,
+        name: LockTag,
+        mode: LockMode,
         wanted: impl Fn() -> bool,
     ) -> Result<bool> {
-        let claim = Claim { owner: self.owner, mode };
+        let claim = LockRequest { owner: self.owner, mode };
         // A table's name has a holder for every open transaction, so a short list of our own is
         // far quicker to search, and needs no latch.
         let has_few = self.held.len() <= FEW_LOCKS;
@@ -140,7 +140,7 @@ impl Locks {
             table.request(&name, claim)?
         };
         if let Some(wake) = wake {
-            let queued = Queued { table: &self.table, name: &name, claim };
+            let queued = WaitQueueGuard { table: &self.table, name: &name, claim };
             let handovers = || self.table.write().waits.get(&self.owner).map(|wait| wait.handovers);
             while let Some(handovers) = handovers() {
                 if !wanted() {
@@ -163,19 +163,19 @@ impl Locks {
             let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
             let mut table = self.table.write();
             for (name, mode) in self.held.drain(from..).rev() {
-                table.release(&name, Claim { owner: self.owner, mode });
+                table.release(&name, LockRequest { owner: self.owner, mode });
             }
         }
     }
 }
 
-impl Drop for Locks {
+impl Drop for HeldLocks {
     fn drop(&mut self) {
         self.release_from(0);
     }
 }
 
-impl Drop for Queued<'_> {
+impl Drop for WaitQueueGuard<'_> {
     fn drop(&mut self) {
         let mut table = self.table.write();
         table.dequeue(self.claim.owner);
@@ -188,20 +188,20 @@ impl LockTable {
         self.waits.len()
     }
 
-    fn holders(&self, name: &Name) -> impl Iterator<Item = Claim> + use<'_> {
+    fn holders(&self, name: &LockTag) -> impl Iterator<Item = LockRequest> + use<'_> {
         self.holders.get(name).into_iter().flatten().copied()
     }
 
-    fn holds(&self, name: &Name, claim: Claim) -> bool {
+    fn holds(&self, name: &LockTag, claim: LockRequest) -> bool {
         self.holders(name).any(|held| held.owner == claim.owner && held.mode >= claim.mode)
     }
 
-    fn is_free_for(&self, name: &Name, claim: Claim) -> bool {
+    fn is_free_for(&self, name: &LockTag, claim: LockRequest) -> bool {
         self.holders.get(name).is_none_or(|holders| claim.is_compatible_with(holders))
     }
 
     /// Grants the claim, or else queues it and returns what will wake its owner.
-    fn request(&mut self, name: &Name, claim: Claim) -> Result<Option<Arc<Notify>>> {
+    fn request(&mut self, name: &LockTag, claim: LockRequest) -> Result<Option<Arc<Notify>>> {
         if !self.queues.contains_key(name) {
             let holders = self.holders.get_or_default(name.clone());
             if claim.is_compatible_with(holders) {
@@ -211,14 +211,19 @@ impl LockTable {
         }
         let wake = Arc::new(Notify::new());
         self.queues.entry(name.clone()).or_default().push(claim);
-        let wait =
-            Wait { name: name.clone(), claim, wake: wake.clone(), handovers: 0, considered: None };
+        let wait = LockWaiter {
+            name: name.clone(),
+            claim,
+            wake: wake.clone(),
+            handovers: 0,
+            considered: None,
+        };
         self.waits.insert(claim.owner, wait);
-        self.break_circles(claim.owner)?;
+        self.break_cycles(claim.owner)?;
         Ok(Some(wake))
     }
 
-    fn release(&mut self, name: &Name, claim: Claim) {
+    fn release(&mut self, name: &LockTag, claim: LockRequest) {
         if let Some(holders) = self.holders.get_mut(name) {
             if let Some(at) = holders.iter().position(|held| *held == claim) {
                 holders.swap_remove(at);
@@ -240,15 +245,15 @@ impl LockTable {
         }
     }
 
-    fn keep_waiting(&mut self, waiter: Owner, handovers: u64) {
+    fn keep_waiting(&mut self, waiter: LockOwner, handovers: u64) {
         if let Some(wait) = self.waits.get_mut(&waiter) {
             wait.considered = Some(handovers);
         }
     }
 
     /// Whom `waiter` is sure to be waiting for. One that has just been woken may be about to leave.
-    pub fn awaited(&self, waiter: Owner) -> Vec<Owner> {
-        let is_asleep = |wait: &Wait| wait.considered == Some(wait.handovers);
+    pub fn awaited(&self, waiter: LockOwner) -> Vec<LockOwner> {
+        let is_asleep = |wait: &LockWaiter| wait.considered == Some(wait.handovers);
         if self.waits.get(&waiter).is_some_and(is_asleep) {
             self.blockers(waiter)
         } else {
@@ -256,14 +261,14 @@ impl LockTable {
         }
     }
 
-    fn grant(&mut self, waiter: Owner) {
-        if let Some(Wait { name, claim, wake, .. }) = self.dequeue(waiter) {
+    fn grant(&mut self, waiter: LockOwner) {
+        if let Some(LockWaiter { name, claim, wake, .. }) = self.dequeue(waiter) {
             self.holders.get_or_default(name).push(claim);
             wake.notify_one();
         }
     }
 
-    fn dequeue(&mut self, waiter: Owner) -> Option<Wait> {
+    fn dequeue(&mut self, waiter: LockOwner) -> Option<LockWaiter> {
         let wait = self.waits.remove(&waiter)?;
         let queue = self.queues.get_mut(&wait.name)?;
         queue.retain(|claim| claim.owner != waiter);
@@ -274,14 +279,14 @@ impl LockTable {
     }
 
     /// Fails, and takes `newcomer` out of its queue, if it would wait for ever.
-    fn break_circles(&mut self, newcomer: Owner) -> Result<()> {
-        while let Some(circle) = self.circle(newcomer) {
-            let mut waits = circle.iter().filter_map(|owner| self.waits.get(owner));
+    fn break_cycles(&mut self, newcomer: LockOwner) -> Result<()> {
+        while let Some(cycle) = self.cycle(newcomer) {
+            let mut waits = cycle.iter().filter_map(|owner| self.waits.get(owner));
             match waits.find(|wait| self.is_free_for(&wait.name, wait.claim)) {
                 Some(jumper) => self.grant(jumper.claim.owner),
                 None => {
                     self.dequeue(newcomer);
-                    let detail = format!("{} transactions wait for one another.", circle.len());
+                    let detail = format!("{} transactions wait for one another.", cycle.len());
                     let error = SqlState::DEADLOCK_DETECTED.because("deadlock detected");
                     return Err(error.with_detail(detail));
                 }
@@ -291,13 +296,13 @@ impl LockTable {
     }
 
     /// A chain of waits that leads from `start` back to it.
-    fn circle(&self, start: Owner) -> Option<Vec<Owner>> {
-        let mut reached_from = HashMap::<Owner, Owner>::default();
+    fn cycle(&self, start: LockOwner) -> Option<Vec<LockOwner>> {
+        let mut reached_from = HashMap::<LockOwner, LockOwner>::default();
         let mut frontier = vec![start];
         while let Some(waiter) = frontier.pop() {
             for blocker in self.blockers(waiter) {
                 if blocker == start {
-                    let back = |owner: &Owner| reached_from.get(owner).copied();
+                    let back = |owner: &LockOwner| reached_from.get(owner).copied();
                     return Some(std::iter::successors(Some(waiter), back).collect());
                 }
                 reached_from.entry(blocker).or_insert_with(|| {
@@ -311,9 +316,11 @@ impl LockTable {
 
     /// The holders that are in `waiter`'s way and, where a lock can be shared, the queue ahead.
     /// Elsewhere the queue adds nothing: all in it wait for the one holder.
-    fn blockers(&self, waiter: Owner) -> Vec<Owner> {
-        let Some(Wait { name, claim, .. }) = self.waits.get(&waiter) else { return Vec::new() };
-        let queue = self.queues.get(name).filter(|_| matches!(name, Name::Relation(_)));
+    fn blockers(&self, waiter: LockOwner) -> Vec<LockOwner> {
+        let Some(LockWaiter { name, claim, .. }) = self.waits.get(&waiter) else {
+            return Vec::new();
+        };
+        let queue = self.queues.get(name).filter(|_| matches!(name, LockTag::Relation(_)));
         let ahead = queue.into_iter().flatten().copied().take_while(|other| other != claim);
         let blockers = self.holders(name).chain(ahead).filter(|other| other.conflicts_with(*claim));
         blockers.map(|other| other.owner).collect()

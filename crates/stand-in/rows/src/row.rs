@@ -18,7 +18,7 @@ use crate::{Datum, Position};
 /// Room for so many values saves most rows from growing their list.
 const USUAL_COLUMNS: usize = 16;
 
-// The tags that postcard gives some variants of `Packed` and of `Value`. A property test checks them.
+// The tags that postcard gives some variants of `PackedValue` and of `Value`. A property test checks them.
 const PACKED_INT: u8 = 2;
 const PACKED_TEXT: u8 = 5;
 const PACKED_TIMESTAMP: u8 = 6;
@@ -37,39 +37,39 @@ pub struct Row(Arc<[u8]>);
 pub struct Version {
     /// Its values.
     pub row: Row,
-    pub(crate) source: Source,
+    pub(crate) location: VersionLocation,
 }
 
 /// Where a version lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    Committed(Slot, Position),
+pub(crate) enum VersionLocation {
+    Committed(RowSlot, Position),
     /// At this place in the transaction's own changes.
     Own(usize),
 }
 
 /// Where a table keeps the committed versions of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Slot(pub u32);
+pub(crate) struct RowSlot(pub u32);
 
 /// One value as it is stored. Text stays bytes, so that skipping it costs no check of its UTF-8.
 #[derive(Serialize, Deserialize)]
-enum Packed<'a> {
+enum PackedValue<'a> {
     Null,
     Bool(bool),
     Int(i64),
     Double(f64),
     Numeric { scale: i64, digits: &'a [u8] },
-    Text(#[serde(serialize_with = "whole")] &'a [u8]),
+    Text(#[serde(serialize_with = "as_byte_string")] &'a [u8]),
     Timestamp(i64),
-    TextArray(#[serde(serialize_with = "whole")] &'a [u8]),
+    TextArray(#[serde(serialize_with = "as_byte_string")] &'a [u8]),
 }
 
 impl Row {
     /// Every value, in the order of the columns.
     pub fn values(&self) -> Vec<Datum> {
         let mut values = Vec::with_capacity(USUAL_COLUMNS);
-        values.extend(self.packed().map(Packed::unpack));
+        values.extend(self.packed().map(PackedValue::unpack));
         values
     }
 
@@ -78,7 +78,7 @@ impl Row {
         let mut packed = self.packed();
         let mut next = 0;
         for &column in columns {
-            each(column, packed.nth(column - next).map_or(Datum::Null, Packed::unpack));
+            each(column, packed.nth(column - next).map_or(Datum::Null, PackedValue::unpack));
             next = column + 1;
         }
     }
@@ -105,7 +105,7 @@ impl Row {
                 }
                 other => {
                     let packed = other.and_then(|value| postcard::from_bytes(value).ok());
-                    append(&packed.map_or(Value::Null, |it: Packed| it.unpack().into()), out);
+                    append(&packed.map_or(Value::Null, |it: PackedValue| it.unpack().into()), out);
                     continue;
                 }
             };
@@ -116,7 +116,7 @@ impl Row {
 
     /// The value in one column.
     pub fn get(&self, column: usize) -> Datum {
-        self.packed().nth(column).map_or(Datum::Null, Packed::unpack)
+        self.packed().nth(column).map_or(Datum::Null, PackedValue::unpack)
     }
 
     /// The primary key, given the place of its column.
@@ -141,8 +141,8 @@ impl Row {
     pub(crate) fn with(&self, changes: &[(usize, Datum)]) -> Row {
         let mut bytes = Vec::with_capacity(2 * self.size_bytes());
         let mut changes = changes.iter().peekable();
-        for (place, kept) in self.packed().enumerate() {
-            match std::iter::from_fn(|| changes.next_if(|(at, _)| *at == place)).last() {
+        for (ordinal, kept) in self.packed().enumerate() {
+            match std::iter::from_fn(|| changes.next_if(|(at, _)| *at == ordinal)).last() {
                 Some((_, value)) => pack(value, &mut bytes),
                 None => append(&kept, &mut bytes),
             }
@@ -158,7 +158,7 @@ impl Row {
         &self.0
     }
 
-    fn packed(&self) -> impl Iterator<Item = Packed<'_>> {
+    fn packed(&self) -> impl Iterator<Item = PackedValue<'_>> {
         let mut rest = self.bytes();
         std::iter::from_fn(move || {
             let value;
@@ -172,20 +172,20 @@ impl Row {
 fn pack(value: &Datum, out: &mut Vec<u8>) {
     let mut buffer = Vec::new();
     let packed = match value {
-        Datum::Null => Packed::Null,
-        Datum::Bool(value) => Packed::Bool(*value),
-        Datum::Int(value) => Packed::Int(*value),
-        Datum::Double(value) => Packed::Double(*value),
+        Datum::Null => PackedValue::Null,
+        Datum::Bool(value) => PackedValue::Bool(*value),
+        Datum::Int(value) => PackedValue::Int(*value),
+        Datum::Double(value) => PackedValue::Double(*value),
         Datum::Numeric(value) => {
             let (digits, scale) = value.as_bigint_and_scale();
             buffer = digits.to_signed_bytes_le();
-            Packed::Numeric { scale, digits: &buffer }
+            PackedValue::Numeric { scale, digits: &buffer }
         }
-        Datum::Text(text) => Packed::Text(text.as_bytes()),
-        Datum::Timestamp(micros) => Packed::Timestamp(*micros),
+        Datum::Text(text) => PackedValue::Text(text.as_bytes()),
+        Datum::Timestamp(micros) => PackedValue::Timestamp(*micros),
         Datum::TextArray(texts) => {
             append(texts, &mut buffer);
-            Packed::TextArray(&buffer)
+            PackedValue::TextArray(&buffer)
         }
     };
     append(&packed, out);
@@ -198,24 +198,29 @@ pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
 }
 
 /// Encodes bytes just as a list of them would be, but not one at a time.
-pub(crate) fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn as_byte_string<S: Serializer>(
+    bytes: &[u8],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
 
-impl Packed<'_> {
+impl PackedValue<'_> {
     #[inline]
     fn unpack(self) -> Datum {
         match self {
-            Packed::Null => Datum::Null,
-            Packed::Bool(value) => Datum::Bool(value),
-            Packed::Int(value) => Datum::Int(value),
-            Packed::Double(value) => Datum::Double(value),
-            Packed::Numeric { scale, digits } => {
+            PackedValue::Null => Datum::Null,
+            PackedValue::Bool(value) => Datum::Bool(value),
+            PackedValue::Int(value) => Datum::Int(value),
+            PackedValue::Double(value) => Datum::Double(value),
+            PackedValue::Numeric { scale, digits } => {
                 Datum::Numeric(BigDecimal::new(BigInt::from_signed_bytes_le(digits), scale))
             }
-            Packed::Text(bytes) => Datum::Text(str::from_utf8(bytes).unwrap_or_default().into()),
-            Packed::Timestamp(micros) => Datum::Timestamp(micros),
-            Packed::TextArray(bytes) => {
+            PackedValue::Text(bytes) => {
+                Datum::Text(str::from_utf8(bytes).unwrap_or_default().into())
+            }
+            PackedValue::Timestamp(micros) => Datum::Timestamp(micros),
+            PackedValue::TextArray(bytes) => {
                 Datum::TextArray(postcard::from_bytes(bytes).unwrap_or_default())
             }
         }
@@ -231,7 +236,7 @@ fn stored_size(packed: &[u8]) -> Option<usize> {
         [PACKED_TEXT | PACKED_TEXT_ARRAY, sized @ ..] => {
             postcard::take_from_bytes::<&[u8]>(sized).ok()?.1
         }
-        _ => postcard::take_from_bytes::<Packed>(packed).ok()?.1,
+        _ => postcard::take_from_bytes::<PackedValue>(packed).ok()?.1,
     };
     Some(packed.len() - after.len())
 }

@@ -54,23 +54,23 @@ impl Schema {
         for (column, value) in self.columns.iter().zip(&mut values) {
             column.kind.fit(value)?;
         }
-        values.iter().enumerate().try_for_each(|(place, value)| self.allow(place, value))?;
+        values.iter().enumerate().try_for_each(|(ordinal, value)| self.allow(ordinal, value))?;
         within_limit(Row::pack(&values))
     }
 
     /// As [`Schema::row`], for `old` with new values in some columns. The others are not unpacked.
     pub fn changed_row(&self, old: &Row, mut changes: Vec<(usize, Datum)>) -> Result<Row> {
-        changes.sort_by_key(|(place, _)| *place);
-        for (place, value) in &mut changes {
-            self.columns[*place].kind.fit(value)?;
+        changes.sort_by_key(|(ordinal, _)| *ordinal);
+        for (ordinal, value) in &mut changes {
+            self.columns[*ordinal].kind.fit(value)?;
         }
-        changes.iter().try_for_each(|(place, value)| self.allow(*place, value))?;
+        changes.iter().try_for_each(|(ordinal, value)| self.allow(*ordinal, value))?;
         within_limit(old.with(&changes))
     }
 
-    fn allow(&self, place: usize, value: &Datum) -> Result<()> {
-        let column = &self.columns[place];
-        if matches!(value, Datum::Null) && (column.not_null || place == self.key) {
+    fn allow(&self, ordinal: usize, value: &Datum) -> Result<()> {
+        let column = &self.columns[ordinal];
+        if matches!(value, Datum::Null) && (column.not_null || ordinal == self.key) {
             return Err(SqlState::NOT_NULL_VIOLATION.because(format!(
                 "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
                 column.name, self.name
@@ -84,8 +84,8 @@ impl Schema {
             return Err(SqlState::TOO_MANY_COLUMNS
                 .because(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
-        for (place, Column { name, .. }) in self.columns.iter().enumerate() {
-            if self.find(name) != Some(place) {
+        for (ordinal, Column { name, .. }) in self.columns.iter().enumerate() {
+            if self.find(name) != Some(ordinal) {
                 return Err(SqlState::DUPLICATE_COLUMN
                     .because(format!("column \"{name}\" specified more than once")));
             }

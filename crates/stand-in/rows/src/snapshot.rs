@@ -19,7 +19,7 @@ pub struct Position(pub u64);
 
 /// Every commit up to a position. It stays open until its last clone is dropped.
 #[derive(Clone)]
-pub struct Snapshot(Arc<Registration>);
+pub struct Snapshot(Arc<RegisteredSnapshot>);
 
 /// What the register says of one snapshot.
 #[derive(Clone, Debug)]
@@ -30,22 +30,22 @@ pub struct OpenSnapshot {
     pub owner: Arc<str>,
     /// When it was opened.
     pub since: Instant,
-    reach: Reach,
+    scope: SnapshotScope,
 }
 
 /// What the holder of a snapshot may look at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reach {
+pub(crate) enum SnapshotScope {
     /// The versions at its position.
     Position,
     /// Those, and what has since become of their rows, as a READ COMMITTED statement does.
-    Onward,
+    FollowsUpdates,
 }
 
 /// The positions that may still be read, as of one moment. It stays true, because a later snapshot
 /// is either of a later present or a copy of one that was open.
 #[derive(Clone, Debug)]
-pub struct Kept {
+pub struct RetainedPositions {
     /// This position, and all that come after it.
     pub present: Position,
     /// The positions of open snapshots before it, in order.
@@ -54,15 +54,15 @@ pub struct Kept {
     pub(crate) followed_from: Position,
 }
 
-struct Registration {
+struct RegisteredSnapshot {
     position: Position,
     number: u64,
-    register: Arc<Register>,
+    registry: Arc<SnapshotRegistry>,
 }
 
 /// The present position, and the snapshots that are open.
 #[derive(Default)]
-pub(crate) struct Register {
+pub(crate) struct SnapshotRegistry {
     present: AtomicU64,
     opened: AtomicU64,
     open: Latch<BTreeMap<u64, OpenSnapshot>>,
@@ -76,13 +76,13 @@ impl Snapshot {
 
     /// Notes that it stands for a snapshot that was opened `age` ago, as before a restart.
     pub fn backdate(&self, age: Duration) {
-        if let Some(open) = self.0.register.open.write().get_mut(&self.0.number) {
+        if let Some(open) = self.0.registry.open.write().get_mut(&self.0.number) {
             open.since = open.since.checked_sub(age).unwrap_or(open.since);
         }
     }
 }
 
-impl Kept {
+impl RetainedPositions {
     /// The first open snapshot before the present that is not before `position`.
     pub(crate) fn first_from(&self, position: Position) -> Option<Position> {
         self.open.get(self.open.partition_point(|open| *open < position)).copied()
@@ -93,7 +93,7 @@ impl Kept {
     }
 }
 
-impl Register {
+impl SnapshotRegistry {
     pub fn present(&self) -> Position {
         Position(self.present.load(Ordering::Acquire))
     }
@@ -107,28 +107,28 @@ impl Register {
         self: &Arc<Self>,
         position: Option<Position>,
         owner: Arc<str>,
-        reach: Reach,
+        scope: SnapshotScope,
     ) -> Snapshot {
         let number = self.opened.fetch_add(1, Ordering::Relaxed);
         let since = Instant::now();
         // The present is read under the lock, so that no listing misses a snapshot of its past.
         let mut open = self.open.write();
         let position = position.unwrap_or_else(|| self.present());
-        open.insert(number, OpenSnapshot { position, owner, since, reach });
-        Snapshot(Arc::new(Registration { position, number, register: self.clone() }))
+        open.insert(number, OpenSnapshot { position, owner, since, scope });
+        Snapshot(Arc::new(RegisteredSnapshot { position, number, registry: self.clone() }))
     }
 
-    pub fn kept(&self) -> Kept {
-        let register = self.open.read();
+    pub fn retained(&self) -> RetainedPositions {
+        let registry = self.open.read();
         let present = self.present();
-        let past = || register.values().filter(|snapshot| snapshot.position < present);
-        let following = past().filter(|snapshot| snapshot.reach == Reach::Onward);
+        let past = || registry.values().filter(|snapshot| snapshot.position < present);
+        let following = past().filter(|snapshot| snapshot.scope == SnapshotScope::FollowsUpdates);
         let followed_from = following.map(|snapshot| snapshot.position).min().unwrap_or(present);
         let mut open: Vec<_> = past().map(|snapshot| snapshot.position).collect();
-        drop(register);
+        drop(registry);
         open.sort_unstable();
         open.dedup();
-        Kept { present, open, followed_from }
+        RetainedPositions { present, open, followed_from }
     }
 
     pub fn list(&self) -> Vec<OpenSnapshot> {
@@ -136,8 +136,8 @@ impl Register {
     }
 }
 
-impl Drop for Registration {
+impl Drop for RegisteredSnapshot {
     fn drop(&mut self) {
-        self.register.open.write().remove(&self.number);
+        self.registry.open.write().remove(&self.number);
     }
 }

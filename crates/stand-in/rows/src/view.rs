@@ -4,7 +4,7 @@
 //! transaction's earlier commands ended, plus those that they made. Under REPEATABLE READ that can
 //! be two rows with one key: one that others have since deleted, and one of its own.
 //!
-//! None of this can change while the statement runs, so [`Rows`] takes a table's lock for one
+//! None of this can change while the statement runs, so [`RowIterator`] takes a table's lock for one
 //! short chunk at a time, and may be left and resumed at will.
 
 use std::ops::{Bound, Range};
@@ -13,10 +13,10 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use snapdex_schema::Key;
 
-use crate::overlay::Overlay;
-use crate::row::Slot;
-use crate::secondary::Entry;
-use crate::{Command, Datum, Snapshot, Table, Version};
+use crate::row::RowSlot;
+use crate::secondary_index::IndexEntry;
+use crate::write_set::WriteSet;
+use crate::{CommandId, Datum, Snapshot, Table, Version};
 
 /// The most slots or keys that are read under one hold of a lock.
 const CHUNK: usize = 128;
@@ -26,15 +26,15 @@ const SPLIT: usize = 1 << 14;
 
 /// One table at one snapshot, cheap to clone. It does not see the writes of its own statement.
 #[derive(Clone)]
-pub struct View {
+pub struct TableView {
     table: Table,
     snapshot: Snapshot,
-    own: Option<(Arc<RwLock<Overlay>>, Command)>,
+    own: Option<(Arc<RwLock<WriteSet>>, CommandId)>,
 }
 
 /// Which rows to read.
 #[derive(Clone, Debug)]
-pub enum Selection {
+pub enum RowSelection {
     /// All, in no promised order.
     All,
     /// Exactly those with keys in a range, in the order of keys.
@@ -58,35 +58,35 @@ pub enum Selection {
     },
 }
 
-/// The rows of a [`Selection`]. It borrows nothing, so it can cross threads and awaits.
+/// The rows of a [`RowSelection`]. It borrows nothing, so it can cross threads and awaits.
 #[derive(Clone)]
-pub struct Rows {
-    view: View,
+pub struct RowIterator {
+    view: TableView,
     /// What is left to read, last first.
-    passes: Vec<Pass>,
+    phases: Vec<ScanPhase>,
     chunk: std::vec::IntoIter<Version>,
 }
 
 #[derive(Clone)]
-enum Pass {
+enum ScanPhase {
     Slots(Range<usize>),
     Own(Range<usize>),
     Keys { low: Bound<Key>, high: Bound<Key>, descending: bool },
-    Index { column: usize, from: Bound<Entry>, to: Entry },
+    Index { column: usize, from: Bound<IndexEntry>, to: IndexEntry },
 }
 
-impl View {
+impl TableView {
     pub(crate) fn new(
         table: Table,
         snapshot: Snapshot,
-        own: Option<(Arc<RwLock<Overlay>>, Command)>,
-    ) -> View {
-        View { table, snapshot, own }
+        own: Option<(Arc<RwLock<WriteSet>>, CommandId)>,
+    ) -> TableView {
+        TableView { table, snapshot, own }
     }
 
     /// What is committed in `table` at `snapshot`.
-    pub fn committed(table: &Table, snapshot: &Snapshot) -> View {
-        View::new(table.clone(), snapshot.clone(), None)
+    pub fn committed(table: &Table, snapshot: &Snapshot) -> TableView {
+        TableView::new(table.clone(), snapshot.clone(), None)
     }
 
     /// The rows with this key: at most two.
@@ -97,34 +97,38 @@ impl View {
     }
 
     /// The rows that `selection` picks.
-    pub fn rows(&self, selection: Selection) -> Rows {
-        let (slots, computed, own) = self.extent();
-        let is_all_stored = computed.is_empty();
-        let all = || vec![Pass::Own(0..own), Pass::Slots(0..slots), Pass::Slots(computed)];
+    pub fn rows(&self, selection: RowSelection) -> RowIterator {
+        let (slots, generated, own) = self.extent();
+        let is_all_stored = generated.is_empty();
+        let all = || {
+            vec![ScanPhase::Own(0..own), ScanPhase::Slots(0..slots), ScanPhase::Slots(generated)]
+        };
         self.read(match selection {
-            Selection::All => all(),
-            Selection::Keys { low, high, descending } => vec![Pass::Keys { low, high, descending }],
-            Selection::Values { column, low, high } => {
-                let indexed = self.index_pass(column, low.as_ref(), high.as_ref());
+            RowSelection::All => all(),
+            RowSelection::Keys { low, high, descending } => {
+                vec![ScanPhase::Keys { low, high, descending }]
+            }
+            RowSelection::Values { column, low, high } => {
+                let indexed = self.index_phase(column, low.as_ref(), high.as_ref());
                 let indexed = indexed.filter(|_| is_all_stored);
-                indexed.map_or_else(all, |indexed| vec![Pass::Own(0..own), indexed])
+                indexed.map_or_else(all, |indexed| vec![ScanPhase::Own(0..own), indexed])
             }
         })
     }
 
     /// All rows, in pieces of some thousands that can be read in parallel.
-    pub fn split(&self) -> Vec<Rows> {
+    pub fn split(&self) -> Vec<RowIterator> {
         let pieces = |Range { start, end }| {
             (start..end).step_by(SPLIT).map(move |at| at..usize::min(at + SPLIT, end))
         };
-        let (slots, computed, own) = self.extent();
-        let committed = pieces(computed).chain(pieces(0..slots)).map(Pass::Slots);
-        let passes = committed.chain(pieces(0..own).map(Pass::Own));
-        passes.map(|pass| self.read(vec![pass])).collect()
+        let (slots, generated, own) = self.extent();
+        let committed = pieces(generated).chain(pieces(0..slots)).map(ScanPhase::Slots);
+        let phases = committed.chain(pieces(0..own).map(ScanPhase::Own));
+        phases.map(|phase| self.read(vec![phase])).collect()
     }
 
-    fn read(&self, passes: Vec<Pass>) -> Rows {
-        Rows { view: self.clone(), passes, chunk: Vec::new().into_iter() }
+    fn read(&self, phases: Vec<ScanPhase>) -> RowIterator {
+        RowIterator { view: self.clone(), phases, chunk: Vec::new().into_iter() }
     }
 
     /// How many stored slots there are, which are computed, and how many own changes there are.
@@ -132,48 +136,55 @@ impl View {
     fn extent(&self) -> (usize, Range<usize>, usize) {
         let own = self.own.as_ref().map_or(0, |(own, _)| own.read().len());
         let heap = self.table.heap.read();
-        (heap.slot_count() as usize, heap.computed.slots(), own)
+        (heap.slot_count() as usize, heap.generated.slots(), own)
     }
 
-    fn index_pass(&self, column: usize, low: Option<&Datum>, high: Option<&Datum>) -> Option<Pass> {
+    fn index_phase(
+        &self,
+        column: usize,
+        low: Option<&Datum>,
+        high: Option<&Datum>,
+    ) -> Option<ScanPhase> {
         self.table.heap.read().secondary(column)?;
         let kind = self.table.schema().columns.get(column)?.kind;
-        let (from, to) = Entry::between(kind, low, high)?.into_inner();
-        Some(Pass::Index { column, from: Bound::Included(from), to })
+        let (from, to) = IndexEntry::between(kind, low, high)?.into_inner();
+        Some(ScanPhase::Index { column, from: Bound::Included(from), to })
     }
 
     fn hides(&self, committed: &Version) -> bool {
         self.own.as_ref().is_some_and(|(own, command)| {
-            own.read().ended(committed.source).is_some_and(|ended| ended < *command)
+            own.read().ended(committed.location).is_some_and(|ended| ended < *command)
         })
     }
 
     /// The next chunk of `pass`, which may hold no row, or `None` at its end.
-    fn advance(&self, pass: &mut Pass) -> Option<Vec<Version>> {
+    fn advance(&self, phase: &mut ScanPhase) -> Option<Vec<Version>> {
         let position = self.snapshot.position();
-        let mut chunk: Vec<Version> = match pass {
-            Pass::Keys { low, high, descending } => {
+        let mut chunk: Vec<Version> = match phase {
+            ScanPhase::Keys { low, high, descending } => {
                 let keys = self.next_keys(low.as_ref(), high.as_ref(), *descending);
                 *(if *descending { high } else { low }) = Bound::Excluded(keys.last()?.clone());
                 return Some(keys.iter().flat_map(|key| self.get(key)).collect());
             }
-            Pass::Own(changes) => {
+            ScanPhase::Own(changes) => {
                 let (own, command) = self.own.as_ref()?;
                 let own = own.read();
                 return Some(take(changes)?.filter_map(|at| own.visible(at, *command)).collect());
             }
-            Pass::Slots(slots) => {
+            ScanPhase::Slots(slots) => {
                 let heap = self.table.heap.read();
-                take(slots)?.filter_map(|slot| heap.visible(Slot(slot as u32), position)).collect()
+                take(slots)?
+                    .filter_map(|slot| heap.visible(RowSlot(slot as u32), position))
+                    .collect()
             }
-            Pass::Index { column, from, to } => {
+            ScanPhase::Index { column, from, to } => {
                 let heap = self.table.heap.read();
                 let hints: Vec<_> =
                     heap.secondary(*column)?.range(*from, *to).take(CHUNK).collect();
                 *from = Bound::Excluded(*hints.last()?);
-                let confirm = |hint: Entry| {
+                let confirm = |hint: IndexEntry| {
                     let version = heap.visible(hint.1, position)?;
-                    (Entry::of(&version.row, *column, hint.1) == Some(hint)).then_some(version)
+                    (IndexEntry::of(&version.row, *column, hint.1) == Some(hint)).then_some(version)
                 };
                 hints.into_iter().filter_map(confirm).collect()
             }
@@ -191,7 +202,7 @@ impl View {
             first(self.table.heap.read().keys(low, high).map(|(key, _)| key), descending);
         let stored = keys.len();
         keys.extend(first(
-            self.table.heap.read().computed.keys(low, high).map(Key::Int),
+            self.table.heap.read().generated.keys(low, high).map(Key::Int),
             descending,
         ));
         if let Some((own, _)) = &self.own {
@@ -206,7 +217,7 @@ impl View {
     }
 }
 
-impl Iterator for Rows {
+impl Iterator for RowIterator {
     type Item = Version;
 
     fn next(&mut self) -> Option<Version> {
@@ -214,9 +225,9 @@ impl Iterator for Rows {
             if let Some(version) = self.chunk.next() {
                 return Some(version);
             }
-            match self.view.advance(self.passes.last_mut()?) {
+            match self.view.advance(self.phases.last_mut()?) {
                 Some(chunk) => self.chunk = chunk.into_iter(),
-                None => _ = self.passes.pop(),
+                None => _ = self.phases.pop(),
             }
         }
     }

@@ -17,9 +17,9 @@ static IN_USE_BYTES: AtomicUsize = AtomicUsize::new(0);
 static TURN: Mutex<()> = Mutex::const_new(());
 
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-struct Counting;
+struct CountingAllocator;
 
 /// What glibc spends on a block: a word of header, rounded up to 16 bytes, and at least 32.
 fn footprint_bytes(layout: Layout) -> usize {
@@ -27,7 +27,7 @@ fn footprint_bytes(layout: Layout) -> usize {
 }
 
 // SAFETY: every call is passed on unchanged to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
+unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         IN_USE_BYTES.fetch_add(footprint_bytes(layout), Ordering::Relaxed);
         // SAFETY: the caller's promises are the same.
@@ -75,7 +75,9 @@ async fn listings(database: &Database) -> Result<Table> {
     let mut setup = begin(database)?;
     setup.create_table(schema()).await?;
     let listings = setup.open(table::NAME).await?;
-    setup.create_index(&listings, Index { name: "by_seller".into(), column: 1 }).await?;
+    setup
+        .create_index(&listings, SecondaryIndexDefinition { name: "by_seller".into(), column: 1 })
+        .await?;
     setup.commit()?;
     begin(database)?.open(table::NAME).await
 }

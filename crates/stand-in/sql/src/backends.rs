@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snapdex_rows::{Database, Owner};
+use snapdex_rows::{Database, LockOwner};
 use tokio::sync::watch;
 
 use crate::error::{Result, SqlState};
@@ -15,29 +15,29 @@ use crate::error::{Result, SqlState};
 pub const MAX_SESSIONS: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct Backends(Mutex<Register>);
+pub(crate) struct BackendRegistry(Mutex<BackendTable>);
 
 #[derive(Default)]
-struct Register {
+struct BackendTable {
     last_pid: i32,
-    entries: HashMap<i32, Arc<Entry>>,
+    entries: HashMap<i32, Arc<BackendEntry>>,
 }
 
-struct Entry {
+struct BackendEntry {
     secret: i32,
     cancel: watch::Sender<()>,
     /// Its latest transaction.
-    owner: Mutex<Option<Owner>>,
+    owner: Mutex<Option<LockOwner>>,
 }
 
 /// One session's place in the register, until it is dropped.
 pub(crate) struct Backend {
     pub pid: i32,
-    entry: Arc<Entry>,
-    all: Arc<Backends>,
+    entry: Arc<BackendEntry>,
+    all: Arc<BackendRegistry>,
 }
 
-impl Backends {
+impl BackendRegistry {
     pub fn join(self: &Arc<Self>) -> Result<Backend> {
         let mut register = self.0.lock();
         if register.entries.len() >= MAX_SESSIONS {
@@ -49,7 +49,7 @@ impl Backends {
         }
         let secret = rand::random();
         let cancel = watch::Sender::new(());
-        let entry = Arc::new(Entry { secret, cancel, owner: Mutex::default() });
+        let entry = Arc::new(BackendEntry { secret, cancel, owner: Mutex::default() });
         register.last_pid = pid;
         register.entries.insert(pid, entry.clone());
         Ok(Backend { pid, entry, all: self.clone() })
@@ -72,7 +72,7 @@ impl Backend {
         self.entry.cancel.subscribe()
     }
 
-    pub fn begins(&self, transaction: Owner) {
+    pub fn begins(&self, transaction: LockOwner) {
         *self.entry.owner.lock() = Some(transaction);
     }
 
@@ -81,7 +81,8 @@ impl Backend {
         let entries = &self.all.0.lock().entries;
         let waiter = entries.get(&pid).and_then(|entry| *entry.owner.lock());
         let blockers = waiter.map(|waiter| database.blockers(waiter)).unwrap_or_default();
-        let blocks = |entry: &Entry| entry.owner.lock().is_some_and(|it| blockers.contains(&it));
+        let blocks =
+            |entry: &BackendEntry| entry.owner.lock().is_some_and(|it| blockers.contains(&it));
         entries.iter().filter(|(_, entry)| blocks(entry)).map(|(pid, _)| *pid).collect()
     }
 }

@@ -8,32 +8,32 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use crate::error::{self, Result, SqlState};
-use crate::function::{Arithmetic, Context, Function, Volatility};
+use crate::function::{ArithmeticOperator, Function, FunctionContext, Volatility};
 use crate::scheduling::count_work;
-use crate::value::{Modifier, Type, Value};
+use crate::value::{Type, TypeModifier, Value};
 
 const MAX_ROW_BYTES: usize = 256 << 20;
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct Expr {
-    pub op: Op,
+    pub op: ExprKind,
     pub args: Vec<Expr>,
     pub kind: Type,
 }
 
 #[derive(Clone, PartialEq)]
-pub(crate) enum Op {
+pub(crate) enum ExprKind {
     Constant(Value),
     Column(usize),
     Parameter(usize),
     /// A value that was worked out before the statement read any row.
-    Hoisted(usize),
-    Cast(Modifier),
-    Arithmetic(Arithmetic),
-    Compare(Comparison),
+    InitPlan(usize),
+    Cast(TypeModifier),
+    Arithmetic(ArithmeticOperator),
+    Compare(ComparisonOperator),
     /// Compares a value with each item of an array, and is true if any comparison is.
-    Any(Comparison),
-    /// `= ANY` of an array that is [`Op::Sorted`].
+    Any(ComparisonOperator),
+    /// `= ANY` of an array that is [`ExprKind::Sorted`].
     Member,
     /// An array's items in order, each once.
     Sorted,
@@ -54,7 +54,7 @@ pub(crate) enum Op {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Comparison {
+pub(crate) enum ComparisonOperator {
     Equal,
     Unequal,
     Less,
@@ -65,12 +65,12 @@ pub(crate) enum Comparison {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Aggregate {
-    pub fold: Fold,
+    pub fold: AggregateFunction,
     pub is_distinct: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Fold {
+pub(crate) enum AggregateFunction {
     Count,
     Sum,
     Mean,
@@ -78,13 +78,13 @@ pub(crate) enum Fold {
 }
 
 /// All that expressions refer to, apart from a row.
-pub(crate) struct Env {
+pub(crate) struct EvalContext {
     pub parameters: Vec<Value>,
-    pub hoisted: Vec<Value>,
-    pub context: Context,
+    pub init_plans: Vec<Value>,
+    pub context: FunctionContext,
 }
 
-impl Comparison {
+impl ComparisonOperator {
     fn test(self, a: &Value, b: &Value) -> Result<Option<bool>> {
         match (a, b) {
             (Value::Null, _) | (_, Value::Null) => return Ok(None),
@@ -102,7 +102,7 @@ impl Comparison {
         }))
     }
 
-    pub fn negated(self) -> Comparison {
+    pub fn negated(self) -> ComparisonOperator {
         match self {
             Self::Equal => Self::Unequal,
             Self::Unequal => Self::Equal,
@@ -114,7 +114,7 @@ impl Comparison {
     }
 
     /// The same comparison, with its operands swapped.
-    pub fn mirrored(self) -> Comparison {
+    pub fn mirrored(self) -> ComparisonOperator {
         match self {
             Self::Equal | Self::Unequal => self,
             Self::Less => Self::Greater,
@@ -126,12 +126,12 @@ impl Comparison {
 }
 
 impl Expr {
-    pub fn leaf(op: Op, kind: Type) -> Expr {
+    pub fn leaf(op: ExprKind, kind: Type) -> Expr {
         Expr { op, args: Vec::new(), kind }
     }
 
     pub fn constant(value: impl Into<Value>, kind: Type) -> Expr {
-        Expr::leaf(Op::Constant(value.into()), kind)
+        Expr::leaf(ExprKind::Constant(value.into()), kind)
     }
 
     /// Every node, this one first.
@@ -146,17 +146,19 @@ impl Expr {
     }
 
     pub fn has_aggregate(&self) -> bool {
-        self.nodes().any(|node| matches!(node.op, Op::Aggregate(_)))
+        self.nodes().any(|node| matches!(node.op, ExprKind::Aggregate(_)))
     }
 
     /// That of this node alone, given its arguments' values.
     pub fn volatility(&self) -> Volatility {
         let is_zoned = |kind: Type| kind.element().unwrap_or(kind) == Type::Timestamptz;
         match self.op {
-            Op::Call(function) => function.volatility,
-            Op::Column(_) | Op::Aggregate(_) => Volatility::Volatile,
-            Op::Parameter(_) | Op::Hoisted(_) => Volatility::Stable,
-            Op::Cast(_) if is_zoned(self.kind) || is_zoned(self.args[0].kind) => Volatility::Stable,
+            ExprKind::Call(function) => function.volatility,
+            ExprKind::Column(_) | ExprKind::Aggregate(_) => Volatility::Volatile,
+            ExprKind::Parameter(_) | ExprKind::InitPlan(_) => Volatility::Stable,
+            ExprKind::Cast(_) if is_zoned(self.kind) || is_zoned(self.args[0].kind) => {
+                Volatility::Stable
+            }
             _ => Volatility::Immutable,
         }
     }
@@ -167,58 +169,61 @@ impl Expr {
     }
 
     /// Whether it is true: neither false nor NULL.
-    pub fn holds(&self, row: &[Value], env: &Env) -> Result<bool> {
+    pub fn holds(&self, row: &[Value], env: &EvalContext) -> Result<bool> {
         Ok(self.eval(row, env)?.truth() == Some(true))
     }
 
     /// Like [`eval`](Self::eval), but does not copy a value that is at hand.
-    fn operand<'a>(&'a self, row: &'a [Value], env: &'a Env) -> Result<Cow<'a, Value>> {
+    fn operand<'a>(&'a self, row: &'a [Value], env: &'a EvalContext) -> Result<Cow<'a, Value>> {
         Ok(Cow::Borrowed(match &self.op {
-            Op::Constant(value) => value,
-            Op::Column(place) => &row[*place],
-            Op::Parameter(place) => &env.parameters[*place],
-            Op::Hoisted(place) => &env.hoisted[*place],
+            ExprKind::Constant(value) => value,
+            ExprKind::Column(ordinal) => &row[*ordinal],
+            ExprKind::Parameter(ordinal) => &env.parameters[*ordinal],
+            ExprKind::InitPlan(ordinal) => &env.init_plans[*ordinal],
             _ => return self.eval(row, env).map(Cow::Owned),
         }))
     }
 
-    pub fn eval(&self, row: &[Value], env: &Env) -> Result<Value> {
-        let arg = |place: usize| self.args[place].operand(row, env);
+    pub fn eval(&self, row: &[Value], env: &EvalContext) -> Result<Value> {
+        let arg = |ordinal: usize| self.args[ordinal].operand(row, env);
         let args = || self.args.iter().map(|arg| arg.eval(row, env));
         Ok(match &self.op {
-            Op::Constant(_) | Op::Column(_) | Op::Parameter(_) | Op::Hoisted(_) => {
-                self.operand(row, env)?.into_owned()
-            }
-            Op::Cast(modifier) => {
+            ExprKind::Constant(_)
+            | ExprKind::Column(_)
+            | ExprKind::Parameter(_)
+            | ExprKind::InitPlan(_) => self.operand(row, env)?.into_owned(),
+            ExprKind::Cast(modifier) => {
                 let from = self.args[0].kind;
                 let value = arg(0)?.into_owned();
                 count_work(value.size_bytes())?;
                 value.cast(from, self.kind, &env.context.zone)?.fit(*modifier)?
             }
-            Op::Arithmetic(operator) => operator.apply(&*arg(0)?, &*arg(1)?, self.kind)?,
-            Op::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?)?.into(),
-            Op::Any(comparison) => any(*comparison, &*arg(0)?, &*arg(1)?)?,
-            Op::Member => member(&*arg(0)?, &*arg(1)?).into(),
-            Op::Sorted => sorted(&*arg(0)?),
-            Op::Same => (arg(0)? == arg(1)?).into(),
-            Op::And => connect(false, args())?,
-            Op::Or => connect(true, args())?,
-            Op::Not => arg(0)?.truth().map(|truth| !truth).into(),
-            Op::Case => case(&self.args, row, env)?,
-            Op::Coalesce => args().find(|arg| !matches!(arg, Ok(Value::Null))).transpose()?.into(),
-            Op::Extreme(side) => args()
+            ExprKind::Arithmetic(operator) => operator.apply(&*arg(0)?, &*arg(1)?, self.kind)?,
+            ExprKind::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?)?.into(),
+            ExprKind::Any(comparison) => any(*comparison, &*arg(0)?, &*arg(1)?)?,
+            ExprKind::Member => member(&*arg(0)?, &*arg(1)?).into(),
+            ExprKind::Sorted => sorted(&*arg(0)?),
+            ExprKind::Same => (arg(0)? == arg(1)?).into(),
+            ExprKind::And => connect(false, args())?,
+            ExprKind::Or => connect(true, args())?,
+            ExprKind::Not => arg(0)?.truth().map(|truth| !truth).into(),
+            ExprKind::Case => case(&self.args, row, env)?,
+            ExprKind::Coalesce => {
+                args().find(|arg| !matches!(arg, Ok(Value::Null))).transpose()?.into()
+            }
+            ExprKind::Extreme(side) => args()
                 .try_fold(Value::Null, |best, arg| arg.map(|arg| extreme(*side, best, arg)))?,
-            Op::Array => eval_all(&self.args, row, env)?.into(),
-            Op::Call(function) => match eval_all(&self.args, row, env)? {
+            ExprKind::Array => eval_all(&self.args, row, env)?.into(),
+            ExprKind::Call(function) => match eval_all(&self.args, row, env)? {
                 args if function.is_strict && args.iter().any(Value::is_null) => Value::Null,
                 args => (function.body)(&args, &env.context)?,
             },
-            Op::Aggregate(_) => return Err(error::unsupported("an aggregate in this place")),
+            ExprKind::Aggregate(_) => return Err(error::unsupported("an aggregate in this place")),
         })
     }
 }
 
-pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &Env) -> Result<Vec<Value>> {
+pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &EvalContext) -> Result<Vec<Value>> {
     let mut values = Vec::with_capacity(exprs.len());
     let mut bytes = 0;
     for expr in exprs {
@@ -251,7 +256,7 @@ fn connect(decisive: bool, terms: impl Iterator<Item = Result<Value>>) -> Result
     Ok(result)
 }
 
-fn any(comparison: Comparison, value: &Value, array: &Value) -> Result<Value> {
+fn any(comparison: ComparisonOperator, value: &Value, array: &Value) -> Result<Value> {
     count_work(array.items().len())?;
     let tests = array.items().iter().map(|item| Ok(comparison.test(value, item)?.into()));
     if array.is_null() { Ok(Value::Null) } else { connect(true, tests) }
@@ -273,7 +278,7 @@ fn sorted(array: &Value) -> Value {
     (!array.is_null()).then_some(items).into()
 }
 
-fn case(args: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
+fn case(args: &[Expr], row: &[Value], env: &EvalContext) -> Result<Value> {
     for arm in args.chunks(2) {
         match arm {
             [condition, _] if !condition.holds(row, env)? => {}

@@ -9,7 +9,7 @@
 //!                     serving sessions     one transaction
 //! ```
 //!
-//! Any future but that of [`Escort::commit`] may be dropped while it waits, because of a cancel
+//! Any future but that of [`TransactionHooks::commit`] may be dropped while it waits, because of a cancel
 //! request, a timeout or the client's death. A rollback, to a savepoint or entire, then follows.
 
 use std::sync::Arc;
@@ -23,12 +23,12 @@ use tokio::sync::mpsc;
 #[async_trait]
 pub trait Host: Send + Sync + 'static {
     /// Admits a session, or refuses it, usually with 57P03.
-    async fn admit(&self) -> Result<Arc<dyn Tenure>>;
+    async fn admit(&self) -> Result<Arc<dyn Leadership>>;
 }
 
 /// A spell in which the host serves sessions, such as one term as leader.
 #[async_trait]
-pub trait Tenure: Send + Sync {
+pub trait Leadership: Send + Sync {
     /// The tables.
     fn database(&self) -> &Database;
 
@@ -36,16 +36,16 @@ pub trait Tenure: Send + Sync {
     async fn ended(&self) -> Error;
 
     /// The state for a transaction that is beginning.
-    fn escort(&self) -> Box<dyn Escort>;
+    fn hooks(&self) -> Box<dyn TransactionHooks>;
 }
 
 /// Goes with one transaction from beginning to end. Unless it commits, it is dropped
 /// just before the [`Transaction`] is.
 #[async_trait]
-pub trait Escort: Send {
+pub trait TransactionHooks: Send {
     /// Returns once the database's present holds every commit that was acknowledged before the
     /// call. A statement that needs a new snapshot takes it straight afterwards.
-    async fn confirm(&mut self, purpose: Purpose) -> Result<()>;
+    async fn confirm(&mut self, purpose: SnapshotPurpose) -> Result<()>;
 
     /// The transaction may have new changes. Called after each statement that writes, and about
     /// every thousand rows within one, which waits meanwhile.
@@ -67,8 +67,8 @@ pub trait Escort: Send {
     async fn call(
         &mut self,
         transaction: &mut Transaction,
-        call: Call<'_>,
-        notices: &Notices,
+        call: SnapdexFunctionCall<'_>,
+        notices: &NoticeSender,
     ) -> Result<String>;
 
     /// Commits a transaction that ran any statement, even if that changed nothing.
@@ -79,20 +79,20 @@ pub trait Escort: Send {
 
 /// What a statement wants a snapshot for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
+pub enum SnapshotPurpose {
     /// Anything that shows the client what the snapshot holds before the transaction commits.
     Read,
     /// A write that returns no rows, and whose snapshot no later statement will use. Until
-    /// [`Escort::commit`] has succeeded, the client can learn only how many rows it would change.
+    /// [`TransactionHooks::commit`] has succeeded, the client can learn only how many rows it would change.
     /// A host whose commits, even the empty ones, prove that it was current need not confirm this.
-    /// If the write fails or changes nothing, a confirmation for [`Purpose::Read`] follows.
+    /// If the write fails or changes nothing, a confirmation for [`SnapshotPurpose::Read`] follows.
     Write,
 }
 
 /// A call of a `snapdex.*` function. One with a NULL argument is NULL, and is never made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names are those of the functions and their arguments")]
-pub enum Call<'a> {
+pub enum SnapdexFunctionCall<'a> {
     CreateIndex { table: &'a str, body: &'a str },
     DropIndex { table: &'a str },
     RebuildIndex { table: &'a str, body: Option<&'a str> },
@@ -103,9 +103,9 @@ pub enum Call<'a> {
 
 /// Sends the client a `NOTICE`, even while its statement is still running.
 #[derive(Clone)]
-pub struct Notices(pub(crate) mpsc::Sender<Error>);
+pub struct NoticeSender(pub(crate) mpsc::Sender<Error>);
 
-impl Notices {
+impl NoticeSender {
     /// Never waits: a notice is left out if the client is far behind.
     pub fn send(&self, message: impl Into<String>) {
         self.send_as(SqlState::SUCCESSFUL_COMPLETION, message);

@@ -10,7 +10,6 @@
 //! task, which yields during long work and can be interrupted wherever it waits. The process around
 //! it is a [`Host`], which adds replication and search. `docs/sql.md` is the reference for users.
 
-mod accounting;
 mod backends;
 mod bind;
 mod error;
@@ -18,18 +17,21 @@ mod execute;
 mod expr;
 mod function;
 mod host;
-mod memory;
+mod memory_accounting;
+mod memory_host;
 mod plan;
 mod scheduling;
 mod server;
 mod session;
+mod session_transaction;
 mod settings;
 mod syntax;
 mod value;
 mod wire;
-mod work;
 
 pub use backends::MAX_SESSIONS;
-pub use host::{Call, Escort, Host, Notices, Purpose, Tenure};
-pub use memory::MemoryHost;
-pub use server::{Resources, serve};
+pub use host::{
+    Host, Leadership, NoticeSender, SnapdexFunctionCall, SnapshotPurpose, TransactionHooks,
+};
+pub use memory_host::MemoryHost;
+pub use server::{ServerResources, serve};

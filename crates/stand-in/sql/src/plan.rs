@@ -6,25 +6,25 @@
 
 use snapdex_rows::{Schema, TableId};
 
-use crate::expr::{Aggregate, Expr, Op};
+use crate::expr::{Aggregate, Expr, ExprKind};
 use crate::syntax::CopyFormat;
-use crate::value::{Modifier, Type};
+use crate::value::{Type, TypeModifier};
 
 pub(crate) struct Plan {
-    pub action: Action,
+    pub action: PlanAction,
     pub parameters: Vec<Type>,
     /// The rest of the plan names these by their place here.
     pub tables: Vec<(String, TableId)>,
     /// Worked out in order, once, before the action.
-    pub hoisted: Vec<Hoisted>,
+    pub init_plans: Vec<InitPlan>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has only one")]
-pub(crate) enum Action {
+pub(crate) enum PlanAction {
     Query(Query),
     Write(Write),
     CopyIn(CopyIn),
-    Define(Definition),
+    Define(DdlStatement),
 }
 
 /// A column of a table or a result.
@@ -32,19 +32,19 @@ pub(crate) enum Action {
 pub(crate) struct Field {
     pub name: String,
     pub kind: Type,
-    pub modifier: Modifier,
+    pub modifier: TypeModifier,
 }
 
 /// A value that is the same for every row, and is costly or must be waited for.
-pub(crate) enum Hoisted {
+pub(crate) enum InitPlan {
     Value(Expr),
-    Call(Service, Vec<Expr>),
-    Subquery(Box<Query>, Reduction),
+    Call(SessionFunction, Vec<Expr>),
+    Subquery(Box<Query>, SubqueryKind),
 }
 
 /// A function that needs the session or the host.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Service {
+pub(crate) enum SessionFunction {
     CreateIndex,
     DropIndex,
     RebuildIndex,
@@ -59,14 +59,14 @@ pub(crate) enum Service {
 
 /// How a subquery's rows become one value.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reduction {
+pub(crate) enum SubqueryKind {
     Scalar,
     Array,
     Exists,
 }
 
 pub(crate) struct Query {
-    pub source: Source,
+    pub source: QuerySource,
     /// Over the source's rows.
     pub filter: Option<Expr>,
     pub grouping: Option<Grouping>,
@@ -78,10 +78,10 @@ pub(crate) struct Query {
     pub offset: Option<Expr>,
     pub limit: Option<Expr>,
     /// `FOR UPDATE`, and what it does about a row that another transaction holds.
-    pub locking: Option<Contention>,
+    pub locking: Option<LockWaitPolicy>,
 }
 
-pub(crate) enum Source {
+pub(crate) enum QuerySource {
     Table(usize),
     Values(Vec<Vec<Expr>>),
     /// First, last and step.
@@ -93,11 +93,11 @@ pub(crate) enum Source {
 /// Makes a row for each group: its keys, and then its aggregates.
 pub(crate) struct Grouping {
     pub keys: Vec<Expr>,
-    pub aggregates: Vec<Aggregation>,
+    pub aggregates: Vec<AggregateCall>,
     pub having: Option<Expr>,
 }
 
-pub(crate) struct Aggregation {
+pub(crate) struct AggregateCall {
     pub aggregate: Aggregate,
     pub argument: Expr,
     pub filter: Expr,
@@ -112,7 +112,7 @@ pub(crate) struct SortKey {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Contention {
+pub(crate) enum LockWaitPolicy {
     Wait,
     Fail,
     Skip,
@@ -120,24 +120,24 @@ pub(crate) enum Contention {
 
 pub(crate) struct Write {
     pub table: usize,
-    pub change: Change,
+    pub change: WriteKind,
     /// Over the row that was written or deleted.
     pub returning: Vec<Expr>,
     pub fields: Vec<Field>,
 }
 
-pub(crate) enum Change {
+pub(crate) enum WriteKind {
     /// `row` has an expression for each of the table's columns, over the query's rows.
     Insert {
         query: Box<Query>,
         row: Vec<Expr>,
-        conflict: Conflict,
+        conflict: ConflictAction,
     },
     Update(Update),
     Delete(Option<Expr>),
 }
 
-pub(crate) enum Conflict {
+pub(crate) enum ConflictAction {
     Fail,
     Skip,
     /// Over the row that is in the way, followed by the one that was to be inserted.
@@ -160,7 +160,7 @@ pub(crate) struct CopyIn {
 }
 
 /// `is_optional` stands for `IF EXISTS` and `IF NOT EXISTS`.
-pub(crate) enum Definition {
+pub(crate) enum DdlStatement {
     CreateTable { schema: Schema, is_optional: bool },
     DropTables { names: Vec<String>, is_optional: bool },
     CreateIndex { table: usize, column: usize, name: Option<String>, is_optional: bool },
@@ -170,8 +170,8 @@ impl Plan {
     /// The result's columns, if there is a result.
     pub fn fields(&self) -> Option<&[Field]> {
         match &self.action {
-            Action::Query(query) => Some(&query.fields),
-            Action::Write(write) if !write.fields.is_empty() => Some(&write.fields),
+            PlanAction::Query(query) => Some(&query.fields),
+            PlanAction::Write(write) if !write.fields.is_empty() => Some(&write.fields),
             _ => None,
         }
     }
@@ -179,40 +179,46 @@ impl Plan {
     /// What the statement is called in its completion tag.
     pub fn verb(&self) -> &'static str {
         match &self.action {
-            Action::Query(_) => "SELECT",
-            Action::Write(Write { change: Change::Insert { .. }, .. }) => "INSERT",
-            Action::Write(Write { change: Change::Update(_), .. }) => "UPDATE",
-            Action::Write(Write { change: Change::Delete(_), .. }) => "DELETE",
-            Action::CopyIn(_) => "COPY",
-            Action::Define(Definition::CreateTable { .. }) => "CREATE TABLE",
-            Action::Define(Definition::DropTables { .. }) => "DROP TABLE",
-            Action::Define(Definition::CreateIndex { .. }) => "CREATE INDEX",
+            PlanAction::Query(_) => "SELECT",
+            PlanAction::Write(Write { change: WriteKind::Insert { .. }, .. }) => "INSERT",
+            PlanAction::Write(Write { change: WriteKind::Update(_), .. }) => "UPDATE",
+            PlanAction::Write(Write { change: WriteKind::Delete(_), .. }) => "DELETE",
+            PlanAction::CopyIn(_) => "COPY",
+            PlanAction::Define(DdlStatement::CreateTable { .. }) => "CREATE TABLE",
+            PlanAction::Define(DdlStatement::DropTables { .. }) => "DROP TABLE",
+            PlanAction::Define(DdlStatement::CreateIndex { .. }) => "CREATE INDEX",
         }
     }
 
     /// Whether a read-only transaction may run it.
     pub fn only_reads(&self) -> bool {
-        let alters = |hoisted: &Hoisted| {
+        let alters = |init_plan: &InitPlan| {
             matches!(
-                hoisted,
-                Hoisted::Call(Service::CreateIndex | Service::DropIndex | Service::RebuildIndex, _)
+                init_plan,
+                InitPlan::Call(
+                    SessionFunction::CreateIndex
+                        | SessionFunction::DropIndex
+                        | SessionFunction::RebuildIndex,
+                    _
+                )
             )
         };
-        matches!(self.action, Action::Query(Query { locking: None, .. }))
-            && !self.hoisted.iter().any(alters)
+        matches!(self.action, PlanAction::Query(Query { locking: None, .. }))
+            && !self.init_plans.iter().any(alters)
     }
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, kind: Type) -> Field {
-        Field { name: name.into(), kind, modifier: Modifier::None }
+        Field { name: name.into(), kind, modifier: TypeModifier::None }
     }
 }
 
 impl Query {
     /// All the rows of `source`, which has these columns, as they come.
-    pub fn all_of(source: Source, fields: Vec<Field>) -> Query {
-        let column = |(place, field): (_, &Field)| Expr::leaf(Op::Column(place), field.kind);
+    pub fn all_of(source: QuerySource, fields: Vec<Field>) -> Query {
+        let column =
+            |(ordinal, field): (_, &Field)| Expr::leaf(ExprKind::Column(ordinal), field.kind);
         Query {
             source,
             filter: None,

@@ -33,7 +33,7 @@ use crate::error::{Result, SqlState};
 /// The most work of one turn in the foreground. It takes up to about a millisecond.
 pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
 /// The most work of any turn. A turn cannot be cancelled, and other large statements wait for it.
-const MAX_TURN_BYTES: usize = 1 << 30;
+const MAX_SLICE_BYTES: usize = 1 << 30;
 /// Smaller amounts are not counted, so ordinary rows cost one comparison.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
 
@@ -61,14 +61,14 @@ static DETACHED_THREADS: LazyLock<Semaphore> = LazyLock::new(|| {
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Pool {
+enum ThreadPool {
     Foreground,
     Background,
 }
 
 /// Why a turn ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Pause {
+enum PauseReason {
     /// The session could have gone on.
     Yielded,
     /// It waits for its client's next message.
@@ -79,19 +79,19 @@ enum Pause {
 
 thread_local! {
     /// Where the session that has this thread is running. It is `None` outside a session's turn.
-    static POOL: Cell<Option<Pool>> = const { Cell::new(None) };
-    static TURN_BYTES: Cell<usize> = const { Cell::new(0) };
+    static POOL: Cell<Option<ThreadPool>> = const { Cell::new(None) };
+    static SLICE_BYTES: Cell<usize> = const { Cell::new(0) };
     /// Whether the session has met large work in this turn.
     static IS_LARGE: Cell<bool> = const { Cell::new(false) };
-    static PAUSE: Cell<Pause> = const { Cell::new(Pause::Waiting) };
+    static PAUSE: Cell<PauseReason> = const { Cell::new(PauseReason::Waiting) };
     static DETACHED: RefCell<Option<SemaphorePermit<'static>>> = const { RefCell::new(None) };
 }
 
 /// Runs a session to its end, on the current runtime and on `background`.
 pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
-    let mut task = Task::new(future);
-    while task.run_in(Pool::Foreground).await {
-        let moved = async move { task.run_in(Pool::Background).await.then_some(task) };
+    let mut task = SessionTask::new(future);
+    while task.run_in(ThreadPool::Foreground).await {
+        let moved = async move { task.run_in(ThreadPool::Background).await.then_some(task) };
         match AbortOnDropHandle::new(background.spawn(moved)).await {
             Ok(Some(returned)) => task = returned,
             Ok(None) | Err(_) => return,
@@ -101,28 +101,28 @@ pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
 
 /// Ends the session's turn.
 pub(crate) async fn yield_now() {
-    PAUSE.set(Pause::Yielded);
+    PAUSE.set(PauseReason::Yielded);
     tokio::task::yield_now().await;
     // A `select!` may poll this again within the same turn. Only the end of a turn resets the pause.
-    while POOL.get().is_some() && PAUSE.get() == Pause::Yielded {
+    while POOL.get().is_some() && PAUSE.get() == PauseReason::Yielded {
         tokio::task::yield_now().await;
     }
 }
 
 /// Announces work. It begins a new turn if this one is full, and in the background if it is large.
 pub(crate) async fn prepare_for(bytes: usize) {
-    let total = TURN_BYTES.get().saturating_add(bytes);
+    let total = SLICE_BYTES.get().saturating_add(bytes);
     if total <= MAX_FOREGROUND_BYTES {
-        return TURN_BYTES.set(total);
+        return SLICE_BYTES.set(total);
     }
     IS_LARGE.set(IS_LARGE.get() || bytes > MAX_FOREGROUND_BYTES);
     yield_now().await;
-    TURN_BYTES.set(bytes.min(MAX_FOREGROUND_BYTES));
+    SLICE_BYTES.set(bytes.min(MAX_FOREGROUND_BYTES));
 }
 
 /// Moves the session to the background. Threads for blocking work that it then uses are there too.
 pub(crate) async fn move_to_background() {
-    if POOL.get() == Some(Pool::Foreground) {
+    if POOL.get() == Some(ThreadPool::Foreground) {
         prepare_for(usize::MAX).await;
     }
 }
@@ -135,23 +135,24 @@ pub(crate) fn count_work(bytes: usize) -> Result<()> {
 
 fn count_large_work(bytes: usize) -> Result<()> {
     let Some(pool) = POOL.get() else { return Ok(()) };
-    let total = TURN_BYTES.get().saturating_add(bytes);
-    if total > MAX_TURN_BYTES {
+    let total = SLICE_BYTES.get().saturating_add(bytes);
+    if total > MAX_SLICE_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
             "the expressions of one row may process at most {} GiB",
-            MAX_TURN_BYTES >> 30
+            MAX_SLICE_BYTES >> 30
         )));
     }
-    TURN_BYTES.set(total);
-    if total > 2 * MAX_FOREGROUND_BYTES && pool == Pool::Foreground && !IS_LARGE.replace(true) {
+    SLICE_BYTES.set(total);
+    if total > 2 * MAX_FOREGROUND_BYTES && pool == ThreadPool::Foreground && !IS_LARGE.replace(true)
+    {
         detach();
     }
     Ok(())
 }
 
 /// Whether the session should yield before it does any more.
-pub(crate) fn is_turn_full() -> bool {
-    TURN_BYTES.get() > MAX_FOREGROUND_BYTES
+pub(crate) fn is_slice_full() -> bool {
+    SLICE_BYTES.get() > MAX_FOREGROUND_BYTES
 }
 
 /// Waits for the client. That is the only point at which a session returns to the foreground.
@@ -159,7 +160,7 @@ pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
     let mut waiting = std::pin::pin!(waiting);
     poll_fn(|context| {
         let poll = waiting.as_mut().poll(context);
-        PAUSE.set(if poll.is_pending() { Pause::Idle } else { Pause::Waiting });
+        PAUSE.set(if poll.is_pending() { PauseReason::Idle } else { PauseReason::Waiting });
         poll
     })
     .await
@@ -179,66 +180,66 @@ fn detach() {
 }
 
 /// A session, and what decides where it runs.
-struct Task {
+struct SessionTask {
     future: BoxFuture<'static, ()>,
     usage: Duration,
-    last_turn_end: Instant,
+    last_slice_end: Instant,
     /// These are as the last turn left them.
     is_large: bool,
-    pause: Pause,
+    pause: PauseReason,
 }
 
 /// Clears the thread's state at the end of a turn, even after a panic.
-struct Turn;
+struct TimeSliceGuard;
 
-impl Task {
-    fn new(future: BoxFuture<'static, ()>) -> Task {
-        let last_turn_end = Instant::now();
-        Task {
+impl SessionTask {
+    fn new(future: BoxFuture<'static, ()>) -> SessionTask {
+        let last_slice_end = Instant::now();
+        SessionTask {
             future,
             usage: Duration::ZERO,
-            last_turn_end,
+            last_slice_end,
             is_large: false,
-            pause: Pause::Waiting,
+            pause: PauseReason::Waiting,
         }
     }
 
     /// Returns true when the session should move to the other pool, and false when it has ended.
-    async fn run_in(&mut self, pool: Pool) -> bool {
+    async fn run_in(&mut self, pool: ThreadPool) -> bool {
         // The first turn is always taken, so that the session's wakers lead to this task.
         let mut may_move = false;
         poll_fn(|context| {
             let now = Instant::now();
-            let leak = match now - self.last_turn_end {
-                _ if self.pause == Pause::Yielded => Duration::ZERO,
+            let leak = match now - self.last_slice_end {
+                _ if self.pause == PauseReason::Yielded => Duration::ZERO,
                 wait if wait >= LONG_WAIT => MAX_USAGE,
                 wait => (wait / LEAK_RATIO).min(MAX_LEAK_PER_WAIT),
             };
             self.usage = self.usage.saturating_sub(leak);
-            self.last_turn_end = now;
+            self.last_slice_end = now;
             let should_move = match pool {
-                Pool::Foreground => self.is_large || self.usage > MAX_FOREGROUND_USAGE,
-                Pool::Background => self.pause == Pause::Idle && self.usage.is_zero(),
+                ThreadPool::Foreground => self.is_large || self.usage > MAX_FOREGROUND_USAGE,
+                ThreadPool::Background => self.pause == PauseReason::Idle && self.usage.is_zero(),
             };
             if std::mem::replace(&mut may_move, true) && should_move {
                 return Poll::Ready(true);
             }
-            self.take_turn(pool, now, context).map(|()| false)
+            self.run_slice(pool, now, context).map(|()| false)
         })
         .await
     }
 
-    fn take_turn(&mut self, pool: Pool, began: Instant, context: &mut Context) -> Poll<()> {
+    fn run_slice(&mut self, pool: ThreadPool, began: Instant, context: &mut Context) -> Poll<()> {
         let cpu_time_before = (self.usage >= MAX_ROUGH_USAGE / 2).then(thread_cpu_time);
-        let _turn = Turn;
+        let _slice = TimeSliceGuard;
         POOL.set(Some(pool));
         let poll = self.future.as_mut().poll(context);
         self.is_large = IS_LARGE.get();
-        self.pause = if coop::has_budget_remaining() { PAUSE.get() } else { Pause::Yielded };
-        self.last_turn_end = Instant::now();
+        self.pause = if coop::has_budget_remaining() { PAUSE.get() } else { PauseReason::Yielded };
+        self.last_slice_end = Instant::now();
         let used = match cpu_time_before {
             Some(before) => thread_cpu_time().saturating_sub(before),
-            None => (self.last_turn_end - began).min(MAX_ROUGH_USAGE),
+            None => (self.last_slice_end - began).min(MAX_ROUGH_USAGE),
         };
         // A session that has met large work stays in the background for its next message too.
         let least = if self.is_large { MAX_FOREGROUND_USAGE } else { Duration::ZERO };
@@ -247,11 +248,11 @@ impl Task {
     }
 }
 
-impl Drop for Turn {
+impl Drop for TimeSliceGuard {
     fn drop(&mut self) {
         POOL.set(None);
-        TURN_BYTES.set(0);
-        PAUSE.set(Pause::Waiting);
+        SLICE_BYTES.set(0);
+        PAUSE.set(PauseReason::Waiting);
         if IS_LARGE.replace(false) {
             DETACHED.set(None);
         }
@@ -273,16 +274,16 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
 
     static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
         Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap()
     });
 
     /// Goes by the runtime that really has the session, and not only by what the session believes.
-    fn pool() -> Pool {
+    fn pool() -> ThreadPool {
         let is_background = Handle::current().id() == BACKGROUND.handle().id();
-        let pool = if is_background { Pool::Background } else { Pool::Foreground };
+        let pool = if is_background { ThreadPool::Background } else { ThreadPool::Foreground };
         assert_eq!(POOL.get(), Some(pool));
         pool
     }
@@ -297,12 +298,12 @@ mod tests {
     #[tokio::test]
     async fn large_work_moves_a_session_until_it_has_been_idle() {
         as_session(async {
-            assert_eq!(pool(), Pool::Foreground);
+            assert_eq!(pool(), ThreadPool::Foreground);
             prepare_for(MAX_FOREGROUND_BYTES + 1).await;
             // A wait within a statement does not bring it back, however long that is.
             tokio::time::sleep(LONG_WAIT).await;
-            assert_eq!(pool(), Pool::Background);
-            while pool() == Pool::Background {
+            assert_eq!(pool(), ThreadPool::Background);
+            while pool() == ThreadPool::Background {
                 idle(tokio::time::sleep(LONG_WAIT)).await;
             }
         })
@@ -319,7 +320,7 @@ mod tests {
                 tokio::spawn(async { std::thread::sleep(2 * LEAK_RATIO * MAX_ROUGH_USAGE) });
                 yield_now().await;
             }
-            assert_eq!(pool(), Pool::Background);
+            assert_eq!(pool(), ThreadPool::Background);
         })
         .await;
     }
@@ -333,7 +334,7 @@ mod tests {
             // The session blocks its thread until another task has run.
             let (sender, receiver) = std::sync::mpsc::channel();
             tokio::spawn(tokio::time::sleep(10 * HANDOVER_TIME).map(move |()| sender.send(())));
-            receiver.recv_timeout(PATIENCE).expect("the session kept the only worker");
+            receiver.recv_timeout(TIMEOUT).expect("the session kept the only worker");
             IS_RUNNING.store(false, SeqCst);
         };
         for _ in 0..5 {

@@ -11,58 +11,58 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::backends::{Backends, MAX_SESSIONS};
+use crate::backends::{BackendRegistry, MAX_SESSIONS};
 use crate::error::Result;
 use crate::session::Session;
 use crate::settings::Settings;
-use crate::wire::{Connection, Greeting};
-use crate::{Host, accounting, scheduling};
+use crate::wire::{Connection, StartupRequest};
+use crate::{Host, memory_accounting, scheduling};
 
 /// Beyond the sessions, there is room to turn clients away and to hear requests to cancel.
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
-const GREETING_TIMEOUT: Duration = Duration::from_secs(60);
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Connections that have yet to greet. At this limit, the oldest is closed once it has had its grace.
-const MAX_UNGREETED: usize = 1024;
-const GREETING_GRACE: Duration = Duration::from_millis(500);
+const MAX_AWAITING_STARTUP: usize = 1024;
+const STARTUP_GRACE: Duration = Duration::from_millis(500);
 /// Accepting fails when the process is out of descriptors, which takes a while to change.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What all the sessions of a server share.
-pub struct Resources {
+pub struct ServerResources {
     /// The runtime for large statements. Its threads should have a low priority.
     pub background: Handle,
     /// The memory that sessions may hold, apart from their transactions' changes.
     pub memory: MemoryBudget,
 }
 
-impl Default for Resources {
+impl Default for ServerResources {
     /// The current runtime, and no limit on memory.
-    fn default() -> Resources {
-        Resources { background: Handle::current(), memory: MemoryBudget::new(usize::MAX) }
+    fn default() -> ServerResources {
+        ServerResources { background: Handle::current(), memory: MemoryBudget::new(usize::MAX) }
     }
 }
 
 /// Serves clients until the future is dropped, which ends their sessions.
-pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Resources) {
-    let backends = Arc::new(Backends::default());
+pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: ServerResources) {
+    let backends = Arc::new(BackendRegistry::default());
     let mut connections = JoinSet::new();
     // For each recent connection, the end of its grace, and a channel that closes when it has greeted.
     // Dropping the channel before then closes the connection.
     let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
     loop {
-        if recent.len() >= MAX_UNGREETED
-            && let Some((grace_end, greeted)) = recent.pop_front()
+        if recent.len() >= MAX_AWAITING_STARTUP
+            && let Some((grace_end, startup_done)) = recent.pop_front()
         {
-            let _ = timeout_at(grace_end, greeted).await;
+            let _ = timeout_at(grace_end, startup_done).await;
         }
         tokio::select! {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((stream, _)) => {
-                    let (ungreeted, greeted) = oneshot::channel();
-                    recent.push_back((Instant::now() + GREETING_GRACE, greeted));
-                    let session = attend(stream, ungreeted, host.clone(), backends.clone());
-                    let session = Box::pin(accounting::charge_to(&resources.memory, session));
+                    let (awaiting_startup, startup_done) = oneshot::channel();
+                    recent.push_back((Instant::now() + STARTUP_GRACE, startup_done));
+                    let session = serve_connection(stream, awaiting_startup, host.clone(), backends.clone());
+                    let session = Box::pin(memory_accounting::charge_to(&resources.memory, session));
                     connections.spawn(scheduling::run(session, resources.background.clone()));
                 }
                 Err(error) => {
@@ -74,42 +74,42 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Resour
     }
 }
 
-async fn attend(
+async fn serve_connection(
     stream: TcpStream,
-    ungreeted: oneshot::Sender<()>,
+    awaiting_startup: oneshot::Sender<()>,
     host: Arc<dyn Host>,
-    backends: Arc<Backends>,
+    backends: Arc<BackendRegistry>,
 ) {
     let mut connection = Connection::new(stream);
-    if let Err(error) = converse(&mut connection, ungreeted, &*host, &backends).await {
+    if let Err(error) = start_session(&mut connection, awaiting_startup, &*host, &backends).await {
         connection.close_with(&error).await;
     }
 }
 
-async fn converse(
+async fn start_session(
     connection: &mut Connection,
-    mut ungreeted: oneshot::Sender<()>,
+    mut awaiting_startup: oneshot::Sender<()>,
     host: &dyn Host,
-    backends: &Arc<Backends>,
+    backends: &Arc<BackendRegistry>,
 ) -> Result<()> {
-    let greeting = tokio::select! {
+    let startup_request = tokio::select! {
         biased;
-        greeting = timeout(GREETING_TIMEOUT, Greeting::read(connection)) => {
-            greeting.unwrap_or(Ok(Greeting::Silence))?
+        startup_request = timeout(STARTUP_TIMEOUT, StartupRequest::read(connection)) => {
+            startup_request.unwrap_or(Ok(StartupRequest::Closed))?
         }
-        () = ungreeted.closed() => Greeting::Silence,
+        () = awaiting_startup.closed() => StartupRequest::Closed,
     };
-    drop(ungreeted);
-    match greeting {
-        Greeting::Silence => Ok(()),
-        Greeting::Cancel { pid, secret } => {
+    drop(awaiting_startup);
+    match startup_request {
+        StartupRequest::Closed => Ok(()),
+        StartupRequest::Cancel { pid, secret } => {
             backends.cancel(pid, secret);
             Ok(())
         }
-        Greeting::Session { user, database, settings } => {
-            let tenure = host.admit().await?;
+        StartupRequest::Session { user, database, settings } => {
+            let leadership = host.admit().await?;
             let settings = Settings::new(&user, &database, &settings)?;
-            Session::new(connection, tenure, backends.join()?, settings).run().await
+            Session::new(connection, leadership, backends.join()?, settings).run().await
         }
     }
 }

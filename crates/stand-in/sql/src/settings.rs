@@ -18,12 +18,12 @@ const MAX_SETTINGS: usize = 1000;
 const MAX_VALUE_BYTES: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
-enum Kind {
+enum SettingKind {
     Fixed,
     /// Can be set, but only to a value that begins as the default does.
-    Pinned,
+    DefaultOnly,
     Text,
-    Switch,
+    Boolean,
     Timeout,
     Zone,
     Isolation,
@@ -31,41 +31,41 @@ enum Kind {
 }
 
 /// Names and defaults. Clients are told whenever one of the first [`REPORTED`] changes.
-const KNOWN: [(&str, &str, Kind); 33] = [
-    ("application_name", "", Kind::Text),
-    ("client_encoding", "UTF8", Kind::Encoding),
-    ("DateStyle", "ISO, MDY", Kind::Pinned),
-    ("default_transaction_read_only", "off", Kind::Switch),
-    ("in_hot_standby", "off", Kind::Fixed),
-    ("integer_datetimes", "on", Kind::Fixed),
-    ("IntervalStyle", "postgres", Kind::Pinned),
-    ("is_superuser", "on", Kind::Fixed),
-    ("server_encoding", "UTF8", Kind::Fixed),
-    ("server_version", "15.0 (Snapdex)", Kind::Fixed),
-    ("session_authorization", "", Kind::Fixed),
-    ("standard_conforming_strings", "on", Kind::Pinned),
-    ("TimeZone", "UTC", Kind::Zone),
-    ("database", "", Kind::Fixed),
-    ("default_transaction_isolation", "read committed", Kind::Isolation),
-    ("idle_in_transaction_session_timeout", "0", Kind::Timeout),
-    ("lc_collate", "C", Kind::Fixed),
-    ("lock_timeout", "0", Kind::Timeout),
-    ("max_identifier_length", "63", Kind::Fixed),
-    ("server_version_num", "150000", Kind::Fixed),
-    ("statement_timeout", "0", Kind::Timeout),
+const KNOWN: [(&str, &str, SettingKind); 33] = [
+    ("application_name", "", SettingKind::Text),
+    ("client_encoding", "UTF8", SettingKind::Encoding),
+    ("DateStyle", "ISO, MDY", SettingKind::DefaultOnly),
+    ("default_transaction_read_only", "off", SettingKind::Boolean),
+    ("in_hot_standby", "off", SettingKind::Fixed),
+    ("integer_datetimes", "on", SettingKind::Fixed),
+    ("IntervalStyle", "postgres", SettingKind::DefaultOnly),
+    ("is_superuser", "on", SettingKind::Fixed),
+    ("server_encoding", "UTF8", SettingKind::Fixed),
+    ("server_version", "15.0 (Snapdex)", SettingKind::Fixed),
+    ("session_authorization", "", SettingKind::Fixed),
+    ("standard_conforming_strings", "on", SettingKind::DefaultOnly),
+    ("TimeZone", "UTC", SettingKind::Zone),
+    ("database", "", SettingKind::Fixed),
+    ("default_transaction_isolation", "read committed", SettingKind::Isolation),
+    ("idle_in_transaction_session_timeout", "0", SettingKind::Timeout),
+    ("lc_collate", "C", SettingKind::Fixed),
+    ("lock_timeout", "0", SettingKind::Timeout),
+    ("max_identifier_length", "63", SettingKind::Fixed),
+    ("server_version_num", "150000", SettingKind::Fixed),
+    ("statement_timeout", "0", SettingKind::Timeout),
     // Drivers and scripts set these, and they change nothing here.
-    ("client_min_messages", "notice", Kind::Text),
-    ("deadlock_timeout", "1s", Kind::Timeout),
-    ("default_transaction_deferrable", "off", Kind::Switch),
-    ("enable_seqscan", "on", Kind::Switch),
-    ("extra_float_digits", "1", Kind::Text),
-    ("jit", "off", Kind::Switch),
-    ("maintenance_work_mem", "64MB", Kind::Text),
-    ("max_parallel_workers_per_gather", "0", Kind::Text),
-    ("search_path", "\"$user\", public", Kind::Text),
-    ("synchronous_commit", "on", Kind::Text),
-    ("transaction_deferrable", "off", Kind::Switch),
-    ("work_mem", "4MB", Kind::Text),
+    ("client_min_messages", "notice", SettingKind::Text),
+    ("deadlock_timeout", "1s", SettingKind::Timeout),
+    ("default_transaction_deferrable", "off", SettingKind::Boolean),
+    ("enable_seqscan", "on", SettingKind::Boolean),
+    ("extra_float_digits", "1", SettingKind::Text),
+    ("jit", "off", SettingKind::Boolean),
+    ("maintenance_work_mem", "64MB", SettingKind::Text),
+    ("max_parallel_workers_per_gather", "0", SettingKind::Text),
+    ("search_path", "\"$user\", public", SettingKind::Text),
+    ("synchronous_commit", "on", SettingKind::Text),
+    ("transaction_deferrable", "off", SettingKind::Boolean),
+    ("work_mem", "4MB", SettingKind::Text),
 ];
 const REPORTED: usize = 13;
 
@@ -74,16 +74,16 @@ const UNITS: [(&str, u64); 5] =
 
 #[derive(Clone)]
 pub(crate) struct Settings {
-    now: Arc<Values>,
+    now: Arc<SettingValues>,
     /// Without what SET LOCAL has done.
-    lasting: Arc<Values>,
+    lasting: Arc<SettingValues>,
     /// What RESET goes back to.
-    initial: Arc<Values>,
+    initial: Arc<SettingValues>,
 }
 
 /// Every setting's text, and in a handier form those that each statement needs.
 #[derive(Clone)]
-pub(crate) struct Values {
+pub(crate) struct SettingValues {
     texts: BTreeMap<String, String>,
     pub zone: TimeZone,
     pub statement_timeout: Option<Duration>,
@@ -97,7 +97,7 @@ impl Settings {
     pub fn new(user: &str, database: &str, given: &[(String, String)]) -> Result<Settings> {
         let texts =
             KNOWN.iter().map(|(name, default, _)| (name.to_lowercase(), default.to_string()));
-        let mut values = Values {
+        let mut values = SettingValues {
             texts: texts.collect(),
             zone: TimeZone::UTC,
             statement_timeout: None,
@@ -113,7 +113,7 @@ impl Settings {
         Ok(Settings { now: values.clone(), lasting: values.clone(), initial: values })
     }
 
-    pub fn now(&self) -> &Arc<Values> {
+    pub fn now(&self) -> &Arc<SettingValues> {
         &self.now
     }
 
@@ -142,13 +142,16 @@ impl Settings {
     }
 }
 
-impl Values {
+impl SettingValues {
     pub fn get(&self, name: &str) -> Result<&str> {
         self.texts.get(name).map(String::as_str).ok_or_else(|| unknown(name))
     }
 
     /// What a client that knows the `earlier` values must be told.
-    pub fn news(&self, earlier: Option<&Values>) -> impl Iterator<Item = (&'static str, &str)> {
+    pub fn changes_since(
+        &self,
+        earlier: Option<&SettingValues>,
+    ) -> impl Iterator<Item = (&'static str, &str)> {
         KNOWN[..REPORTED].iter().filter_map(move |(name, ..)| {
             let key = name.to_lowercase();
             let value = self.texts.get(&key)?;
@@ -168,7 +171,7 @@ impl Values {
         }
         let known = KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name));
         let is_custom = name.contains('.') && self.texts.len() < MAX_SETTINGS;
-        let custom = is_custom.then_some(&("", "", Kind::Text));
+        let custom = is_custom.then_some(&("", "", SettingKind::Text));
         let (_, default, kind) = known.or(custom).ok_or_else(|| unknown(name))?;
         let text = canonical(name, value, default, *kind)?;
         let timeout = || millis(&text).filter(|millis| *millis > 0).map(Duration::from_millis);
@@ -202,30 +205,30 @@ pub(crate) fn isolation(name: &str, value: &str) -> Result<&'static str> {
 }
 
 /// The value as SHOW spells it.
-fn canonical(name: &str, value: &str, default: &str, kind: Kind) -> Result<String> {
+fn canonical(name: &str, value: &str, default: &str, kind: SettingKind) -> Result<String> {
     let first_word = |text: &str| text.split(',').next().unwrap_or_default().trim().to_lowercase();
     Ok(match kind {
-        Kind::Fixed => {
+        SettingKind::Fixed => {
             return Err(SqlState::CANT_CHANGE_RUNTIME_PARAM
                 .because(format!("parameter \"{name}\" cannot be changed")));
         }
         _ if value.len() > MAX_VALUE_BYTES => return Err(invalid(name, "…")),
-        Kind::Pinned if first_word(value) == first_word(default) => default.into(),
-        Kind::Pinned => return Err(error::unsupported(format!("{name} = {value}"))),
-        Kind::Text => value.into(),
-        Kind::Switch => if switch(name, value)? { "on" } else { "off" }.into(),
-        Kind::Isolation => isolation(name, value)?.into(),
-        Kind::Timeout => {
+        SettingKind::DefaultOnly if first_word(value) == first_word(default) => default.into(),
+        SettingKind::DefaultOnly => return Err(error::unsupported(format!("{name} = {value}"))),
+        SettingKind::Text => value.into(),
+        SettingKind::Boolean => if switch(name, value)? { "on" } else { "off" }.into(),
+        SettingKind::Isolation => isolation(name, value)?.into(),
+        SettingKind::Timeout => {
             let millis = millis(value).ok_or_else(|| invalid(name, value))?;
             let unit = UNITS.iter().find(|(_, size)| millis > 0 && millis % size == 0);
             unit.map_or("0".into(), |(unit, size)| format!("{}{unit}", millis / size))
         }
         // A bare number counts hours eastwards, although an offset in a zone's name counts west.
-        Kind::Zone => match value.parse::<i8>() {
+        SettingKind::Zone => match value.parse::<i8>() {
             Ok(hours) => format!("<{hours:+03}>{:+03}", -i16::from(hours)),
             Err(_) => time::zone(value)?.iana_name().unwrap_or(value).into(),
         },
-        Kind::Encoding => match &*value.to_uppercase().replace('-', "") {
+        SettingKind::Encoding => match &*value.to_uppercase().replace('-', "") {
             "UTF8" | "UNICODE" => "UTF8".into(),
             "SQL_ASCII" => "SQL_ASCII".into(),
             _ => return Err(error::unsupported(format!("the encoding {value}"))),

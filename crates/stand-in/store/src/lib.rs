@@ -11,14 +11,14 @@
 //! Every store is a replica. The one that leads is a leader too, and all that it knows beyond the
 //! log ends with its incarnation. `docs/store.md` follows a commit through.
 
-mod allowance;
-mod descriptor;
-mod escort;
+mod index_descriptor;
 mod leader;
+mod low_disk;
 mod replica;
-mod room;
-mod sessions;
+mod session_threads;
 mod store;
+mod transaction;
+mod write_budget;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,10 +33,10 @@ use snapdex_protocol::{Cluster, DataFolder, Member, Network, Router, bind};
 use snapdex_runtime::memory::MemoryBudget;
 use tokio::net::TcpListener;
 
-use crate::allowance::Allowance;
-use crate::replica::Replica;
-pub use crate::sessions::workers;
+use crate::replica::StoreReplica;
+pub use crate::session_threads::workers;
 use crate::store::Store;
+use crate::write_budget::WriteMemoryBudget;
 
 /// What a store needs to start.
 #[derive(Clone, Debug)]
@@ -69,7 +69,10 @@ pub async fn run(config: Config) -> Result<()> {
     let sql_listener = bind(&sql).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
-    let memory = (Allowance::new(max_changes_bytes), sessions::memory_budget(session_memory_bytes));
+    let memory = (
+        WriteMemoryBudget::new(max_changes_bytes),
+        session_threads::memory_budget(session_memory_bytes),
+    );
     disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
         .await
 }
@@ -79,20 +82,21 @@ async fn serve(
     member: &Member,
     folder: &DataFolder,
     disk: &DiskMonitor,
-    (allowance, session_memory): (Arc<Allowance>, MemoryBudget),
+    (write_budget, session_memory): (Arc<WriteMemoryBudget>, MemoryBudget),
     peer_listener: TcpListener,
     sql_listener: TcpListener,
 ) -> Result<()> {
-    let sessions = sessions::Threads::start()?;
+    let sessions = session_threads::SessionThreads::start()?;
     // Clients decide how large the replies to their searches are, so Raft's threads do not read them.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = NodeDiscovery::open(folder.path(), network.clone());
     // A change of leader ends every session, so the lead is never moved for tidiness.
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
-    let (replica, applying) = Replica::join(folder.path(), disk, &consensus, cluster).await?;
-    let rationing = room::ration(member.id(), disk.clone(), replica.clone(), network.clone());
-    let store = Arc::new(Store::new(member.id(), replica, network, allowance));
+    let (replica, applying) = StoreReplica::join(folder.path(), disk, &consensus, cluster).await?;
+    let low_disk_task =
+        low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
+    let store = Arc::new(Store::new(member.id(), replica, network, write_budget));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),
@@ -110,9 +114,9 @@ async fn serve(
     parts.spawn(directory.run());
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), session_memory));
-    parts.spawn(rationing);
+    parts.spawn(low_disk_task);
     parts.spawn(snapdex_protocol::latency::log_stalls());
-    parts.spawn(store.clone().keep_clean());
+    parts.spawn(store.clone().run_cleanup());
     parts.spawn(store.lead_when_elected());
     tokio::select! {
         error = applying => Err(error),

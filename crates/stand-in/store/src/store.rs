@@ -16,12 +16,12 @@ use snapdex_protocol::status::{
 };
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 use snapdex_protocol::{MemberId, Network};
-use snapdex_rows::{self as rows, Census, SqlState};
+use snapdex_rows::{self as rows, SqlState, VersionCounts};
 
-use crate::allowance::Allowance;
-use crate::escort::Escort;
-use crate::leader::{Deposed, Leader, describe};
-use crate::replica::{Cleaner, Operation, Replica};
+use crate::leader::{Leader, LeadershipLost, describe};
+use crate::replica::{LogOperation, RowCleaner, StoreReplica};
+use crate::transaction::StoreTransaction;
+use crate::write_budget::WriteMemoryBudget;
 
 /// Between two incarnations, lest a Raft leader whose proposals all fail should spin.
 const PAUSE_AFTER_LEADING: Duration = Duration::from_millis(20);
@@ -31,32 +31,32 @@ const MAX_REPORTED_SNAPSHOTS: usize = 1000;
 
 pub struct Store {
     me: MemberId,
-    replica: Replica,
-    cleaner: Cleaner,
+    replica: StoreReplica,
+    cleaner: RowCleaner,
     network: Network,
-    allowance: Arc<Allowance>,
+    write_budget: Arc<WriteMemoryBudget>,
     leader: RwLock<Option<Arc<Leader>>>,
 }
 
 /// A leader, as its sessions hold it.
-struct Tenure(Arc<Leader>, Arc<Allowance>);
+struct StoreLeadership(Arc<Leader>, Arc<WriteMemoryBudget>);
 
 /// Ends the store's incarnation when it is dropped, however that comes about.
-struct InOffice<'a>(&'a Store);
+struct LeadershipGuard<'a>(&'a Store);
 
 impl Store {
     pub fn new(
         me: MemberId,
-        replica: Replica,
+        replica: StoreReplica,
         network: Network,
-        allowance: Arc<Allowance>,
+        write_budget: Arc<WriteMemoryBudget>,
     ) -> Store {
-        let cleaner = Cleaner::new(replica.state.clone());
-        Store { me, replica, cleaner, network, allowance, leader: RwLock::default() }
+        let cleaner = RowCleaner::new(replica.state.clone());
+        Store { me, replica, cleaner, network, write_budget, leader: RwLock::default() }
     }
 
     /// Cleans this store's rows, for ever.
-    pub async fn keep_clean(self: Arc<Self>) {
+    pub async fn run_cleanup(self: Arc<Self>) {
         self.cleaner.run().await;
     }
 
@@ -76,22 +76,23 @@ impl Store {
         }
     }
 
-    async fn lead(self: &Arc<Self>, term: u64) -> Result<(), Deposed> {
+    async fn lead(self: &Arc<Self>, term: u64) -> Result<(), LeadershipLost> {
         let replica = self.replica.clone();
         let network = self.network.clone();
-        let leader = Arc::new(Leader::take_office(replica, term, network, self.clone()).await?);
-        let _in_office = InOffice(self);
+        let leader =
+            Arc::new(Leader::begin_incarnation(replica, term, network, self.clone()).await?);
+        let _guard = LeadershipGuard(self);
         *self.leader.write() = Some(leader.clone());
         leader.run().await;
         Ok(())
     }
 
-    fn leader(&self) -> Result<Arc<Leader>, Deposed> {
-        self.leader.read().clone().filter(|leader| !leader.has_ended()).ok_or(Deposed)
+    fn leader(&self) -> Result<Arc<Leader>, LeadershipLost> {
+        self.leader.read().clone().filter(|leader| !leader.has_ended()).ok_or(LeadershipLost)
     }
 
     /// Why a session cannot be had here.
-    fn refusal(&self) -> rows::Error {
+    fn not_leader_error(&self) -> rows::Error {
         let leader = self.replica.group.status().borrow().leader;
         SqlState::CANNOT_CONNECT_NOW.because(match leader {
             Some(leader) if leader == self.me => "this store is taking over; try again".into(),
@@ -111,7 +112,7 @@ impl Store {
     }
 }
 
-impl Drop for InOffice<'_> {
+impl Drop for LeadershipGuard<'_> {
     fn drop(&mut self) {
         let leader = self.0.leader.write().take();
         leader.inspect(|leader| _ = leader.end());
@@ -120,30 +121,30 @@ impl Drop for InOffice<'_> {
 
 #[async_trait]
 impl snapdex_sql::Host for Store {
-    async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Tenure>> {
+    async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Leadership>> {
         // A leader that has been cut off must not take the sessions that its successor could serve.
         match self.leader() {
             Ok(leader) if leader.confirm().await.is_ok() => {
-                Ok(Arc::new(Tenure(leader, self.allowance.clone())))
+                Ok(Arc::new(StoreLeadership(leader, self.write_budget.clone())))
             }
-            _ => Err(self.refusal()),
+            _ => Err(self.not_leader_error()),
         }
     }
 }
 
 #[async_trait]
-impl snapdex_sql::Tenure for Tenure {
+impl snapdex_sql::Leadership for StoreLeadership {
     fn database(&self) -> &rows::Database {
         &self.0.database
     }
 
     async fn ended(&self) -> rows::Error {
         self.0.ended().await;
-        Deposed.into()
+        LeadershipLost.into()
     }
 
-    fn escort(&self) -> Box<dyn snapdex_sql::Escort> {
-        Box::new(Escort::new(self.0.clone(), self.1.share()))
+    fn hooks(&self) -> Box<dyn snapdex_sql::TransactionHooks> {
+        Box::new(StoreTransaction::new(self.0.clone(), self.1.empty_reservation()))
     }
 }
 
@@ -200,7 +201,7 @@ impl snapdex_link::Database for Store {
     }
 
     async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError> {
-        Ok(self.leader()?.queue.push(Operation::SetCleanup { automatic }).await?)
+        Ok(self.leader()?.queue.push(LogOperation::SetCleanup { automatic }).await?)
     }
 
     async fn clean_up(&self, through: Position) -> CleanupProgress {
@@ -209,13 +210,14 @@ impl snapdex_link::Database for Store {
 
     async fn trim_feed(&self, trim: FeedTrim) {
         if let Ok(leader) = self.leader() {
-            let _ = leader.queue.push(Operation::TrimFeed(trim)).await;
+            let _ = leader.queue.push(LogOperation::TrimFeed(trim)).await;
         }
     }
 
     async fn describe(&self) -> StoreReport {
         let group = self.replica.group.report().await;
-        let Census { live, pinned, removable } = self.replica.state.database().census();
+        let VersionCounts { live, pinned, removable } =
+            self.replica.state.database().version_counts();
         StoreReport {
             group: GroupReport { leading: group.leading && self.is_leading(), ..group },
             present: self.leader().ok().map(|leader| leader.present()),

@@ -17,39 +17,42 @@ use tokio_postgres::Client;
 
 use crate::Catalogue;
 
-const ROWS_A_RUN: i64 = 5_000;
+const ROWS_PER_BATCH: i64 = 5_000;
 
 /// Rows that are made from their numbers, in `COPY`'s text format.
 #[derive(Clone)]
-pub struct Rows {
+pub struct CopyRowSource {
     numbers: Range<i64>,
     text: Arc<dyn Fn(Range<i64>) -> String + Send + Sync>,
 }
 
-impl Rows {
+impl CopyRowSource {
     /// The rows with these numbers, any run of which `text` can spell out.
     pub fn new(
         numbers: Range<i64>,
         text: impl Fn(Range<i64>) -> String + Send + Sync + 'static,
-    ) -> Rows {
-        Rows { numbers, text: Arc::new(text) }
+    ) -> CopyRowSource {
+        CopyRowSource { numbers, text: Arc::new(text) }
     }
 
     /// Every listing of a catalogue.
-    pub fn of(catalogue: &Catalogue) -> Rows {
+    pub fn of(catalogue: &Catalogue) -> CopyRowSource {
         let catalogue = catalogue.clone();
-        Rows::new(catalogue.ids(), move |ids| catalogue.copy_text(ids))
+        CopyRowSource::new(catalogue.ids(), move |ids| catalogue.copy_text(ids))
     }
 
     /// The same rows, with each run of them translated into another format.
-    pub fn map(self, translate: impl Fn(String) -> String + Send + Sync + 'static) -> Rows {
-        Rows::new(self.numbers, move |run| translate((self.text)(run)))
+    pub fn map(
+        self,
+        translate: impl Fn(String) -> String + Send + Sync + 'static,
+    ) -> CopyRowSource {
+        CopyRowSource::new(self.numbers, move |run| translate((self.text)(run)))
     }
 
     /// Gives every row to one of the `takers`, a run at a time. They all work at once.
-    pub async fn share_out<T, F: Future<Output = Result<()>>>(
+    pub async fn distribute<T, F: Future<Output = Result<()>>>(
         &self,
-        takers: impl Iterator<Item = T>,
+        workers: impl Iterator<Item = T>,
         take: impl Fn(T, String) -> F,
     ) -> Result<()>
     where
@@ -57,18 +60,18 @@ impl Rows {
     {
         let next = &AtomicI64::new(self.numbers.start);
         let take = &take;
-        let work = |taker| async move {
+        let work = |worker| async move {
             loop {
-                let first = next.fetch_add(ROWS_A_RUN, Ordering::Relaxed);
-                let run = first..self.numbers.end.min(first + ROWS_A_RUN);
+                let first = next.fetch_add(ROWS_PER_BATCH, Ordering::Relaxed);
+                let run = first..self.numbers.end.min(first + ROWS_PER_BATCH);
                 if run.is_empty() {
                     return anyhow::Ok(());
                 }
                 let text = self.text.clone();
-                take(taker, spawn_blocking(move || text(run)).await?).await?;
+                take(worker, spawn_blocking(move || text(run)).await?).await?;
             }
         };
-        try_join_all(takers.map(work)).await.map(drop)
+        try_join_all(workers.map(work)).await.map(drop)
     }
 
     /// Copies every row into `table`, and tells `copied` how many each time that some have gone.
@@ -86,6 +89,6 @@ impl Rows {
             copied(sink.finish().await?);
             Ok(())
         };
-        self.share_out(0..sessions.len(), copy).await
+        self.distribute(0..sessions.len(), copy).await
     }
 }

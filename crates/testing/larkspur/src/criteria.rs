@@ -10,11 +10,11 @@ pub(crate) const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
 
 /// What must hold of a listing for it to match, and in which order matches come.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Criteria {
+pub struct SearchCriteria {
     /// Words of the title, which may repeat.
     pub words: Vec<u32>,
     /// How they must occur.
-    pub wording: Wording,
+    pub match_mode: MatchMode,
     /// Its category. A search of one also wants the listing to be in stock.
     pub category: Option<u32>,
     /// Its price, in a search of a word and a category.
@@ -22,14 +22,14 @@ pub struct Criteria {
     /// Its seller, in a search of nothing else.
     pub seller_id: Option<i64>,
     /// If there are any, a hit has one of these brands. Facets count the other matches too.
-    pub ticked_brands: Vec<u32>,
+    pub selected_brands: Vec<u32>,
     /// The order of hits.
-    pub order: Order,
+    pub order: HitOrder,
 }
 
 /// How the words of a search must occur in a title.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Wording {
+pub enum MatchMode {
     /// At least one.
     #[default]
     Any,
@@ -41,7 +41,7 @@ pub enum Wording {
 
 /// The order of hits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Order {
+pub enum HitOrder {
     /// By falling score.
     #[default]
     Best,
@@ -51,18 +51,18 @@ pub enum Order {
     Newest,
 }
 
-impl Criteria {
+impl SearchCriteria {
     /// The members of a body that say all this.
     pub(crate) fn clauses(&self) -> String {
         let mut clauses = format!(r#""query":{}"#, self.query());
-        if !self.ticked_brands.is_empty() {
-            let brands = joined(&self.ticked_brands, names::brand, r#"",""#);
+        if !self.selected_brands.is_empty() {
+            let brands = joined(&self.selected_brands, names::brand, r#"",""#);
             clauses += &format!(r#","post_filter":{{"terms":{{"brand":["{brands}"]}}}}"#);
         }
         match self.order {
-            Order::Best => clauses,
-            Order::Cheapest => clauses + r#","sort":[{"price":"asc"}]"#,
-            Order::Newest => clauses + "," + NEWEST,
+            HitOrder::Best => clauses,
+            HitOrder::Cheapest => clauses + r#","sort":[{"price":"asc"}]"#,
+            HitOrder::Newest => clauses + "," + NEWEST,
         }
     }
 
@@ -88,10 +88,10 @@ impl Criteria {
 
     fn title(&self) -> String {
         let text = joined(&self.words, names::word, " ");
-        let operator = match self.wording {
-            Wording::Any => "or",
-            Wording::All => "and",
-            Wording::Phrase => return format!(r#"{{"match_phrase":{{"title":"{text}"}}}}"#),
+        let operator = match self.match_mode {
+            MatchMode::Any => "or",
+            MatchMode::All => "and",
+            MatchMode::Phrase => return format!(r#"{{"match_phrase":{{"title":"{text}"}}}}"#),
         };
         format!(r#"{{"match":{{"title":{{"query":"{text}","operator":"{operator}"}}}}}}"#)
     }

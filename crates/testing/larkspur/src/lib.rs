@@ -25,8 +25,8 @@ mod searches;
 pub mod table;
 
 #[cfg(feature = "copy")]
-pub use copy::Rows;
-pub use criteria::{Criteria, Order, Wording};
+pub use copy::CopyRowSource;
+pub use criteria::{HitOrder, MatchMode, SearchCriteria};
 pub use listing::{Catalogue, Listing};
 pub use random::{Random, Zipf};
 pub use searches::{FINANCE_REPORT, Search, SearchKind, sale_search};

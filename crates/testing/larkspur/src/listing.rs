@@ -17,7 +17,7 @@ const SCATTER: u128 = (1 << 61) - 1;
 
 /// The purposes that a seed serves, each with a sequence of its own.
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
+pub(crate) enum RandomStream {
     Listings,
     WordLists,
     BrandLists,
@@ -99,7 +99,7 @@ impl Catalogue {
 
     /// The listing with this id. Ids beyond [`Self::ids`] serve for later inserts.
     pub fn listing(&self, id: i64) -> Listing {
-        let random = &mut self.sequence(Purpose::Listings, id as u64);
+        let random = &mut self.sequence(RandomStream::Listings, id as u64);
         let category = self.categories.draw(random) as u32;
         Listing {
             id,
@@ -131,15 +131,15 @@ impl Catalogue {
         (u128::from(rank) * SCATTER % u128::from(self.rows.max(1))) as i64 + 1
     }
 
-    pub(crate) fn sequence(&self, purpose: Purpose, number: u64) -> Random {
-        self.root.fork(purpose as u64).fork(number)
+    pub(crate) fn sequence(&self, stream: RandomStream, number: u64) -> Random {
+        self.root.fork(stream as u64).fork(number)
     }
 
     pub(crate) fn brand(&self, category: u32, random: &mut Random) -> u32 {
         if random.percent(50) {
             return self.brands.draw(random) as u32;
         }
-        self.own(Purpose::BrandLists, category, self.own_brands.draw(random), BRANDS)
+        self.own(RandomStream::BrandLists, category, self.own_brands.draw(random), BRANDS)
     }
 
     fn word(&self, category: u32, random: &mut Random) -> u32 {
@@ -147,12 +147,12 @@ impl Catalogue {
             return self.words.draw(random) as u32;
         }
         let place = self.own_words.draw(random);
-        names::trade_word(category, place as u32)
-            .unwrap_or_else(|| self.own(Purpose::WordLists, category, place, names::WORDS))
+        names::category_word(category, place as u32)
+            .unwrap_or_else(|| self.own(RandomStream::WordLists, category, place, names::WORDS))
     }
 
     /// The entry at `place` in a category's own list, which is an even sample of all `ranks`.
-    fn own(&self, list: Purpose, category: u32, place: u64, ranks: u32) -> u32 {
+    fn own(&self, list: RandomStream, category: u32, place: u64, ranks: u32) -> u32 {
         self.sequence(list, u64::from(category) << 32 | place).below(ranks.into()) as u32
     }
 }

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 /// How many words titles can use.
 pub const WORDS: u32 = 1_000_000;
 
-type List = LazyLock<Vec<&'static str>>;
+type WordList = LazyLock<Vec<&'static str>>;
 
 macro_rules! list {
     ($text:literal) => {
@@ -17,7 +17,7 @@ macro_rules! list {
     };
 }
 
-static COMMON_WORDS: List = list!(
+static COMMON_WORDS: WordList = list!(
     "vintage black blue leather white red classic green small large cotton wool handmade grey
      brown pink soft silver gold wooden retro summer winter light dark striped linen silk mini
      modern rare original long short warm floral navy yellow orange purple cream beige set pair
@@ -34,7 +34,7 @@ static COMMON_WORDS: List = list!(
 );
 
 /// Twelve words for each of the first categories, in the order of [`CATEGORIES`].
-static TRADE_WORDS: List = list!(
+static CATEGORY_WORDS: WordList = list!(
     "boots trainers sandals heels loafers brogues slippers clogs pumps laces sole wellingtons
      dress gown maxi midi wrap sleeveless pleated cocktail sundress tunic pinafore frock
      jacket coat parka blazer raincoat hooded bomber trench anorak gilet cape overcoat
@@ -54,38 +54,38 @@ static TRADE_WORDS: List = list!(
 );
 
 /// How many of the words at the head of a category's own list can be real.
-const TRADE_WORDS_EACH: u32 = 12;
+const WORDS_PER_CATEGORY: u32 = 12;
 
-static CATEGORIES: List = list!(
+static CATEGORIES: WordList = list!(
     "shoes dresses coats bags books toys furniture jewellery kitchen phones bicycles cameras
      records watches garden lighting shirts trousers knitwear hats tools games puzzles art rugs
      bedding computers audio instruments camping fishing fitness crafts stationery stamps coins
      pets beauty clocks mirrors"
 );
 
-static BRANDS: List = list!(
+static BRANDS: WordList = list!(
     "Alder Birchwood Corvid Dunmore Eastgate Fennel Greyling Harrow Inkwell Juniper Kestrel Linnet
      Marlow Northway Oakhurst Pipit Quill Redfern Saltmarsh Thistle Upland Vetch Wren Yarrow"
 );
 
-static TAGS: List = list!(
+static TAGS: WordList = list!(
     "sale free-shipping gift eco bestseller local rare handmade bundle clearance refurbished
      collectable last-one pick-up offers-welcome pet-free smoke-free with-receipt warranty charity"
 );
 
-static CONDITIONS: List = list!("good very-good new like-new worn");
+static CONDITIONS: WordList = list!("good very-good new like-new worn");
 
-static ORIGINS: List = list!(
+static ORIGINS: WordList = list!(
     "FR DE GB IT ES PL NL BE LT CZ SE PT AT DK FI IE RO HU SK GR US CA NO CH LV EE SI HR BG LU
      JP KR CN IN AU NZ BR MX AR CL TR UA RS IS MT CY MA EG ZA KE NG SG TH VN ID MY PH TW PE CO"
 );
 
 /// A name, ready to be printed without allocating.
 #[derive(Clone, Copy, Debug)]
-pub struct Name(Form);
+pub struct Name(NameForm);
 
 #[derive(Clone, Copy, Debug)]
-enum Form {
+enum NameForm {
     Real(&'static str),
     Nested(&'static str, &'static str),
     Invented([u8; 7]),
@@ -95,16 +95,16 @@ impl Name {
     /// Its text, in pieces.
     fn pieces(&self) -> [&str; 3] {
         match &self.0 {
-            Form::Real(name) => [name, "", ""],
-            Form::Nested(outer, inner) => [outer, "/", inner],
-            Form::Invented(letters) => [str::from_utf8(letters).unwrap_or_default(), "", ""],
+            NameForm::Real(name) => [name, "", ""],
+            NameForm::Nested(outer, inner) => [outer, "/", inner],
+            NameForm::Invented(letters) => [str::from_utf8(letters).unwrap_or_default(), "", ""],
         }
     }
 
     /// Appends its text, without the cost of checking that an invented name is UTF-8.
     pub(crate) fn append_to(&self, text: &mut Vec<u8>) {
         match &self.0 {
-            Form::Invented(letters) => text.extend_from_slice(letters),
+            NameForm::Invented(letters) => text.extend_from_slice(letters),
             _ => self.pieces().iter().for_each(|piece| text.extend_from_slice(piece.as_bytes())),
         }
     }
@@ -128,24 +128,24 @@ impl From<Name> for String {
 /// A word of a title. The last ranks are real too: they head the categories' own lists.
 pub fn word(rank: u32) -> Name {
     let from_the_end = (WORDS - 1).wrapping_sub(rank) as usize;
-    match COMMON_WORDS.get(rank as usize).or(TRADE_WORDS.get(from_the_end)) {
-        Some(word) => Name(Form::Real(word)),
-        None => Name(Form::Invented(invent(rank))),
+    match COMMON_WORDS.get(rank as usize).or(CATEGORY_WORDS.get(from_the_end)) {
+        Some(word) => Name(NameForm::Real(word)),
+        None => Name(NameForm::Invented(invent(rank))),
     }
 }
 
 /// The rank of the real word at this place in a category's own list, if there is one.
-pub(crate) fn trade_word(category: u32, place: u32) -> Option<u32> {
-    let at = category * TRADE_WORDS_EACH + place;
-    (place < TRADE_WORDS_EACH && (at as usize) < TRADE_WORDS.len()).then(|| WORDS - 1 - at)
+pub(crate) fn category_word(category: u32, place: u32) -> Option<u32> {
+    let at = category * WORDS_PER_CATEGORY + place;
+    (place < WORDS_PER_CATEGORY && (at as usize) < CATEGORY_WORDS.len()).then(|| WORDS - 1 - at)
 }
 
 /// A category, such as `shoes` or `shoes/leather`.
 pub fn category(rank: u32) -> Name {
     let outer = CATEGORIES[rank as usize % CATEGORIES.len()];
     Name(match rank as usize / CATEGORIES.len() {
-        0 => Form::Real(outer),
-        round => Form::Nested(outer, COMMON_WORDS[(round - 1) % COMMON_WORDS.len()]),
+        0 => NameForm::Real(outer),
+        round => NameForm::Nested(outer, COMMON_WORDS[(round - 1) % COMMON_WORDS.len()]),
     })
 }
 
@@ -155,27 +155,28 @@ pub fn brand(rank: u32) -> Name {
         || {
             let mut letters = invent(rank);
             letters[0].make_ascii_uppercase();
-            Form::Invented(letters)
+            NameForm::Invented(letters)
         },
-        |brand| Form::Real(brand),
+        |brand| NameForm::Real(brand),
     ))
 }
 
 /// A tag.
 pub fn tag(rank: u32) -> Name {
     Name(
-        TAGS.get(rank as usize).map_or_else(|| Form::Invented(invent(rank)), |tag| Form::Real(tag)),
+        TAGS.get(rank as usize)
+            .map_or_else(|| NameForm::Invented(invent(rank)), |tag| NameForm::Real(tag)),
     )
 }
 
 /// The state that an item is in.
 pub fn condition(rank: u32) -> Name {
-    Name(Form::Real(CONDITIONS[rank as usize % CONDITIONS.len()]))
+    Name(NameForm::Real(CONDITIONS[rank as usize % CONDITIONS.len()]))
 }
 
 /// The country that an item is sent from.
 pub fn origin(rank: u32) -> Name {
-    Name(Form::Real(ORIGINS[rank as usize % ORIGINS.len()]))
+    Name(NameForm::Real(ORIGINS[rank as usize % ORIGINS.len()]))
 }
 
 /// One of 1,024,000 words of three syllables.

@@ -75,10 +75,10 @@ impl Zipf {
             let point = self.start * (self.area * random.fraction()).exp();
             let rank = ((point - self.start) as u64).min(self.ranks - 1);
             let middle = rank as f64 + self.start + 0.5;
-            let luck = random.fraction();
+            let uniform = random.fraction();
             // The excess is less than one part in 11 × middle², which nearly always settles it.
-            if luck * middle * middle * 11.0 > 1.0
-                || (1.0 - luck) * middle * (1.0 / (middle - 0.5)).ln_1p() <= 1.0
+            if uniform * middle * middle * 11.0 > 1.0
+                || (1.0 - uniform) * middle * (1.0 / (middle - 0.5)).ln_1p() <= 1.0
             {
                 return rank;
             }

@@ -4,8 +4,8 @@
 //! more often, and nearly every search finds something.
 
 use crate::criteria::NEWEST;
-use crate::listing::Purpose;
-use crate::{Catalogue, Criteria, Listing, Order, Random, Wording, Zipf};
+use crate::listing::RandomStream;
+use crate::{Catalogue, HitOrder, Listing, MatchMode, Random, SearchCriteria, Zipf};
 
 /// The sum of prices by category and month.
 pub const FINANCE_REPORT: &str = concat!(
@@ -41,7 +41,7 @@ pub struct Search {
     /// What it asks for.
     pub kind: SearchKind,
     /// What it wants of a listing.
-    pub criteria: Criteria,
+    pub criteria: SearchCriteria,
     /// How many facets it has: none, five or seven.
     pub facets: usize,
     /// Its place in the pool, unless it was made fresh.
@@ -94,7 +94,7 @@ impl Catalogue {
 
     /// The search at this place in the pool.
     pub fn pooled_search(&self, rank: u64) -> Search {
-        let search = self.fresh_search(&mut self.sequence(Purpose::SearchPool, rank));
+        let search = self.fresh_search(&mut self.sequence(RandomStream::SearchPool, rank));
         Search { pooled: Some(rank), ..search }
     }
 
@@ -112,39 +112,42 @@ impl Catalogue {
         Search { kind, criteria, facets, pooled: None, body }
     }
 
-    fn criteria(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> Criteria {
-        let title = |words, wording| Criteria { words, wording, ..Criteria::default() };
+    fn criteria(&self, kind: SearchKind, listing: &Listing, random: &mut Random) -> SearchCriteria {
+        let title =
+            |words, match_mode| SearchCriteria { words, match_mode, ..SearchCriteria::default() };
         let category = Some(listing.category);
-        let rest = Criteria::default();
+        let rest = SearchCriteria::default();
         match kind {
-            SearchKind::OneWord => title(words(listing, 1, random), Wording::Any),
-            SearchKind::BothWords => title(words(listing, 2, random), Wording::All),
+            SearchKind::OneWord => title(words(listing, 1, random), MatchMode::Any),
+            SearchKind::BothWords => title(words(listing, 2, random), MatchMode::All),
             SearchKind::AnyWord => {
-                title(words(listing, random.within(2..=3), random), Wording::Any)
+                title(words(listing, random.within(2..=3), random), MatchMode::Any)
             }
             SearchKind::Phrase => {
                 let at = random.below(listing.words.len() as u64 - 1) as usize;
-                title(listing.words[at..at + 2].into(), Wording::Phrase)
+                title(listing.words[at..at + 2].into(), MatchMode::Phrase)
             }
-            SearchKind::Filtered => Criteria {
+            SearchKind::Filtered => SearchCriteria {
                 words: words(listing, 1, random),
                 category,
                 price_cents: Some(listing.price_cents / 2..=listing.price_cents * 2),
-                ticked_brands: self.ticked_brands(listing, random),
+                selected_brands: self.selected_brands(listing, random),
                 ..rest
             },
             SearchKind::Browse => {
-                let order = if random.percent(50) { Order::Cheapest } else { Order::Newest };
-                Criteria { category, order, ..rest }
+                let order = if random.percent(50) { HitOrder::Cheapest } else { HitOrder::Newest };
+                SearchCriteria { category, order, ..rest }
             }
-            SearchKind::Seller => {
-                Criteria { seller_id: Some(listing.seller_id), order: Order::Newest, ..rest }
-            }
+            SearchKind::Seller => SearchCriteria {
+                seller_id: Some(listing.seller_id),
+                order: HitOrder::Newest,
+                ..rest
+            },
         }
     }
 
     /// The listing's brand, and up to two more that its category is likely to have.
-    fn ticked_brands(&self, listing: &Listing, random: &mut Random) -> Vec<u32> {
+    fn selected_brands(&self, listing: &Listing, random: &mut Random) -> Vec<u32> {
         let mut brands = vec![listing.brand];
         brands.extend((0..random.below(3)).map(|_| self.brand(listing.category, random)));
         brands

@@ -19,27 +19,27 @@ use std::hint::black_box;
 
 use snapdex_schema::Key;
 
-use super::{Heap, Newest};
+use super::{Heap, NewestVersion};
 use crate::Position;
-use crate::row::Slot;
-use crate::snapshot::Kept;
+use crate::row::RowSlot;
+use crate::snapshot::RetainedPositions;
 
 /// What cleanup has yet to do in one table. A version goes by its end and its slot.
 #[derive(Default)]
-pub(super) struct Chores {
+pub(super) struct CleanupQueue {
     /// Versions that have not been looked at.
-    pub ended: BTreeSet<(Position, Slot)>,
+    pub ended: BTreeSet<(Position, RowSlot)>,
     /// Versions that had to stay, under the oldest snapshot that saw them.
-    held: BTreeMap<Position, Vec<(Position, Slot)>>,
+    held: BTreeMap<Position, Vec<(Position, RowSlot)>>,
     /// Every departure.
-    pub departed: BTreeSet<(Position, Slot)>,
+    pub redirects: BTreeSet<(Position, RowSlot)>,
     /// Keys of which nothing is left but a deletion.
     vacant: BTreeSet<(Position, Key)>,
 }
 
 /// How many versions some tables hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
+pub struct VersionCounts {
     /// Those that have not ended.
     pub live: u64,
     /// Those that cleanup has left for a snapshot that is still open.
@@ -49,9 +49,10 @@ pub struct Census {
 }
 
 impl Heap {
-    /// As [`Heap::warm`], for the next `limit` versions that have ended.
-    pub fn warm_chores(&self, kept: &Kept, limit: usize) {
-        let due = self.chores.ended.iter().take_while(|(until, _)| *until <= kept.present);
+    /// As [`Heap::prefetch`], for the next `limit` versions that have ended.
+    pub fn prefetch_for_cleanup(&self, retained: &RetainedPositions, limit: usize) {
+        let due =
+            self.cleanup_queue.ended.iter().take_while(|(until, _)| *until <= retained.present);
         for &(until, slot) in due.take(limit) {
             let past = self.history.get(&(slot, until)).map(|past| past.row.clone());
             black_box((past, self.slots[slot].since));
@@ -59,24 +60,29 @@ impl Heap {
     }
 
     /// Does up to `limit` chores, and says whether there may be more.
-    pub fn clean(&mut self, kept: &Kept, key_column: usize, limit: usize) -> bool {
-        let mut versions = self.chores.take_released(kept, limit);
+    pub fn clean(&mut self, retained: &RetainedPositions, key_column: usize, limit: usize) -> bool {
+        let mut versions = self.cleanup_queue.take_released(retained, limit);
         while versions.len() < limit
-            && let Some(version) = pop_through(&mut self.chores.ended, kept.present)
+            && let Some(version) = pop_through(&mut self.cleanup_queue.ended, retained.present)
         {
             versions.push(version);
         }
         let mut done = versions.len();
-        versions.into_iter().for_each(|(until, slot)| self.judge(slot, until, kept, key_column));
+        versions
+            .into_iter()
+            .for_each(|(until, slot)| self.remove_or_retain(slot, until, retained, key_column));
 
         while done < limit {
-            if let Some((at, slot)) = pop_through(&mut self.chores.departed, kept.followed_from) {
-                self.departures.remove(&(slot, at));
-            } else if let Some((at, key)) = pop_through(&mut self.chores.vacant, kept.followed_from)
+            if let Some((at, slot)) =
+                pop_through(&mut self.cleanup_queue.redirects, retained.followed_from)
+            {
+                self.redirects.remove(&(slot, at));
+            } else if let Some((at, key)) =
+                pop_through(&mut self.cleanup_queue.vacant, retained.followed_from)
             {
                 self.free_slot(&key, at);
             } else {
-                return !self.chores.all_holders_are_in(kept);
+                return !self.cleanup_queue.all_holders_are_in(retained);
             }
             done += 1;
         }
@@ -84,46 +90,56 @@ impl Heap {
     }
 
     /// Adds this table's versions to `census`.
-    pub fn count(&self, kept: &Kept, census: &mut Census) {
-        let held = self.chores.held.iter().filter(|(holder, _)| kept.includes(**holder));
+    pub fn count(&self, retained: &RetainedPositions, version_counts: &mut VersionCounts) {
+        let held = self.cleanup_queue.held.iter().filter(|(holder, _)| retained.includes(**holder));
         let pinned: usize = held.map(|(_, versions)| versions.len()).sum();
-        census.live += self.live();
-        census.pinned += pinned as u64;
-        census.removable += (self.history.len() - pinned) as u64;
+        version_counts.live += self.live();
+        version_counts.pinned += pinned as u64;
+        version_counts.removable += (self.history.len() - pinned) as u64;
     }
 
     /// Forgets an ended version, or else files it under a snapshot that sees it.
-    fn judge(&mut self, slot: Slot, until: Position, kept: &Kept, key_column: usize) {
+    fn remove_or_retain(
+        &mut self,
+        slot: RowSlot,
+        until: Position,
+        retained: &RetainedPositions,
+        key_column: usize,
+    ) {
         let since = self.history[&(slot, until)].since;
-        if let Some(holder) = kept.first_from(since).filter(|holder| *holder < until) {
-            return self.chores.held.entry(holder).or_default().push((until, slot));
+        if let Some(holder) = retained.first_from(since).filter(|holder| *holder < until) {
+            return self.cleanup_queue.held.entry(holder).or_default().push((until, slot));
         }
         let Some(past) = self.history.remove(&(slot, until)) else { return };
         self.secondaries.iter_mut().for_each(|secondary| secondary.remove(slot, &past.row));
         let newest = &self.slots[slot];
         if newest.row.is_none() && self.older(slot, Position(0)).next().is_none() {
-            self.chores.vacant.insert((newest.since, past.row.key(key_column)));
+            self.cleanup_queue.vacant.insert((newest.since, past.row.key(key_column)));
         }
     }
 
     /// Lets another key have the slot, unless this one has been used since it was `deleted`. A scan
     /// that is under way sees nothing there either way, since the next row is after its snapshot.
     fn free_slot(&mut self, key: &Key, deleted: Position) {
-        let is_unused = |slot: &Slot| self.slots[*slot].since == deleted;
+        let is_unused = |slot: &RowSlot| self.slots[*slot].since == deleted;
         let Some(slot) = self.slot(key).filter(is_unused) else { return };
         match key {
             Key::Int(key) => self.int_keys.remove(key),
             Key::Text(key) => self.text_keys.remove(key),
         };
-        self.slots[slot] = Newest::default();
+        self.slots[slot] = NewestVersion::default();
         self.free.push(slot);
     }
 }
 
-impl Chores {
+impl CleanupQueue {
     /// Up to `limit` versions whose holder has closed.
-    fn take_released(&mut self, kept: &Kept, limit: usize) -> Vec<(Position, Slot)> {
-        let closed = self.held.iter_mut().find(|(holder, _)| !kept.includes(**holder));
+    fn take_released(
+        &mut self,
+        retained: &RetainedPositions,
+        limit: usize,
+    ) -> Vec<(Position, RowSlot)> {
+        let closed = self.held.iter_mut().find(|(holder, _)| !retained.includes(**holder));
         let Some((&holder, versions)) = closed else { return Vec::new() };
         let taken = versions.split_off(versions.len().saturating_sub(limit));
         if versions.is_empty() {
@@ -132,15 +148,15 @@ impl Chores {
         taken
     }
 
-    fn all_holders_are_in(&self, kept: &Kept) -> bool {
-        self.held.keys().all(|holder| kept.includes(*holder))
+    fn all_holders_are_in(&self, retained: &RetainedPositions) -> bool {
+        self.held.keys().all(|holder| retained.includes(*holder))
     }
 }
 
 fn pop_through<T: Ord>(
-    chores: &mut BTreeSet<(Position, T)>,
+    cleanup_queue: &mut BTreeSet<(Position, T)>,
     last: Position,
 ) -> Option<(Position, T)> {
-    chores.first().filter(|(at, _)| *at <= last)?;
-    chores.pop_first()
+    cleanup_queue.first().filter(|(at, _)| *at <= last)?;
+    cleanup_queue.pop_first()
 }

@@ -9,8 +9,8 @@
 //! Each key has a slot. Old versions are kept apart, where a fresh snapshot never looks. Each knows
 //! its own beginning and end, so cleanup can take one from between two others.
 
-mod base;
 mod cleanup;
+mod generated_rows;
 mod slots;
 
 use std::collections::BTreeMap;
@@ -19,32 +19,32 @@ use std::ops::{Bound, RangeBounds};
 
 use snapdex_schema::Key;
 
-use self::base::Computed;
-pub use self::base::{Base, install_base};
-pub use self::cleanup::Census;
-use self::cleanup::Chores;
-use self::slots::Slots;
-use crate::row::{Slot, Source};
-use crate::secondary::Secondary;
+use self::cleanup::CleanupQueue;
+pub use self::cleanup::VersionCounts;
+use self::generated_rows::GeneratedRows;
+pub use self::generated_rows::{RowGenerator, install_row_generator};
+use self::slots::SlotArray;
+use crate::row::{RowSlot, VersionLocation};
+use crate::secondary_index::SecondaryIndex;
 use crate::{Position, Row, Schema, Version};
 
 const NEVER: Position = Position(u64::MAX);
 
 /// What a key has held since a position: a row, or none.
 #[derive(Default)]
-struct Newest {
+struct NewestVersion {
     since: Position,
     row: Option<Row>,
 }
 
 /// A version that has ended.
-struct Past {
+struct OldVersion {
     since: Position,
     row: Row,
 }
 
 /// A version, and the positions that see it.
-pub(crate) struct Life<'a> {
+pub(crate) struct VersionLifetime<'a> {
     pub since: Position,
     pub until: Position,
     pub row: &'a Row,
@@ -53,37 +53,37 @@ pub(crate) struct Life<'a> {
 #[derive(Default)]
 pub(crate) struct Heap {
     /// A table uses one of these two maps. A map of `Key` would be three times the size.
-    int_keys: BTreeMap<i64, Slot>,
-    text_keys: BTreeMap<String, Slot>,
-    slots: Slots,
+    int_keys: BTreeMap<i64, RowSlot>,
+    text_keys: BTreeMap<String, RowSlot>,
+    slots: SlotArray,
     /// The slots that no key has.
-    free: Vec<Slot>,
-    history: BTreeMap<(Slot, Position), Past>,
+    free: Vec<RowSlot>,
+    history: BTreeMap<(RowSlot, Position), OldVersion>,
     /// Rows that left their slot at a position: for another key, or (`None`) by a deletion after
     /// which the key was used again.
-    departures: BTreeMap<(Slot, Position), Option<Key>>,
-    secondaries: Vec<Secondary>,
-    chores: Chores,
+    redirects: BTreeMap<(RowSlot, Position), Option<Key>>,
+    secondaries: Vec<SecondaryIndex>,
+    cleanup_queue: CleanupQueue,
     live: u64,
     pub last_written: Position,
-    pub computed: Computed,
+    pub generated: GeneratedRows,
 }
 
 impl Heap {
     pub fn new(schema: &Schema) -> Heap {
-        Heap { computed: Computed::of(schema), ..Heap::default() }
+        Heap { generated: GeneratedRows::of(schema), ..Heap::default() }
     }
 
     /// How many rows there are now.
     pub fn live(&self) -> u64 {
-        self.live + self.computed.live()
+        self.live + self.generated.live()
     }
 
     pub fn slot_count(&self) -> u32 {
         self.slots.count()
     }
 
-    fn slot(&self, key: &Key) -> Option<Slot> {
+    fn slot(&self, key: &Key) -> Option<RowSlot> {
         match key {
             Key::Int(key) => self.int_keys.get(key).copied(),
             Key::Text(key) => self.text_keys.get(key).copied(),
@@ -95,7 +95,7 @@ impl Heap {
         &'a self,
         low: Bound<&Key>,
         high: Bound<&Key>,
-    ) -> impl DoubleEndedIterator<Item = (Key, Slot)> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = (Key, RowSlot)> + use<'a> {
         let int = |key: &Key| if let Key::Int(key) = key { Some(*key) } else { None };
         let text = |key: &Key| if let Key::Text(key) = key { Some(key.clone()) } else { None };
         let ints = narrow(low, int).zip(narrow(high, int)).map(|ends| self.int_keys.range(ends));
@@ -107,14 +107,14 @@ impl Heap {
 
     /// The version with `key` that a snapshot at `position` sees.
     pub fn find(&self, key: &Key, position: Position) -> Option<Version> {
-        let mut slots = self.slot(key).into_iter().chain(self.computed.slot(key));
+        let mut slots = self.slot(key).into_iter().chain(self.generated.slot(key));
         slots.find_map(|slot| self.visible(slot, position))
     }
 
     /// The version in `slot` that a snapshot at `position` sees.
-    pub fn visible(&self, slot: Slot, position: Position) -> Option<Version> {
+    pub fn visible(&self, slot: RowSlot, position: Position) -> Option<Version> {
         let Some(newest) = self.slots.get(slot) else {
-            return self.computed.visible(slot, position);
+            return self.generated.visible(slot, position);
         };
         let (since, row) = if newest.since <= position {
             (newest.since, newest.row.as_ref()?)
@@ -122,13 +122,13 @@ impl Heap {
             let past = self.older(slot, position).next().filter(|past| past.since <= position)?;
             (past.since, past.row)
         };
-        Some(Version { row: row.clone(), source: Source::Committed(slot, since) })
+        Some(Version { row: row.clone(), location: VersionLocation::Committed(slot, since) })
     }
 
     /// The versions that `slot` holds, oldest first.
-    pub fn versions(&self, slot: Slot) -> impl Iterator<Item = Life<'_>> {
-        let newest = self.slots.get(slot).and_then(|Newest { since, row }| {
-            Some(Life { since: *since, until: NEVER, row: row.as_ref()? })
+    pub fn versions(&self, slot: RowSlot) -> impl Iterator<Item = VersionLifetime<'_>> {
+        let newest = self.slots.get(slot).and_then(|NewestVersion { since, row }| {
+            Some(VersionLifetime { since: *since, until: NEVER, row: row.as_ref()? })
         });
         self.older(slot, Position(0)).chain(newest)
     }
@@ -137,40 +137,40 @@ impl Heap {
     /// `present` under the table's lock, or cleanup may have passed it.
     pub fn follow(
         &self,
-        mut slot: Slot,
+        mut slot: RowSlot,
         mut since: Position,
         present: Position,
     ) -> Option<Version> {
         while let Some(((_, at), moved_to)) =
-            self.departures.range(after(slot, since)).next().filter(|((_, at), _)| *at <= present)
+            self.redirects.range(after(slot, since)).next().filter(|((_, at), _)| *at <= present)
         {
             (slot, since) = (self.slot(moved_to.as_ref()?)?, *at);
         }
         self.visible(slot, present)
     }
 
-    pub fn secondary(&self, column: usize) -> Option<&Secondary> {
+    pub fn secondary(&self, column: usize) -> Option<&SecondaryIndex> {
         self.secondaries.iter().find(|secondary| secondary.column == column)
     }
 
     /// Makes an index of every version, which [`Heap::add_secondary`] then keeps up.
-    pub fn build_secondary(&self, column: usize) -> Secondary {
+    pub fn build_secondary(&self, column: usize) -> SecondaryIndex {
         let rows = (0..self.slot_count())
-            .map(Slot)
+            .map(RowSlot)
             .flat_map(|slot| self.versions(slot).map(move |version| (slot, version.row)));
-        Secondary::new(column, rows)
+        SecondaryIndex::new(column, rows)
     }
 
-    pub fn add_secondary(&mut self, secondary: Secondary) {
+    pub fn add_secondary(&mut self, secondary: SecondaryIndex) {
         self.secondaries.push(secondary);
     }
 
     /// Reads what a change to `key` will touch. Fetching that from memory is nearly all of a change's
     /// time, and this way readers are not shut out for it.
-    pub fn warm(&self, key: &Key) {
-        if let Some(slot) = self.computed.slot(key) {
-            black_box(self.computed.ended(slot..=slot).next());
-            black_box(self.departures.get(&(slot, NEVER)));
+    pub fn prefetch(&self, key: &Key) {
+        if let Some(slot) = self.generated.slot(key) {
+            black_box(self.generated.ended(slot..=slot).next());
+            black_box(self.redirects.get(&(slot, NEVER)));
         }
         if let Some(slot) = self.slot(key) {
             black_box((self.slots[slot].row.clone(), self.history.get(&(slot, NEVER))));
@@ -179,10 +179,10 @@ impl Heap {
 
     /// Gives `key` a new version. Within a commit, removals come first.
     pub fn put(&mut self, key: Key, row: Row, since: Position) {
-        if let Some(slot) = self.end_computed(&key, since) {
-            self.depart(slot, since, Some(key.clone()));
+        if let Some(slot) = self.end_generated(&key, since) {
+            self.add_redirect(slot, since, Some(key.clone()));
         }
-        let slot = self.store(key, Newest { since, row: Some(row.clone()) });
+        let slot = self.store(key, NewestVersion { since, row: Some(row.clone()) });
         self.live += 1;
         for secondary in &mut self.secondaries {
             secondary.add(slot, &row);
@@ -191,22 +191,22 @@ impl Heap {
 
     /// Ends the row with this key, which lives on if it has `moved_to` another.
     pub fn remove(&mut self, key: Key, moved_to: Option<Key>, since: Position) {
-        let computed = self.end_computed(&key, since);
-        let slot = computed.unwrap_or_else(|| self.store(key, Newest { since, row: None }));
+        let generated = self.end_generated(&key, since);
+        let slot = generated.unwrap_or_else(|| self.store(key, NewestVersion { since, row: None }));
         if moved_to.is_some() {
-            self.depart(slot, since, moved_to);
+            self.add_redirect(slot, since, moved_to);
         }
     }
 
     /// Ends the computed row with this key, if there still is one.
-    fn end_computed(&mut self, key: &Key, at: Position) -> Option<Slot> {
-        let slot = self.computed.slot(key).filter(|&slot| self.computed.end(slot, at))?;
+    fn end_generated(&mut self, key: &Key, at: Position) -> Option<RowSlot> {
+        let slot = self.generated.slot(key).filter(|&slot| self.generated.end(slot, at))?;
         self.last_written = self.last_written.max(at);
         Some(slot)
     }
 
-    fn store(&mut self, key: Key, newest: Newest) -> Slot {
-        let spare = self.free.last().copied().unwrap_or(Slot(self.slot_count()));
+    fn store(&mut self, key: Key, newest: NewestVersion) -> RowSlot {
+        let spare = self.free.last().copied().unwrap_or(RowSlot(self.slot_count()));
         let slot = match key {
             Key::Int(key) => *self.int_keys.entry(key).or_insert(spare),
             Key::Text(key) => *self.text_keys.entry(key).or_insert(spare),
@@ -217,31 +217,41 @@ impl Heap {
         let until = newest.since;
         self.last_written = self.last_written.max(until);
         match std::mem::replace(&mut self.slots[slot], newest) {
-            Newest { since, row: Some(row) } => {
+            NewestVersion { since, row: Some(row) } => {
                 self.live -= 1;
-                self.history.insert((slot, until), Past { since, row });
-                self.chores.ended.insert((until, slot));
+                self.history.insert((slot, until), OldVersion { since, row });
+                self.cleanup_queue.ended.insert((until, slot));
             }
-            Newest { since, row: None } if slot != spare => self.depart(slot, since, None),
-            Newest { row: None, .. } => {}
+            NewestVersion { since, row: None } if slot != spare => {
+                self.add_redirect(slot, since, None)
+            }
+            NewestVersion { row: None, .. } => {}
         }
         slot
     }
 
-    fn depart(&mut self, slot: Slot, at: Position, moved_to: Option<Key>) {
-        self.departures.entry((slot, at)).or_insert(moved_to);
-        self.chores.departed.insert((at, slot));
+    fn add_redirect(&mut self, slot: RowSlot, at: Position, moved_to: Option<Key>) {
+        self.redirects.entry((slot, at)).or_insert(moved_to);
+        self.cleanup_queue.redirects.insert((at, slot));
     }
 
     /// The versions in `slot` that ended after `position`, oldest first.
-    fn older(&self, slot: Slot, position: Position) -> impl Iterator<Item = Life<'_>> {
+    fn older(
+        &self,
+        slot: RowSlot,
+        position: Position,
+    ) -> impl Iterator<Item = VersionLifetime<'_>> {
         let ended = self.history.range(after(slot, position));
-        ended.map(|(&(_, until), Past { since, row })| Life { since: *since, until, row })
+        ended.map(|(&(_, until), OldVersion { since, row })| VersionLifetime {
+            since: *since,
+            until,
+            row,
+        })
     }
 }
 
 /// All that happened in `slot` after `position`.
-fn after(slot: Slot, position: Position) -> impl RangeBounds<(Slot, Position)> {
+fn after(slot: RowSlot, position: Position) -> impl RangeBounds<(RowSlot, Position)> {
     (Bound::Excluded((slot, position)), Bound::Included((slot, NEVER)))
 }
 

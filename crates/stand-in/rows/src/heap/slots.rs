@@ -5,24 +5,24 @@
 
 use std::ops::{Index, IndexMut};
 
-use super::Newest;
-use crate::row::Slot;
+use super::NewestVersion;
+use crate::row::RowSlot;
 
 const PAGE_SLOTS: usize = 1 << 14;
 
 #[derive(Default)]
-pub(super) struct Slots {
+pub(super) struct SlotArray {
     /// All but the last are full.
-    pages: Vec<Vec<Newest>>,
+    pages: Vec<Vec<NewestVersion>>,
     count: u32,
 }
 
-impl Slots {
+impl SlotArray {
     pub fn count(&self) -> u32 {
         self.count
     }
 
-    pub fn get(&self, slot: Slot) -> Option<&Newest> {
+    pub fn get(&self, slot: RowSlot) -> Option<&NewestVersion> {
         (slot.0 < self.count).then(|| &self[slot])
     }
 
@@ -30,21 +30,21 @@ impl Slots {
     pub fn grow(&mut self) {
         let page = self.count as usize / PAGE_SLOTS;
         self.pages.resize_with(page + 1, Vec::new);
-        self.pages[page].push(Newest::default());
+        self.pages[page].push(NewestVersion::default());
         self.count += 1;
     }
 }
 
-impl Index<Slot> for Slots {
-    type Output = Newest;
+impl Index<RowSlot> for SlotArray {
+    type Output = NewestVersion;
 
-    fn index(&self, Slot(slot): Slot) -> &Newest {
+    fn index(&self, RowSlot(slot): RowSlot) -> &NewestVersion {
         &self.pages[slot as usize / PAGE_SLOTS][slot as usize % PAGE_SLOTS]
     }
 }
 
-impl IndexMut<Slot> for Slots {
-    fn index_mut(&mut self, Slot(slot): Slot) -> &mut Newest {
+impl IndexMut<RowSlot> for SlotArray {
+    fn index_mut(&mut self, RowSlot(slot): RowSlot) -> &mut NewestVersion {
         &mut self.pages[slot as usize / PAGE_SLOTS][slot as usize % PAGE_SLOTS]
     }
 }

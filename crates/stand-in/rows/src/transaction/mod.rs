@@ -12,14 +12,15 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
-pub use self::writes::{Insertion, Locked, OnConflict};
-use crate::catalogue::Definition;
-use crate::locks::{Locks, Owner};
-use crate::overlay::Overlay;
-use crate::record::{Recorder, Step};
-use crate::snapshot::Reach;
+pub use self::writes::{InsertOutcome, OnConflict, RowLockOutcome};
+use crate::catalogue::CatalogueChange;
+use crate::commit_record::{CommitRecordBuilder, RecordOperation};
+use crate::locks::{HeldLocks, LockOwner};
+use crate::snapshot::SnapshotScope;
+use crate::write_set::WriteSet;
 use crate::{
-    Change, Command, Database, Position, Record, Result, Snapshot, SqlState, Table, TableId, View,
+    CommandId, CommitRecord, Database, Position, Result, RowChange, Snapshot, SqlState, Table,
+    TableId, TableView,
 };
 
 /// An isolation level, as in PostgreSQL.
@@ -35,7 +36,7 @@ pub enum Isolation {
 /// A point to roll back to, any number of times. To release one is to forget it.
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint {
-    first_command: Command,
+    first_command: CommandId,
     locks: usize,
 }
 
@@ -48,15 +49,15 @@ pub struct Transaction {
     isolation: Isolation,
     snapshot: Option<Snapshot>,
     has_begun: bool,
-    command: Command,
-    definitions: Vec<(Command, String, Definition)>,
-    writes: BTreeMap<TableId, (Table, Arc<RwLock<Overlay>>)>,
-    locks: Locks,
+    command: CommandId,
+    definitions: Vec<(CommandId, String, CatalogueChange)>,
+    writes: BTreeMap<TableId, (Table, Arc<RwLock<WriteSet>>)>,
+    locks: HeldLocks,
 }
 
 impl Savepoint {
     /// The first command that a rollback to it undoes.
-    pub fn first_command(self) -> Command {
+    pub fn first_command(self) -> CommandId {
         self.first_command
     }
 }
@@ -70,7 +71,7 @@ impl Transaction {
             isolation: Isolation::default(),
             snapshot: None,
             has_begun: false,
-            command: Command(0),
+            command: CommandId(0),
             definitions: Vec::new(),
             writes: BTreeMap::new(),
             locks: database.new_locks(),
@@ -78,7 +79,7 @@ impl Transaction {
     }
 
     /// What [`Database::blockers`] calls it.
-    pub fn lock_owner(&self) -> Owner {
+    pub fn lock_owner(&self) -> LockOwner {
         self.locks.owner()
     }
 
@@ -151,7 +152,7 @@ impl Transaction {
     }
 
     /// The number of the statement that is running, or that ran last.
-    pub fn command(&self) -> Command {
+    pub fn command(&self) -> CommandId {
         self.command
     }
 
@@ -161,14 +162,14 @@ impl Transaction {
     }
 
     /// `table` as the running statement sees it.
-    pub fn view(&self, table: &Table) -> View {
+    pub fn view(&self, table: &Table) -> TableView {
         let own = self.writes.get(&table.id()).map(|(_, own)| (own.clone(), self.command));
-        View::new(table.clone(), self.snapshot(), own)
+        TableView::new(table.clone(), self.snapshot(), own)
     }
 
     /// A savepoint, between two statements.
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { first_command: Command(self.command.0 + 1), locks: self.locks.count() }
+        Savepoint { first_command: CommandId(self.command.0 + 1), locks: self.locks.count() }
     }
 
     /// Undoes the statements since `savepoint`, and frees the locks that they took.
@@ -194,11 +195,11 @@ impl Transaction {
 
     /// Whether committing it would write any row, as opposed to deleting some.
     pub fn makes_rows(&self) -> bool {
-        self.writes.values().any(|(_, own)| own.read().survivors().next().is_some())
+        self.writes.values().any(|(_, own)| own.read().surviving_versions().next().is_some())
     }
 
     /// The last command that changed anything, and has not been rolled back.
-    pub fn last_change(&self) -> Option<Command> {
+    pub fn last_change(&self) -> Option<CommandId> {
         let writes = self.writes.values().filter_map(|(_, own)| own.read().last_command());
         writes.chain(self.definitions.last().map(|(command, ..)| *command)).max()
     }
@@ -214,24 +215,24 @@ impl Transaction {
     }
 
     /// Up to `limit` of its changes to a table, starting with number `from`.
-    pub fn changes(&self, table: TableId, from: usize, limit: usize) -> Vec<Change> {
+    pub fn changes(&self, table: TableId, from: usize, limit: usize) -> Vec<RowChange> {
         let own = self.writes.get(&table);
         own.map(|(_, own)| own.read().changes(from).take(limit).collect()).unwrap_or_default()
     }
 
     /// What committing it would do. Keep the transaction until the record has been applied, or
     /// surely never will be: its locks are what make the record valid.
-    pub fn record(&self) -> Record {
-        let mut recorder = Recorder::default();
+    pub fn record(&self) -> CommitRecord {
+        let mut builder = CommitRecordBuilder::default();
         for (_, name, definition) in &self.definitions {
-            recorder.push(&Step::Define(name, Box::new(definition.clone())));
+            builder.push(&RecordOperation::Define(name, Box::new(definition.clone())));
         }
         for (id, (table, own)) in &self.writes {
             if self.table(&table.schema().name).is_some_and(|current| current.id() == *id) {
-                recorder.push_writes(table.schema(), &own.read());
+                builder.push_writes(table.schema(), &own.read());
             }
         }
-        recorder.finish()
+        builder.finish()
     }
 
     /// Commits with no log, for a database that lives in one process's memory.
@@ -240,11 +241,11 @@ impl Transaction {
     }
 
     fn take_snapshot(&mut self) {
-        let reach = match self.isolation {
-            Isolation::ReadCommitted => Reach::Onward,
+        let scope = match self.isolation {
+            Isolation::ReadCommitted => SnapshotScope::FollowsUpdates,
             // It asks only whether the version that it sees is still the newest.
-            Isolation::RepeatableRead => Reach::Position,
+            Isolation::RepeatableRead => SnapshotScope::Position,
         };
-        self.snapshot = Some(self.database.snapshot_reaching(reach, self.owner.clone()));
+        self.snapshot = Some(self.database.snapshot_with_scope(scope, self.owner.clone()));
     }
 }

@@ -7,9 +7,9 @@
 use bytes::Bytes;
 
 use super::{Isolation, Transaction};
-use crate::catalogue::Definition;
-use crate::locks::{Mode, Name};
-use crate::{Error, Index, Position, Result, Schema, SqlState, Table};
+use crate::catalogue::CatalogueChange;
+use crate::locks::{LockMode, LockTag};
+use crate::{Error, Position, Result, Schema, SecondaryIndexDefinition, SqlState, Table};
 
 /// Every fresh snapshot goes through all the tables, on a thread that commits need. Transactions that
 /// create tables at the same time do not see one another's, and so may pass this limit together.
@@ -36,12 +36,12 @@ impl Transaction {
 
     /// The table with this name, which nobody else can drop until the transaction ends.
     pub async fn open(&mut self, name: &str) -> Result<Table> {
-        let table = self.lock_table(name, Mode::Shared).await?.ok_or_else(|| {
+        let table = self.lock_table(name, LockMode::Shared).await?.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
         })?;
         // PostgreSQL takes a statement's snapshot after its table locks, so one that waited while
         // a table was replaced finds the new table's rows.
-        let is_older = self.snapshot().position() < table.description.created;
+        let is_older = self.snapshot().position() < table.metadata.created;
         if is_older && self.isolation == Isolation::ReadCommitted {
             self.take_snapshot();
         }
@@ -55,37 +55,41 @@ impl Transaction {
         schema.columns[schema.key].not_null = true;
         let name = schema.name.clone();
         self.claim_name(&name).await?;
-        self.define(&name, Definition::Create(self.database.new_table_id(), schema));
+        self.define(&name, CatalogueChange::Create(self.database.new_table_id(), schema));
         Ok(())
     }
 
     /// `DROP TABLE`. It waits for all who use the table, and fails with
     /// [`SqlState::UNDEFINED_TABLE`], having changed nothing, if there is none.
     pub async fn drop_table(&mut self, name: &str) -> Result<()> {
-        self.lock_table(name, Mode::Exclusive).await?.ok_or_else(|| {
+        self.lock_table(name, LockMode::Exclusive).await?.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.because(format!("table \"{name}\" does not exist"))
         })?;
-        self.define(name, Definition::Drop);
+        self.define(name, CatalogueChange::Drop);
         Ok(())
     }
 
     /// `CREATE INDEX`. It fails as [`create_table`](Self::create_table) does if the name is taken.
-    pub async fn create_index(&mut self, table: &Table, index: Index) -> Result<()> {
+    pub async fn create_index(
+        &mut self,
+        table: &Table,
+        index: SecondaryIndexDefinition,
+    ) -> Result<()> {
         self.claim_name(&index.name).await?;
-        self.define(&table.schema().name, Definition::AddIndex(index));
+        self.define(&table.schema().name, CatalogueChange::AddIndex(index));
         Ok(())
     }
 
     /// Like [`open`](Self::open), and nobody else can change the table's attachment either.
     pub async fn open_to_attach(&mut self, name: &str) -> Result<Table> {
         let table = self.open(name).await?;
-        self.locks.acquire(Name::Attachment(table.id()), Mode::Exclusive).await?;
+        self.locks.acquire(LockTag::Attachment(table.id()), LockMode::Exclusive).await?;
         self.open(name).await
     }
 
     /// Replaces the attachment of a table from [`open_to_attach`](Self::open_to_attach).
     pub fn attach(&mut self, table: &Table, descriptor: Option<Bytes>) {
-        self.define(&table.schema().name, Definition::Attach(descriptor));
+        self.define(&table.schema().name, CatalogueChange::Attach(descriptor));
     }
 
     /// Whether it has created, dropped or altered anything.
@@ -100,13 +104,13 @@ impl Transaction {
         })
     }
 
-    async fn lock_table(&mut self, name: &str, mode: Mode) -> Result<Option<Table>> {
+    async fn lock_table(&mut self, name: &str, mode: LockMode) -> Result<Option<Table>> {
         // A table that another transaction is still creating does not exist, so we do not wait.
         if self.table(name).is_none() {
             return Ok(None);
         }
         let held = self.locks.count();
-        self.locks.acquire(Name::Relation(name.into()), mode).await?;
+        self.locks.acquire(LockTag::Relation(name.into()), mode).await?;
         let table = self.table(name);
         if table.is_none() {
             self.locks.release_from(held);
@@ -126,8 +130,8 @@ impl Transaction {
             let database = self.database.clone();
             let is_dropped = self.definitions.iter().any(|(_, table, _)| table == name);
             let is_free = || is_dropped || database.table(name).is_none();
-            let lock = Name::Relation(name.into());
-            if self.locks.acquire_while(lock, Mode::Exclusive, is_free).await?
+            let lock = LockTag::Relation(name.into());
+            if self.locks.acquire_while(lock, LockMode::Exclusive, is_free).await?
                 && !self.name_is_taken(name)
             {
                 return Ok(());
@@ -137,7 +141,7 @@ impl Transaction {
         Err(taken(name))
     }
 
-    fn define(&mut self, name: &str, definition: Definition) {
+    fn define(&mut self, name: &str, definition: CatalogueChange) {
         self.definitions.push((self.command, name.into(), definition));
     }
 }

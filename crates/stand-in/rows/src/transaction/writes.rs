@@ -11,14 +11,14 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use snapdex_schema::Key;
 
 use super::{Isolation, Transaction};
-use crate::locks::{Mode, Name};
-use crate::overlay::Overlay;
-use crate::row::{Slot, Source};
-use crate::{Command, Error, Position, Result, Row, SqlState, Table, Version};
+use crate::locks::{LockMode, LockTag};
+use crate::row::{RowSlot, VersionLocation};
+use crate::write_set::WriteSet;
+use crate::{CommandId, Error, Position, Result, Row, SqlState, Table, Version};
 
 /// What [`Transaction::lock`] found.
 #[derive(Debug)]
-pub enum Locked {
+pub enum RowLockOutcome {
     /// The version is still the row's newest, and is now locked.
     Unchanged,
     /// Others have updated the row, perhaps its key too. This is its newest version, which is now
@@ -41,7 +41,7 @@ pub enum OnConflict {
 
 /// What [`Transaction::insert`] did.
 #[derive(Debug)]
-pub enum Insertion {
+pub enum InsertOutcome {
     /// It inserted the row.
     Done,
     /// Nothing, because this version has the key. The statement's snapshot need not see it.
@@ -55,40 +55,40 @@ impl Transaction {
         table: &Table,
         row: Row,
         on_conflict: OnConflict,
-    ) -> Result<Insertion> {
+    ) -> Result<InsertOutcome> {
         let key = row.key(table.schema().key);
         loop {
-            let Some(rival) = self.claim_key(table, &key).await? else {
+            let Some(conflicting) = self.claim_key(table, &key).await? else {
                 let command = self.command;
-                self.overlay(table).make(command, key, row, None);
-                return Ok(Insertion::Done);
+                self.write_set(table).make(command, key, row, None);
+                return Ok(InsertOutcome::Done);
             };
             match on_conflict {
                 OnConflict::Fail => return Err(duplicate(table, &key)),
                 OnConflict::Skip => {}
-                OnConflict::Lock if self.lock_rival(table, &key, &rival).await? => {}
+                OnConflict::Lock if self.lock_conflicting(table, &key, &conflicting).await? => {}
                 OnConflict::Lock => continue,
             }
             if self.isolation == Isolation::RepeatableRead
-                && matches!(rival.source, Source::Committed(_, at) if at > self.snapshot().position())
+                && matches!(conflicting.location, VersionLocation::Committed(_, at) if at > self.snapshot().position())
             {
                 return Err(concurrent("update"));
             }
-            return Ok(Insertion::Conflict(rival));
+            return Ok(InsertOutcome::Conflict(conflicting));
         }
     }
 
     /// Locks a row, as `FOR UPDATE` does and as `UPDATE` and `DELETE` must. If others have changed
     /// it since the snapshot, REPEATABLE READ fails with 40001.
-    pub async fn lock(&mut self, table: &Table, version: &Version) -> Result<Locked> {
-        let newest = match version.source {
-            Source::Own(_) => Some(version.clone()),
-            Source::Committed(slot, since) => self.lock_newest(table, slot, since).await?,
+    pub async fn lock(&mut self, table: &Table, version: &Version) -> Result<RowLockOutcome> {
+        let newest = match version.location {
+            VersionLocation::Own(_) => Some(version.clone()),
+            VersionLocation::Committed(slot, since) => self.lock_newest(table, slot, since).await?,
         };
         Ok(match newest.filter(|newest| !self.has_ended(table, newest)) {
-            Some(newest) if newest.source == version.source => Locked::Unchanged,
-            Some(newest) => Locked::Newer(newest),
-            None => Locked::Gone,
+            Some(newest) if newest.location == version.location => RowLockOutcome::Unchanged,
+            Some(newest) => RowLockOutcome::Newer(newest),
+            None => RowLockOutcome::Gone,
         })
     }
 
@@ -100,7 +100,7 @@ impl Transaction {
             return Err(duplicate(table, &key));
         }
         let command = self.command;
-        self.overlay(table).make(command, key, row, Some(locked.source));
+        self.write_set(table).make(command, key, row, Some(locked.location));
         Ok(())
     }
 
@@ -111,31 +111,36 @@ impl Transaction {
 
     async fn end(&mut self, table: &Table, locked: &Version) -> Result<Key> {
         let key = locked.row.key(table.schema().key);
-        self.locks.acquire(Name::Key(table.id(), key.clone()), Mode::Exclusive).await?;
+        self.locks.acquire(LockTag::Key(table.id(), key.clone()), LockMode::Exclusive).await?;
         let command = self.command;
-        self.overlay(table).end(command, locked);
+        self.write_set(table).end(command, locked);
         Ok(key)
     }
 
     /// Takes the lock on `key` if no row has the key, and otherwise returns that row.
     async fn claim_key(&mut self, table: &Table, key: &Key) -> Result<Option<Version>> {
         let held = self.locks.count();
-        self.locks.acquire(Name::Key(table.id(), key.clone()), Mode::Exclusive).await?;
-        let rival = self.own_version(table, key, Command(u32::MAX)).or_else(|| {
+        self.locks.acquire(LockTag::Key(table.id(), key.clone()), LockMode::Exclusive).await?;
+        let conflicting = self.own_version(table, key, CommandId(u32::MAX)).or_else(|| {
             let committed = table.heap.read().find(key, self.database.position());
             committed.filter(|version| !self.has_ended(table, version))
         });
-        if rival.is_some() {
+        if conflicting.is_some() {
             self.locks.release_from(held);
         }
-        Ok(rival)
+        Ok(conflicting)
     }
 
     /// Locks the row in an upsert's way, unless it changes first and the upsert must start again.
-    async fn lock_rival(&mut self, table: &Table, key: &Key, rival: &Version) -> Result<bool> {
-        let Source::Committed(slot, since) = rival.source else {
+    async fn lock_conflicting(
+        &mut self,
+        table: &Table,
+        key: &Key,
+        conflicting: &Version,
+    ) -> Result<bool> {
+        let VersionLocation::Committed(slot, since) = conflicting.location else {
             let earlier = self.own_version(table, key, self.command);
-            if earlier.is_some_and(|earlier| earlier.source == rival.source) {
+            if earlier.is_some_and(|earlier| earlier.location == conflicting.location) {
                 return Ok(true);
             }
             return Err(SqlState::CARDINALITY_VIOLATION
@@ -144,7 +149,7 @@ impl Transaction {
         let database = self.database.clone();
         let is_newest = || {
             let newest = table.heap.read().follow(slot, since, database.position());
-            newest.is_some_and(|newest| newest.source == rival.source)
+            newest.is_some_and(|newest| newest.location == conflicting.location)
         };
         let is_locked = self.lock_slot(table, slot, is_newest).await?;
         if !is_locked && self.isolation == Isolation::RepeatableRead {
@@ -157,7 +162,7 @@ impl Transaction {
     async fn lock_newest(
         &mut self,
         table: &Table,
-        first_slot: Slot,
+        first_slot: RowSlot,
         since: Position,
     ) -> Result<Option<Version>> {
         let database = self.database.clone();
@@ -165,7 +170,7 @@ impl Transaction {
         let newest = || {
             let newest = table.heap.read().follow(first_slot, since, database.position());
             let is_unchanged =
-                |newest: &Version| newest.source == Source::Committed(first_slot, since);
+                |newest: &Version| newest.location == VersionLocation::Committed(first_slot, since);
             match (isolation, newest) {
                 (Isolation::RepeatableRead, None) => Err(concurrent("delete")),
                 (Isolation::RepeatableRead, Some(newest)) if !is_unchanged(&newest) => {
@@ -174,9 +179,9 @@ impl Transaction {
                 (_, newest) => Ok(newest),
             }
         };
-        let slot_of = |version: Option<Version>| match version?.source {
-            Source::Committed(slot, _) => Some(slot),
-            Source::Own(_) => None,
+        let slot_of = |version: Option<Version>| match version?.location {
+            VersionLocation::Committed(slot, _) => Some(slot),
+            VersionLocation::Own(_) => None,
         };
         while let Some(slot) = slot_of(newest()?) {
             if self.lock_slot(table, slot, || newest().ok().and_then(slot_of) == Some(slot)).await?
@@ -191,29 +196,30 @@ impl Transaction {
     async fn lock_slot(
         &mut self,
         table: &Table,
-        slot: Slot,
+        slot: RowSlot,
         wanted: impl Fn() -> bool + Sync,
     ) -> Result<bool> {
         let held = self.locks.count();
-        let name = Name::Row(table.id(), slot);
-        let is_locked = self.locks.acquire_while(name, Mode::Exclusive, &wanted).await? && wanted();
+        let name = LockTag::Row(table.id(), slot);
+        let is_locked =
+            self.locks.acquire_while(name, LockMode::Exclusive, &wanted).await? && wanted();
         if !is_locked {
             self.locks.release_from(held);
         }
         Ok(is_locked)
     }
 
-    fn own_version(&self, table: &Table, key: &Key, reader: Command) -> Option<Version> {
+    fn own_version(&self, table: &Table, key: &Key, reader: CommandId) -> Option<Version> {
         self.writes.get(&table.id())?.1.read().get(key, reader)
     }
 
     fn has_ended(&self, table: &Table, version: &Version) -> bool {
         let own = self.writes.get(&table.id());
-        own.is_some_and(|(_, own)| own.read().ended(version.source).is_some())
+        own.is_some_and(|(_, own)| own.read().ended(version.location).is_some())
     }
 
-    fn overlay(&mut self, table: &Table) -> RwLockWriteGuard<'_, Overlay> {
-        let fresh = || (table.clone(), Arc::new(RwLock::new(Overlay::new(table.schema().key))));
+    fn write_set(&mut self, table: &Table) -> RwLockWriteGuard<'_, WriteSet> {
+        let fresh = || (table.clone(), Arc::new(RwLock::new(WriteSet::new(table.schema().key))));
         self.writes.entry(table.id()).or_insert_with(fresh).1.write()
     }
 }

@@ -13,16 +13,16 @@ use super::*;
 
 /// A version in the model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Entity {
+struct ModelVersion {
     identity: u64,
     since: Position,
     value: i64,
 }
 
-type Entities = BTreeMap<i64, Entity>;
+type ModelTable = BTreeMap<i64, ModelVersion>;
 
 #[derive(Clone, Debug)]
-enum Edit {
+enum RowEdit {
     Insert(i64, i64),
     Add(i64, i64),
     Delete(i64),
@@ -30,100 +30,101 @@ enum Edit {
 }
 
 #[derive(Clone, Debug)]
-enum Step {
-    Commit(Vec<Edit>),
+enum TestStep {
+    Commit(Vec<RowEdit>),
     Open(Isolation),
     Close(prop::sample::Index),
     Clean,
 }
 
 /// A statement that began some time ago, and has half read the table.
-struct Reader {
+struct OpenReader {
     transaction: Transaction,
-    saw: Entities,
-    scan: (Vec<Version>, Rows),
+    saw: ModelTable,
+    scan: (Vec<Version>, RowIterator),
 }
 
-fn step() -> impl Strategy<Value = Step> {
+fn step() -> impl Strategy<Value = TestStep> {
     let key = || 0..5i64;
     let edit = prop_oneof![
-        3 => (key(), 0..3i64).prop_map(|(id, value)| Edit::Insert(id, value)),
-        3 => (key(), -1..2i64).prop_map(|(id, amount)| Edit::Add(id, amount)),
-        2 => key().prop_map(Edit::Delete),
-        2 => (key(), key()).prop_map(|(id, to)| Edit::Rekey(id, to)),
+        3 => (key(), 0..3i64).prop_map(|(id, value)| RowEdit::Insert(id, value)),
+        3 => (key(), -1..2i64).prop_map(|(id, amount)| RowEdit::Add(id, amount)),
+        2 => key().prop_map(RowEdit::Delete),
+        2 => (key(), key()).prop_map(|(id, to)| RowEdit::Rekey(id, to)),
     ];
     prop_oneof![
-        8 => prop::collection::vec(edit, 1..4).prop_map(Step::Commit),
-        1 => Just(Step::Open(Isolation::ReadCommitted)),
-        1 => Just(Step::Open(Isolation::RepeatableRead)),
-        2 => any::<prop::sample::Index>().prop_map(Step::Close),
-        4 => Just(Step::Clean),
+        8 => prop::collection::vec(edit, 1..4).prop_map(TestStep::Commit),
+        1 => Just(TestStep::Open(Isolation::ReadCommitted)),
+        1 => Just(TestStep::Open(Isolation::RepeatableRead)),
+        2 => any::<prop::sample::Index>().prop_map(TestStep::Close),
+        4 => Just(TestStep::Clean),
     ]
 }
 
-fn commit(database: &Database, model: &mut Entities, edits: &[Edit]) {
+fn commit(database: &Database, model: &mut ModelTable, edits: &[RowEdit]) {
     let mut transaction = begin(database);
     let since = Position(database.position().0 + 1);
     for (identity, edit) in (since.0 * 10..).zip(edits) {
         match *edit {
-            Edit::Insert(id, value) => {
+            RowEdit::Insert(id, value) => {
                 now(insert(&mut transaction, (id, value), OnConflict::Skip)).unwrap();
-                model.entry(id).or_insert(Entity { identity, since, value });
+                model.entry(id).or_insert(ModelVersion { identity, since, value });
             }
-            Edit::Add(id, amount) => {
+            RowEdit::Add(id, amount) => {
                 now(add(&mut transaction, id, amount)).unwrap();
-                let added = |row: &Entity| Entity { since, value: row.value + amount, ..*row };
+                let added =
+                    |row: &ModelVersion| ModelVersion { since, value: row.value + amount, ..*row };
                 model.entry(id).and_modify(|row| *row = added(row));
             }
-            Edit::Delete(id) => {
+            RowEdit::Delete(id) => {
                 now(delete(&mut transaction, id)).unwrap();
                 model.remove(&id);
             }
-            Edit::Rekey(id, to) if !model.contains_key(&to) => {
+            RowEdit::Rekey(id, to) if !model.contains_key(&to) => {
                 now(rekey(&mut transaction, id, to)).unwrap();
                 let moved = model.remove(&id);
-                model.extend(moved.map(|row| (to, Entity { since, ..row })));
+                model.extend(moved.map(|row| (to, ModelVersion { since, ..row })));
             }
-            Edit::Rekey(..) => {}
+            RowEdit::Rekey(..) => {}
         }
     }
     transaction.commit().unwrap();
 }
 
-fn values(entities: &Entities) -> Model {
+fn values(entities: &ModelTable) -> Model {
     entities.iter().map(|(id, row)| (*id, row.value)).collect()
 }
 
-impl Reader {
-    fn open(database: &Database, isolation: Isolation, saw: Entities) -> Reader {
+impl OpenReader {
+    fn open(database: &Database, isolation: Isolation, saw: ModelTable) -> OpenReader {
         let mut transaction = begin(database);
         transaction.set_isolation(isolation).unwrap();
         let table = now(statement(&mut transaction)).unwrap();
-        let mut rows = transaction.view(&table).rows(Selection::All);
+        let mut rows = transaction.view(&table).rows(RowSelection::All);
         let read = rows.by_ref().take(saw.len() % 2).collect();
-        Reader { transaction, saw, scan: (read, rows) }
+        OpenReader { transaction, saw, scan: (read, rows) }
     }
 
-    fn check(&mut self, table: &Table, present: &Entities) {
+    fn check(&mut self, table: &Table, present: &ModelTable) {
         let view = self.transaction.view(table);
         check(&view, &values(&self.saw), (-1, 5));
         let (read, rest) = self.scan.clone();
         assert_eq!(sorted(read.into_iter().chain(rest)), Vec::from_iter(values(&self.saw)));
 
         let unlocked = self.transaction.savepoint();
-        for version in view.rows(Selection::All) {
+        for version in view.rows(RowSelection::All) {
             let then = self.saw[&pair(version.clone()).0];
             let expected = present.iter().find(|(_, row)| row.identity == then.identity);
             let is_unchanged = expected.is_some_and(|(_, row)| *row == then);
             match (now(self.transaction.lock(table, &version)), self.transaction.isolation()) {
-                (Ok(Locked::Unchanged), _) => assert!(is_unchanged),
+                (Ok(RowLockOutcome::Unchanged), _) => assert!(is_unchanged),
                 (result, Isolation::RepeatableRead) => {
                     assert_eq!((state(result), is_unchanged), ("40001", false));
                 }
-                (Ok(Locked::Newer(newer)), _) => {
+                (Ok(RowLockOutcome::Newer(newer)), _) => {
                     assert_eq!(Some(pair(newer)), expected.map(|(id, row)| (*id, row.value)));
                 }
-                (gone, _) => assert!(matches!((gone, expected), (Ok(Locked::Gone), None))),
+                (gone, _) => assert!(matches!((gone, expected), (Ok(RowLockOutcome::Gone), None))),
             }
             self.transaction.roll_back_to(unlocked);
         }
@@ -137,10 +138,10 @@ fn reloaded(database: &Database) -> Database {
 }
 
 /// What must be left for `readers`, and nothing more.
-fn least(readers: &[Reader], present: &Entities) -> Census {
+fn least(readers: &[OpenReader], present: &ModelTable) -> VersionCounts {
     let seen: BTreeSet<_> = readers.iter().flat_map(|reader| &reader.saw).chain(present).collect();
     let live = present.len() as u64;
-    Census { live, pinned: seen.len() as u64 - live, removable: 0 }
+    VersionCounts { live, pinned: seen.len() as u64 - live, removable: 0 }
 }
 
 proptest! {
@@ -149,18 +150,18 @@ proptest! {
         steps in prop::collection::vec(step(), 1..80),
     ) {
         let database = database(&[]);
-        let mut model = Entities::new();
+        let mut model = ModelTable::new();
         let mut readers = Vec::new();
         let table = database.table("t").unwrap();
         for step in steps {
             match step {
-                Step::Commit(edits) => commit(&database, &mut model, &edits),
-                Step::Open(level) => readers.push(Reader::open(&database, level, model.clone())),
-                Step::Close(_) if readers.is_empty() => {}
-                Step::Close(which) => drop(readers.remove(which.index(readers.len()))),
-                Step::Clean => {
+                TestStep::Commit(edits) => commit(&database, &mut model, &edits),
+                TestStep::Open(level) => readers.push(OpenReader::open(&database, level, model.clone())),
+                TestStep::Close(_) if readers.is_empty() => {}
+                TestStep::Close(which) => drop(readers.remove(which.index(readers.len()))),
+                TestStep::Clean => {
                     database.clean(|| {});
-                    prop_assert_eq!(database.census(), least(&readers, &model));
+                    prop_assert_eq!(database.version_counts(), least(&readers, &model));
                 }
             }
             check(&begin(&database).view(&table), &values(&model), (-1, 5));
@@ -168,12 +169,12 @@ proptest! {
         }
 
         let copy = reloaded(&database);
-        let reopen = |reader: &Reader| copy.snapshot_at(reader.transaction.snapshot().position(), "");
+        let reopen = |reader: &OpenReader| copy.snapshot_at(reader.transaction.snapshot().position(), "");
         let pins: Vec<_> = readers.iter().map(reopen).collect();
         copy.clean(|| {});
-        prop_assert_eq!(copy.census(), least(&readers, &model));
+        prop_assert_eq!(copy.version_counts(), least(&readers, &model));
         for (pin, reader) in pins.iter().zip(&readers) {
-            check(&View::committed(&copy.table("t").unwrap(), pin), &values(&reader.saw), (-1, 5));
+            check(&TableView::committed(&copy.table("t").unwrap(), pin), &values(&reader.saw), (-1, 5));
         }
     }
 }
@@ -203,5 +204,5 @@ fn a_checkpoint_is_of_its_moment_though_slots_are_reused_while_it_is_written() {
     checkpoint.write(&[], &mut file).unwrap();
     let copy = Checkpoint::read(&mut &file[..]).unwrap().0;
     assert_eq!(select(&mut begin(&copy)), expected);
-    assert_eq!(copy.census(), Census { live: 1000, pinned: 0, removable: 0 });
+    assert_eq!(copy.version_counts(), VersionCounts { live: 1000, pinned: 0, removable: 0 });
 }

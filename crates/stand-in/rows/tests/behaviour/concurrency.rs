@@ -8,8 +8,10 @@ use tokio::sync::oneshot;
 use super::*;
 
 /// Stands for a store's log.
-fn apply_on_one_thread(database: Database) -> mpsc::Sender<(Record, oneshot::Sender<Position>)> {
-    let (log, records) = mpsc::channel::<(Record, oneshot::Sender<Position>)>();
+fn apply_on_one_thread(
+    database: Database,
+) -> mpsc::Sender<(CommitRecord, oneshot::Sender<Position>)> {
+    let (log, records) = mpsc::channel::<(CommitRecord, oneshot::Sender<Position>)>();
     std::thread::spawn(move || {
         for (record, receipt) in records {
             let _ = receipt.send(database.apply(&record).unwrap());

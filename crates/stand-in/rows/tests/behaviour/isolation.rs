@@ -28,7 +28,7 @@ fn a_statement_does_not_see_its_own_writes() {
     now(add(&mut writer, 1, 1)).unwrap();
     now(add(&mut writer, 1, 1)).unwrap();
     let view = writer.view(&writer.table("t").unwrap());
-    assert_eq!(sorted(view.rows(Selection::All)), [(1, 11), (2, 20)]);
+    assert_eq!(sorted(view.rows(RowSelection::All)), [(1, 11), (2, 20)]);
     assert_eq!(sorted(view.get(&Key::Int(1))), [(1, 11)]);
 }
 

@@ -1,9 +1,9 @@
 //! The row store, driven as a SQL layer would drive it.
 
-mod base;
 mod cleanup;
 mod concurrency;
-mod definitions;
+mod ddl;
+mod generated_rows;
 mod isolation;
 mod model;
 
@@ -18,7 +18,7 @@ fn database(rows: &[(i64, i64)]) -> Database {
     let mut setup = begin(&database);
     now(setup.create_table(schema())).unwrap();
     let table = now(setup.open("t")).unwrap();
-    now(setup.create_index(&table, Index { name: "by_value".into(), column: 1 })).unwrap();
+    now(setup.create_index(&table, SecondaryIndexDefinition { name: "by_value".into(), column: 1 })).unwrap();
     for &row in rows {
         now(insert(&mut setup, row, OnConflict::Fail)).unwrap();
     }
@@ -80,7 +80,7 @@ async fn statement(transaction: &mut Transaction) -> Result<Table> {
 
 fn select(transaction: &mut Transaction) -> Vec<(i64, i64)> {
     let table = now(statement(transaction)).unwrap();
-    sorted(transaction.view(&table).rows(Selection::All))
+    sorted(transaction.view(&table).rows(RowSelection::All))
 }
 
 fn row((id, value): (i64, i64)) -> Row {
@@ -94,8 +94,8 @@ async fn insert(
 ) -> Result<Option<(i64, i64)>> {
     let table = statement(transaction).await?;
     Ok(match transaction.insert(&table, row(values), on_conflict).await? {
-        Insertion::Done => None,
-        Insertion::Conflict(rival) => Some(pair(rival)),
+        InsertOutcome::Done => None,
+        InsertOutcome::Conflict(rival) => Some(pair(rival)),
     })
 }
 
@@ -105,9 +105,9 @@ async fn lock(transaction: &mut Transaction, id: i64) -> Result<(Table, Vec<Vers
     let mut locked = Vec::new();
     for version in transaction.view(&table).get(&Key::Int(id)) {
         locked.extend(match transaction.lock(&table, &version).await? {
-            Locked::Unchanged => Some(version),
-            Locked::Newer(newer) => Some(newer),
-            Locked::Gone => None,
+            RowLockOutcome::Unchanged => Some(version),
+            RowLockOutcome::Newer(newer) => Some(newer),
+            RowLockOutcome::Gone => None,
         });
     }
     Ok((table, locked))

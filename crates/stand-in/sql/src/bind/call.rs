@@ -8,35 +8,36 @@ use super::expr::without_aggregate;
 use super::scope::Scope;
 use super::{Binder, catalogue_name};
 use crate::error::{self, Error, Result, SqlState};
-use crate::expr::{Aggregate, Comparison, Expr, Fold, Op};
+use crate::expr::{Aggregate, AggregateFunction, ComparisonOperator, Expr, ExprKind};
 use crate::function;
-use crate::plan::{Hoisted, Reduction, Service};
+use crate::plan::{InitPlan, SessionFunction, SubqueryKind};
 use crate::value::{Type, Value};
 
-const SERVICES: [(&str, Service, &[Type]); 11] = [
-    ("snapdex.create_index", Service::CreateIndex, &[Type::Text, Type::Text]),
-    ("snapdex.drop_index", Service::DropIndex, &[Type::Text]),
-    ("snapdex.rebuild_index", Service::RebuildIndex, &[Type::Text]),
-    ("snapdex.rebuild_index", Service::RebuildIndex, &[Type::Text, Type::Text]),
-    ("snapdex.search", Service::Search, &[Type::Text, Type::Text]),
-    ("snapdex.scan", Service::Scan, &[Type::Text, Type::Text]),
-    ("snapdex.snapshot", Service::Snapshot, &[]),
-    ("pg_sleep", Service::Sleep, &[Type::Float8]),
-    ("current_setting", Service::Setting, &[Type::Text]),
-    ("pg_backend_pid", Service::BackendPid, &[]),
-    ("pg_blocking_pids", Service::BlockingPids, &[Type::Int4]),
+const SESSION_FUNCTIONS: [(&str, SessionFunction, &[Type]); 11] = [
+    ("snapdex.create_index", SessionFunction::CreateIndex, &[Type::Text, Type::Text]),
+    ("snapdex.drop_index", SessionFunction::DropIndex, &[Type::Text]),
+    ("snapdex.rebuild_index", SessionFunction::RebuildIndex, &[Type::Text]),
+    ("snapdex.rebuild_index", SessionFunction::RebuildIndex, &[Type::Text, Type::Text]),
+    ("snapdex.search", SessionFunction::Search, &[Type::Text, Type::Text]),
+    ("snapdex.scan", SessionFunction::Scan, &[Type::Text, Type::Text]),
+    ("snapdex.snapshot", SessionFunction::Snapshot, &[]),
+    ("pg_sleep", SessionFunction::Sleep, &[Type::Float8]),
+    ("current_setting", SessionFunction::Setting, &[Type::Text]),
+    ("pg_backend_pid", SessionFunction::BackendPid, &[]),
+    ("pg_blocking_pids", SessionFunction::BlockingPids, &[Type::Int4]),
 ];
 
-impl Service {
+impl SessionFunction {
     pub(super) fn returns(self) -> Type {
         match self {
-            Service::CreateIndex | Service::DropIndex | Service::RebuildIndex | Service::Sleep => {
-                Type::Void
-            }
-            Service::Search | Service::Scan => Type::Json,
-            Service::Snapshot | Service::Setting => Type::Text,
-            Service::BackendPid => Type::Int4,
-            Service::BlockingPids => Type::Array(&Type::Int4),
+            SessionFunction::CreateIndex
+            | SessionFunction::DropIndex
+            | SessionFunction::RebuildIndex
+            | SessionFunction::Sleep => Type::Void,
+            SessionFunction::Search | SessionFunction::Scan => Type::Json,
+            SessionFunction::Snapshot | SessionFunction::Setting => Type::Text,
+            SessionFunction::BackendPid => Type::Int4,
+            SessionFunction::BlockingPids => Type::Array(&Type::Int4),
         }
     }
 }
@@ -52,7 +53,7 @@ impl Binder<'_> {
                 !list.clauses.is_empty(),
             ),
             FunctionArguments::Subquery(query) if name == "array" => {
-                return self.subquery(query, Reduction::Array);
+                return self.subquery(query, SubqueryKind::Array);
             }
             FunctionArguments::Subquery(_) => {
                 return Err(error::syntax("a subquery needs brackets"));
@@ -93,15 +94,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn scalar_call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
-        let named = SERVICES.iter().filter(|(known, ..)| *known == name);
+        let named = SESSION_FUNCTIONS.iter().filter(|(known, ..)| *known == name);
         let best = named.min_by_key(|(.., parameters)| parameters.len() != args.len());
-        if let Some((_, service, parameters)) = best {
-            return self.service(name, *service, parameters, args);
+        if let Some((_, session_function, parameters)) = best {
+            return self.session_function(name, *session_function, parameters, args);
         }
         let op = match (name, args.len()) {
-            ("coalesce", 1..) => Op::Coalesce,
-            ("greatest", 1..) => Op::Extreme(Ordering::Greater),
-            ("least", 1..) => Op::Extreme(Ordering::Less),
+            ("coalesce", 1..) => ExprKind::Coalesce,
+            ("greatest", 1..) => ExprKind::Extreme(Ordering::Greater),
+            ("least", 1..) => ExprKind::Extreme(Ordering::Less),
             ("nullif", 2) => return self.null_if(args.remove(0), args.remove(0)),
             ("mod", 2) => {
                 return self.binary(&ast::BinaryOperator::Modulo, args.remove(0), args.remove(0));
@@ -127,26 +128,26 @@ impl Binder<'_> {
         let resolved = function::resolve(name, &kinds).ok_or_else(|| undefined(name, &args))?;
         let args = args.into_iter().zip(resolved.parameters).map(|(arg, to)| self.convert(arg, to));
         let args = args.collect::<Result<_>>()?;
-        Ok(self.node(Op::Call(resolved.function), args, resolved.returns))
+        Ok(self.node(ExprKind::Call(resolved.function), args, resolved.returns))
     }
 
     fn null_if(&mut self, value: Expr, unwanted: Expr) -> Result<Expr> {
-        let value = self.settle(value, unwanted.kind)?;
-        let value = self.settle(value, Type::Text)?;
+        let value = self.resolve_unknown(value, unwanted.kind)?;
+        let value = self.resolve_unknown(value, Type::Text)?;
         let copy = self.copy(&value)?;
         let kind = value.kind;
-        let test = self.compare(Op::Compare(Comparison::Equal), copy, unwanted)?;
-        Ok(self.node(Op::Case, vec![test, Expr::constant(Value::Null, kind), value], kind))
+        let test = self.compare(ExprKind::Compare(ComparisonOperator::Equal), copy, unwanted)?;
+        Ok(self.node(ExprKind::Case, vec![test, Expr::constant(Value::Null, kind), value], kind))
     }
 
     fn setting(&mut self, name: &str) -> Result<Expr> {
         self.scalar_call("current_setting", vec![Expr::constant(name, Type::Text)])
     }
 
-    fn service(
+    fn session_function(
         &mut self,
         name: &str,
-        service: Service,
+        session_function: SessionFunction,
         parameters: &[Type],
         args: Vec<Expr>,
     ) -> Result<Expr> {
@@ -163,7 +164,7 @@ impl Binder<'_> {
         }
         let args = args.into_iter().zip(parameters).map(|(arg, to)| self.convert(arg, *to));
         let args = args.collect::<Result<_>>()?;
-        Ok(self.hoist(Hoisted::Call(service, args), service.returns()))
+        Ok(self.add_init_plan(InitPlan::Call(session_function, args), session_function.returns()))
     }
 
     fn aggregate(
@@ -176,32 +177,40 @@ impl Binder<'_> {
         let [Expr { kind: argument, .. }] = args[..] else { return Err(undefined(name, &args)) };
         let kind = match (aggregate.fold, argument) {
             (_, kind) if aggregate.is_distinct && !kind.is_ordered() => None,
-            (Fold::Count, _) => Some(Type::Int8),
-            (Fold::Sum, Type::Int2 | Type::Int4) => Some(Type::Int8),
-            (Fold::Sum, Type::Float4) => Some(Type::Float4),
-            (Fold::Sum | Fold::Mean, kind) if kind.is_float() => Some(Type::Float8),
-            (Fold::Sum | Fold::Mean, kind) => kind.is_number().then_some(Type::Numeric),
-            (Fold::Extreme(_), kind) if name.starts_with("bool") != (kind == Type::Bool) => None,
-            (Fold::Extreme(_), Type::Unknown | Type::Varchar) => Some(Type::Text),
-            (Fold::Extreme(_), kind) => kind.is_ordered().then_some(kind),
+            (AggregateFunction::Count, _) => Some(Type::Int8),
+            (AggregateFunction::Sum, Type::Int2 | Type::Int4) => Some(Type::Int8),
+            (AggregateFunction::Sum, Type::Float4) => Some(Type::Float4),
+            (AggregateFunction::Sum | AggregateFunction::Mean, kind) if kind.is_float() => {
+                Some(Type::Float8)
+            }
+            (AggregateFunction::Sum | AggregateFunction::Mean, kind) => {
+                kind.is_number().then_some(Type::Numeric)
+            }
+            (AggregateFunction::Extreme(_), kind)
+                if name.starts_with("bool") != (kind == Type::Bool) =>
+            {
+                None
+            }
+            (AggregateFunction::Extreme(_), Type::Unknown | Type::Varchar) => Some(Type::Text),
+            (AggregateFunction::Extreme(_), kind) => kind.is_ordered().then_some(kind),
         };
         let kind = kind.ok_or_else(|| undefined(name, &args))?;
-        let argument = self.settle(args.remove(0), Type::Text)?;
+        let argument = self.resolve_unknown(args.remove(0), Type::Text)?;
         let args = vec![
             without_aggregate(argument, "an aggregate")?,
             without_aggregate(filter, "FILTER")?,
         ];
-        Ok(Expr { op: Op::Aggregate(aggregate), args, kind })
+        Ok(Expr { op: ExprKind::Aggregate(aggregate), args, kind })
     }
 }
 
-fn fold(name: &str) -> Option<Fold> {
+fn fold(name: &str) -> Option<AggregateFunction> {
     Some(match name {
-        "count" => Fold::Count,
-        "sum" => Fold::Sum,
-        "avg" => Fold::Mean,
-        "min" | "bool_and" => Fold::Extreme(Ordering::Less),
-        "max" | "bool_or" => Fold::Extreme(Ordering::Greater),
+        "count" => AggregateFunction::Count,
+        "sum" => AggregateFunction::Sum,
+        "avg" => AggregateFunction::Mean,
+        "min" | "bool_and" => AggregateFunction::Extreme(Ordering::Less),
+        "max" | "bool_or" => AggregateFunction::Extreme(Ordering::Greater),
         _ => return None,
     })
 }

@@ -4,18 +4,18 @@ use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInf
 
 use super::{Binder, catalogue_name};
 use crate::error::{self, Result, SqlState};
-use crate::expr::{Expr, Op};
+use crate::expr::{Expr, ExprKind};
 use crate::function::Volatility;
 use crate::plan::Field;
-use crate::value::{Coercion, Modifier, Type, Value};
+use crate::value::{CoercionContext, Type, TypeModifier, Value};
 
 impl Binder<'_> {
     /// A node, or its value if that is already certain. One that would fail is left to fail if it
     /// is ever reached.
-    pub(super) fn node(&self, op: Op, args: Vec<Expr>, kind: Type) -> Expr {
+    pub(super) fn node(&self, op: ExprKind, args: Vec<Expr>, kind: Type) -> Expr {
         let node = Expr { op, args, kind };
         let is_certain = node.volatility() == Volatility::Immutable
-            && node.args.iter().all(|arg| matches!(arg.op, Op::Constant(_)));
+            && node.args.iter().all(|arg| matches!(arg.op, ExprKind::Constant(_)));
         // Kept small, because a short statement could otherwise fill a plan with huge values.
         let limit_bytes = 1024 + node.args.iter().map(constant_bytes).sum::<usize>();
         match is_certain.then(|| node.eval(&[], &self.env)) {
@@ -28,31 +28,31 @@ impl Binder<'_> {
     pub(super) fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         match (&expr.op, expr.kind) {
             (_, from) if from == to => Ok(expr),
-            (Op::Constant(Value::Null), _) => Ok(Expr::constant(Value::Null, to)),
-            (Op::Constant(text), Type::Unknown) => {
+            (ExprKind::Constant(Value::Null), _) => Ok(Expr::constant(Value::Null, to)),
+            (ExprKind::Constant(text), Type::Unknown) => {
                 Ok(Expr::constant(Value::parse(text.text(), to, &self.env.context.zone)?, to))
             }
-            (&Op::Parameter(place), Type::Unknown) => self.infer(place, to),
-            _ => Ok(self.node(Op::Cast(Modifier::None), vec![expr], to)),
+            (&ExprKind::Parameter(ordinal), Type::Unknown) => self.infer(ordinal, to),
+            _ => Ok(self.node(ExprKind::Cast(TypeModifier::None), vec![expr], to)),
         }
     }
 
-    fn infer(&mut self, place: usize, to: Type) -> Result<Expr> {
-        let known = &mut self.parameters.get_or_insert_default()[place];
+    fn infer(&mut self, ordinal: usize, to: Type) -> Result<Expr> {
+        let known = &mut self.parameters.get_or_insert_default()[ordinal];
         if ![Type::Unknown, to].contains(known) {
             return Err(SqlState::AMBIGUOUS_PARAMETER
-                .because(format!("inconsistent types deduced for parameter ${}", place + 1)));
+                .because(format!("inconsistent types deduced for parameter ${}", ordinal + 1)));
         }
         *known = to;
-        Ok(Expr::leaf(Op::Parameter(place), to))
+        Ok(Expr::leaf(ExprKind::Parameter(ordinal), to))
     }
 
     /// Gives `expr` this type only if it has none.
-    pub(super) fn settle(&mut self, expr: Expr, kind: Type) -> Result<Expr> {
+    pub(super) fn resolve_unknown(&mut self, expr: Expr, kind: Type) -> Result<Expr> {
         if expr.kind == Type::Unknown { self.convert(expr, kind) } else { Ok(expr) }
     }
 
-    pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: Modifier) -> Result<Expr> {
+    pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: TypeModifier) -> Result<Expr> {
         if expr.kind.coercion_to(to).is_none() {
             return Err(
                 SqlState::CANNOT_COERCE.because(format!("cannot cast type {} to {to}", expr.kind))
@@ -60,8 +60,8 @@ impl Binder<'_> {
         }
         let expr = self.convert(expr, to)?;
         Ok(match modifier {
-            Modifier::None => expr,
-            _ => Expr { op: Op::Cast(modifier), args: vec![expr], kind: to },
+            TypeModifier::None => expr,
+            _ => Expr { op: ExprKind::Cast(modifier), args: vec![expr], kind: to },
         })
     }
 
@@ -74,11 +74,11 @@ impl Binder<'_> {
         &mut self,
         expr: Expr,
         kind: Type,
-        place: impl Fn() -> String,
+        ordinal: impl Fn() -> String,
     ) -> Result<Expr> {
-        if expr.kind.coercion_to(kind).is_none_or(|needs| needs == Coercion::Explicit) {
+        if expr.kind.coercion_to(kind).is_none_or(|needs| needs == CoercionContext::Explicit) {
             let message =
-                format!("{} is of type {kind} but expression is of type {}", place(), expr.kind);
+                format!("{} is of type {kind} but expression is of type {}", ordinal(), expr.kind);
             return Err(SqlState::DATATYPE_MISMATCH.because(message));
         }
         self.convert(expr, kind)
@@ -100,11 +100,11 @@ impl Binder<'_> {
 }
 
 fn constant_bytes(expr: &Expr) -> usize {
-    if let Op::Constant(value) = &expr.op { value.size_bytes() } else { 0 }
+    if let ExprKind::Constant(value) = &expr.op { value.size_bytes() } else { 0 }
 }
 
 /// The type that a statement names.
-pub(super) fn named_type(name: &DataType) -> Result<(Type, Modifier)> {
+pub(super) fn named_type(name: &DataType) -> Result<(Type, TypeModifier)> {
     use DataType as Sql;
     use TimezoneInfo::{Tz, WithTimeZone};
     let kind = match name {
@@ -115,7 +115,7 @@ pub(super) fn named_type(name: &DataType) -> Result<(Type, Modifier)> {
             length: chars @ 1..=10_485_760,
             ..
         })) => {
-            return Ok((Type::Varchar, Modifier::Length(*chars as u32)));
+            return Ok((Type::Varchar, TypeModifier::Length(*chars as u32)));
         }
         Sql::Bool | Sql::Boolean => Type::Bool,
         Sql::SmallInt(None) | Sql::Int2(None) => Type::Int2,
@@ -138,7 +138,7 @@ pub(super) fn named_type(name: &DataType) -> Result<(Type, Modifier)> {
         Sql::Array(_) => return Err(error::unsupported("this spelling of an array type")),
         _ => return Err(error::unsupported(format!("the type {name}"))),
     };
-    Ok((kind, Modifier::None))
+    Ok((kind, TypeModifier::None))
 }
 
 fn catalogued(name: &str) -> Result<Type> {
@@ -151,19 +151,19 @@ fn catalogued(name: &str) -> Result<Type> {
 fn array_of(element: &DataType) -> Result<Type> {
     let plain = match element {
         DataType::Array(_) => None,
-        _ => Some(named_type(element)?).filter(|(_, modifier)| *modifier == Modifier::None),
+        _ => Some(named_type(element)?).filter(|(_, modifier)| *modifier == TypeModifier::None),
     };
     plain.and_then(|(kind, _)| kind.array()).ok_or_else(|| error::unsupported("this array type"))
 }
 
-fn numeric_modifier(digits: &ExactNumberInfo) -> Result<Modifier> {
+fn numeric_modifier(digits: &ExactNumberInfo) -> Result<TypeModifier> {
     match *digits {
-        ExactNumberInfo::None => Ok(Modifier::None),
+        ExactNumberInfo::None => Ok(TypeModifier::None),
         ExactNumberInfo::Precision(precision) => {
             numeric_modifier(&ExactNumberInfo::PrecisionAndScale(precision, 0))
         }
         ExactNumberInfo::PrecisionAndScale(precision @ 1..=1000, scale @ 0..=1000) => {
-            Ok(Modifier::Digits { precision: precision as u16, scale: scale as u16 })
+            Ok(TypeModifier::Digits { precision: precision as u16, scale: scale as u16 })
         }
         _ => Err(SqlState::INVALID_PARAMETER_VALUE
             .because("a numeric's precision must be from 1 to 1000, and its scale from 0")),

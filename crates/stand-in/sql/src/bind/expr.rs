@@ -6,10 +6,10 @@ use super::Binder;
 use super::coerce::named_type;
 use super::scope::Scope;
 use crate::error::{self, Result, SqlState};
-use crate::expr::{Comparison, Expr, Op};
-use crate::plan::{Hoisted, Reduction};
+use crate::expr::{ComparisonOperator, Expr, ExprKind};
+use crate::plan::{InitPlan, SubqueryKind};
 use crate::syntax::name;
-use crate::value::{Modifier, Type, Value, numeric};
+use crate::value::{Type, TypeModifier, Value, numeric};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -85,7 +85,7 @@ impl Binder<'_> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref(), scope)
             }
             Sql::Function(function) => self.function(function, scope),
-            Sql::Subquery(query) => self.subquery(query, Reduction::Scalar),
+            Sql::Subquery(query) => self.subquery(query, SubqueryKind::Scalar),
             _ => self.predicate(expr, scope),
         }
     }
@@ -105,7 +105,7 @@ impl Binder<'_> {
             Sql::IsDistinctFrom(left, right) | Sql::IsNotDistinctFrom(left, right) => {
                 let left = self.expr(left, scope)?;
                 let right = self.expr(right, scope)?;
-                (self.compare(Op::Same, left, right), matches!(expr, Sql::IsDistinctFrom(..)))
+                (self.compare(ExprKind::Same, left, right), matches!(expr, Sql::IsDistinctFrom(..)))
             }
             Sql::In { expr, target, negated, .. } => {
                 (self.expr(expr, scope).and_then(|it| self.within(it, target, scope)), *negated)
@@ -127,7 +127,7 @@ impl Binder<'_> {
                 return self.quantified(is_all, [left, right], compare_op, scope);
             }
             Sql::Exists { subquery, negated } => {
-                (self.subquery(subquery, Reduction::Exists), *negated)
+                (self.subquery(subquery, SubqueryKind::Exists), *negated)
             }
             _ => return self.keyword_call(expr, scope),
         };
@@ -207,7 +207,7 @@ impl Binder<'_> {
             );
         };
         known.resize(known.len().max(number), Type::Unknown);
-        Ok(Expr::leaf(Op::Parameter(number - 1), known[number - 1]))
+        Ok(Expr::leaf(ExprKind::Parameter(number - 1), known[number - 1]))
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
@@ -225,9 +225,9 @@ impl Binder<'_> {
         // A cast of ARRAY[…] gives its type to the items, which may be none.
         if let (ast::Expr::Array(array), Some(element)) = (expr, kind.element()) {
             let items = self.exprs(&array.elem, scope)?.into_iter();
-            let items = items.map(|item| self.cast(item, element, Modifier::None));
+            let items = items.map(|item| self.cast(item, element, TypeModifier::None));
             let items = items.collect::<Result<_>>()?;
-            return Ok(self.node(Op::Array, items, kind));
+            return Ok(self.node(ExprKind::Array, items, kind));
         }
         let expr = self.expr(expr, scope)?;
         self.cast(expr, kind, modifier)
@@ -239,7 +239,7 @@ impl Binder<'_> {
                 .because("cannot determine type of empty array; write ARRAY[]::text[]"));
         }
         let (items, element) = self.unify(items, "ARRAY")?;
-        Ok(self.node(Op::Array, items, array_type(element)?))
+        Ok(self.node(ExprKind::Array, items, array_type(element)?))
     }
 
     fn like(&mut self, mut args: Vec<Expr>, ignores_case: bool) -> Result<Expr> {
@@ -268,25 +268,25 @@ impl Binder<'_> {
             let mut test = self.expr(&arm.condition, scope)?;
             if let Some(operand) = &operand {
                 let operand = self.copy(operand)?;
-                test = self.compare(Op::Compare(Comparison::Equal), operand, test)?;
+                test = self.compare(ExprKind::Compare(ComparisonOperator::Equal), operand, test)?;
             }
             args.push(self.boolean(test, "CASE/WHEN")?);
             args.extend(results.next());
         }
         args.extend(results);
-        Ok(self.node(Op::Case, args, kind))
+        Ok(self.node(ExprKind::Case, args, kind))
     }
 
     /// A subquery sees none of the columns around it, so it runs once.
-    pub(super) fn subquery(&mut self, query: &ast::Query, reduction: Reduction) -> Result<Expr> {
+    pub(super) fn subquery(&mut self, query: &ast::Query, reduction: SubqueryKind) -> Result<Expr> {
         let query = self.inner_query(query, &[])?;
         let kind = match (reduction, &query.fields[..]) {
-            (Reduction::Exists, _) => Type::Bool,
-            (Reduction::Scalar, [field]) => field.kind,
-            (Reduction::Array, [field]) => array_type(field.kind)?,
+            (SubqueryKind::Exists, _) => Type::Bool,
+            (SubqueryKind::Scalar, [field]) => field.kind,
+            (SubqueryKind::Array, [field]) => array_type(field.kind)?,
             _ => return Err(error::syntax("subquery must return only one column")),
         };
-        Ok(self.hoist(Hoisted::Subquery(Box::new(query), reduction), kind))
+        Ok(self.add_init_plan(InitPlan::Subquery(Box::new(query), reduction), kind))
     }
 }
 

@@ -3,8 +3,8 @@
 use super::operator::unordered;
 use super::scope::Scope;
 use crate::error::{Result, SqlState};
-use crate::expr::{Expr, Op};
-use crate::plan::{Aggregation, Grouping};
+use crate::expr::{Expr, ExprKind};
+use crate::plan::{AggregateCall, Grouping};
 
 /// Groups by `keys`, and rewrites `outputs` and `having` to read the groups' rows.
 pub(super) fn group(
@@ -17,7 +17,7 @@ pub(super) fn group(
         return Err(unordered(key.kind));
     }
     // The primary key determines every other column, so grouping by those too changes nothing.
-    if scope.key.is_some_and(|primary| keys.iter().any(|key| key.op == Op::Column(primary))) {
+    if scope.key.is_some_and(|primary| keys.iter().any(|key| key.op == ExprKind::Column(primary))) {
         keys.extend(scope.columns(None)?.map(|(column, _)| column));
     }
     let mut grouping = Grouping { keys, aggregates: Vec::new(), having: None };
@@ -28,17 +28,22 @@ pub(super) fn group(
 }
 
 fn rewrite(expr: &mut Expr, grouping: &mut Grouping, scope: &Scope) -> Result<()> {
-    let place = match (grouping.keys.iter().position(|key| key == expr), &expr.op) {
-        (_, Op::Constant(_)) => return Ok(()),
-        (Some(place), _) => place,
-        (None, &Op::Aggregate(aggregate)) => {
+    let ordinal = match (grouping.keys.iter().position(|key| key == expr), &expr.op) {
+        (_, ExprKind::Constant(_)) => return Ok(()),
+        (Some(ordinal), _) => ordinal,
+        (None, &ExprKind::Aggregate(aggregate)) => {
             let argument = expr.args.remove(0);
             let filter = expr.args.remove(0);
-            grouping.aggregates.push(Aggregation { aggregate, argument, filter, kind: expr.kind });
+            grouping.aggregates.push(AggregateCall {
+                aggregate,
+                argument,
+                filter,
+                kind: expr.kind,
+            });
             grouping.keys.len() + grouping.aggregates.len() - 1
         }
-        (None, Op::Column(place)) => {
-            let name = scope.field(*place).map_or("", |field| &field.name);
+        (None, ExprKind::Column(ordinal)) => {
+            let name = scope.field(*ordinal).map_or("", |field| &field.name);
             return Err(SqlState::GROUPING_ERROR.because(format!(
                 "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate \
                  function"
@@ -46,6 +51,6 @@ fn rewrite(expr: &mut Expr, grouping: &mut Grouping, scope: &Scope) -> Result<()
         }
         _ => return expr.args.iter_mut().try_for_each(|arg| rewrite(arg, grouping, scope)),
     };
-    *expr = Expr::leaf(Op::Column(place), expr.kind);
+    *expr = Expr::leaf(ExprKind::Column(ordinal), expr.kind);
     Ok(())
 }

@@ -8,7 +8,7 @@
 
 mod call;
 mod coerce;
-mod define;
+mod ddl;
 mod expr;
 mod group;
 mod operator;
@@ -22,9 +22,9 @@ use snapdex_rows::{SqlState, Table, TableId, Transaction};
 use sqlparser::ast;
 
 use crate::error::{self, Result};
-use crate::expr::{Env, Expr, Op};
-use crate::function::Context;
-use crate::plan::{Action, Hoisted, Plan, Query, Source};
+use crate::expr::{EvalContext, Expr, ExprKind};
+use crate::function::FunctionContext;
+use crate::plan::{InitPlan, Plan, PlanAction, Query, QuerySource};
 use crate::syntax::{Statement, qualified_name};
 use crate::value::Type;
 
@@ -36,7 +36,7 @@ const MAX_COPIED_NODES: usize = 1 << 20;
 
 /// What a statement says of its parameters.
 #[derive(Clone, Copy)]
-pub(crate) enum Parameters<'a> {
+pub(crate) enum ParameterTypes<'a> {
     /// It can have none.
     None,
     /// The types of the first few, any of which may be unknown.
@@ -46,10 +46,10 @@ pub(crate) enum Parameters<'a> {
 struct Binder<'a> {
     transaction: &'a Transaction,
     /// For working out constants.
-    env: Env,
+    env: EvalContext,
     parameters: Option<Vec<Type>>,
     tables: Vec<(String, TableId)>,
-    hoisted: Vec<Hoisted>,
+    init_plans: Vec<InitPlan>,
     depth: usize,
     copied_nodes: usize,
 }
@@ -57,57 +57,57 @@ struct Binder<'a> {
 /// Binds a statement, other than a command, to the tables that `transaction` sees.
 pub(crate) fn bind(
     statement: &Statement,
-    parameters: Parameters,
+    parameters: ParameterTypes,
     transaction: &Transaction,
     zone: &TimeZone,
 ) -> Result<Plan> {
-    let context = Context { zone: zone.clone(), began_micros: 0 };
+    let context = FunctionContext { zone: zone.clone(), began_micros: 0 };
     let mut binder = Binder {
         transaction,
-        env: Env { parameters: Vec::new(), hoisted: Vec::new(), context },
+        env: EvalContext { parameters: Vec::new(), init_plans: Vec::new(), context },
         parameters: match parameters {
-            Parameters::None => None,
-            Parameters::Declared(types) => Some(types.to_vec()),
+            ParameterTypes::None => None,
+            ParameterTypes::Declared(types) => Some(types.to_vec()),
         },
         tables: Vec::new(),
-        hoisted: Vec::new(),
+        init_plans: Vec::new(),
         depth: 0,
         copied_nodes: 0,
     };
     let action = match statement {
         Statement::Tree(tree) => binder.statement(tree)?,
-        Statement::CopyIn(copy) => Action::CopyIn(binder.copy_in(copy)?),
+        Statement::CopyIn(copy) => PlanAction::CopyIn(binder.copy_in(copy)?),
         Statement::Command(_) => return Err(error::unsupported("planning a command")),
     };
     binder.finish(action)
 }
 
 impl Binder<'_> {
-    fn statement(&mut self, statement: &ast::Statement) -> Result<Action> {
+    fn statement(&mut self, statement: &ast::Statement) -> Result<PlanAction> {
         use ast::Statement::{CreateIndex, CreateTable, Delete, Drop, Insert, Query, Update};
         Ok(match statement {
-            Query(query) => Action::Query(self.query(query, &[])?),
-            Insert(insert) => Action::Write(self.insert(insert)?),
-            Update(update) => Action::Write(self.update(update)?),
-            Delete(delete) => Action::Write(self.delete(delete)?),
-            CreateTable(create) => Action::Define(self.create_table(create)?),
-            CreateIndex(create) => Action::Define(self.create_index(create)?),
+            Query(query) => PlanAction::Query(self.query(query, &[])?),
+            Insert(insert) => PlanAction::Write(self.insert(insert)?),
+            Update(update) => PlanAction::Write(self.update(update)?),
+            Delete(delete) => PlanAction::Write(self.delete(delete)?),
+            CreateTable(create) => PlanAction::Define(self.create_table(create)?),
+            CreateIndex(create) => PlanAction::Define(self.create_index(create)?),
             Drop { object_type: ast::ObjectType::Table, names, if_exists, .. } => {
-                Action::Define(define::drop_tables(names, *if_exists)?)
+                PlanAction::Define(ddl::drop_tables(names, *if_exists)?)
             }
             _ => return Err(error::unsupported("this kind of statement")),
         })
     }
 
-    fn finish(self, action: Action) -> Result<Plan> {
+    fn finish(self, action: PlanAction) -> Result<Plan> {
         // A hoisted call runs exactly once, whatever conditions surround it.
-        let effects = self.hoisted.iter().filter(|hoisted| has_effect(hoisted)).count();
+        let effects = self.init_plans.iter().filter(|it| has_effect(it)).count();
         if effects > 0 && effects != unconditional_effects(&action) {
             return Err(error::unsupported("calling this function other than in a bare SELECT"));
         }
         let settled = |kind| if kind == Type::Unknown { Type::Text } else { kind };
         let parameters = self.parameters.into_iter().flatten().map(settled).collect();
-        Ok(Plan { action, parameters, tables: self.tables, hoisted: self.hoisted })
+        Ok(Plan { action, parameters, tables: self.tables, init_plans: self.init_plans })
     }
 
     /// The table with this name, and its place in the plan.
@@ -121,9 +121,9 @@ impl Binder<'_> {
         Ok((table, self.tables.len() - 1))
     }
 
-    fn hoist(&mut self, hoisted: Hoisted, kind: Type) -> Expr {
-        self.hoisted.push(hoisted);
-        Expr::leaf(Op::Hoisted(self.hoisted.len() - 1), kind)
+    fn add_init_plan(&mut self, init_plan: InitPlan, kind: Type) -> Expr {
+        self.init_plans.push(init_plan);
+        Expr::leaf(ExprKind::InitPlan(self.init_plans.len() - 1), kind)
     }
 
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -145,14 +145,14 @@ impl Binder<'_> {
     }
 }
 
-fn has_effect(hoisted: &Hoisted) -> bool {
-    matches!(hoisted, Hoisted::Call(service, _) if service.returns() == Type::Void)
+fn has_effect(init_plan: &InitPlan) -> bool {
+    matches!(init_plan, InitPlan::Call(session_function, _) if session_function.returns() == Type::Void)
 }
 
 /// How many functions that return nothing are plain columns of a SELECT with no other clause.
-fn unconditional_effects(action: &Action) -> usize {
-    let Action::Query(Query {
-        source: Source::Values(rows),
+fn unconditional_effects(action: &PlanAction) -> usize {
+    let PlanAction::Query(Query {
+        source: QuerySource::Values(rows),
         filter: None,
         limit: None,
         outputs,
@@ -161,7 +161,8 @@ fn unconditional_effects(action: &Action) -> usize {
     else {
         return 0;
     };
-    let is_effect = |expr: &&Expr| expr.kind == Type::Void && matches!(expr.op, Op::Hoisted(_));
+    let is_effect =
+        |expr: &&Expr| expr.kind == Type::Void && matches!(expr.op, ExprKind::InitPlan(_));
     if let [row] = &rows[..] { outputs.iter().chain(row).filter(is_effect).count() } else { 0 }
 }
 

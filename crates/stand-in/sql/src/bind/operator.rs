@@ -5,9 +5,9 @@ use sqlparser::ast::{self, BinaryOperator, InTarget, UnaryOperator};
 use super::Binder;
 use super::scope::Scope;
 use crate::error::{self, Error, Result, SqlState};
-use crate::expr::{Comparison, Expr, Op};
-use crate::function::Arithmetic;
-use crate::plan::{Hoisted, Reduction};
+use crate::expr::{ComparisonOperator, Expr, ExprKind};
+use crate::function::ArithmeticOperator;
+use crate::plan::{InitPlan, SubqueryKind};
 use crate::value::{Type, Value};
 
 impl Binder<'_> {
@@ -25,22 +25,22 @@ impl Binder<'_> {
     pub(super) fn binary(&mut self, op: &BinaryOperator, left: Expr, right: Expr) -> Result<Expr> {
         use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
         if let Some(comparison) = comparison(op) {
-            return self.compare(Op::Compare(comparison), left, right);
+            return self.compare(ExprKind::Compare(comparison), left, right);
         }
         let arithmetic = match op {
-            Plus => Arithmetic::Add,
-            Minus => Arithmetic::Subtract,
-            Multiply => Arithmetic::Multiply,
-            Divide => Arithmetic::Divide,
-            Modulo => Arithmetic::Remainder,
+            Plus => ArithmeticOperator::Add,
+            Minus => ArithmeticOperator::Subtract,
+            Multiply => ArithmeticOperator::Multiply,
+            Divide => ArithmeticOperator::Divide,
+            Modulo => ArithmeticOperator::Remainder,
             StringConcat => return self.concatenate(left, right),
 
             _ => return self.apply(&op.to_string(), vec![left, right]),
         };
         match operand_type(left.kind, right.kind).filter(|kind| kind.is_number()) {
-            Some(kind) if !(kind.is_float() && arithmetic == Arithmetic::Remainder) => {
+            Some(kind) if !(kind.is_float() && arithmetic == ArithmeticOperator::Remainder) => {
                 let args = vec![self.align(left, kind)?, self.align(right, kind)?];
-                Ok(self.node(Op::Arithmetic(arithmetic), args, kind))
+                Ok(self.node(ExprKind::Arithmetic(arithmetic), args, kind))
             }
             _ => self.apply(&op.to_string(), vec![left, right]),
         }
@@ -50,8 +50,8 @@ impl Binder<'_> {
     pub(super) fn connective(&mut self, mut chain: &ast::Expr, scope: &Scope) -> Result<Expr> {
         let is_and = matches!(chain, ast::Expr::BinaryOp { op: BinaryOperator::And, .. });
         let (link, op, word) = match is_and {
-            true => (BinaryOperator::And, Op::And, "AND"),
-            false => (BinaryOperator::Or, Op::Or, "OR"),
+            true => (BinaryOperator::And, ExprKind::And, "AND"),
+            false => (BinaryOperator::Or, ExprKind::Or, "OR"),
         };
         let mut terms = Vec::new();
         while let ast::Expr::BinaryOp { left, op, right } = chain
@@ -67,10 +67,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn negate_if(&self, is_negated: bool, test: Expr) -> Expr {
-        if is_negated { self.node(Op::Not, vec![test], Type::Bool) } else { test }
+        if is_negated { self.node(ExprKind::Not, vec![test], Type::Bool) } else { test }
     }
 
-    pub(super) fn compare(&mut self, op: Op, left: Expr, right: Expr) -> Result<Expr> {
+    pub(super) fn compare(&mut self, op: ExprKind, left: Expr, right: Expr) -> Result<Expr> {
         let kind = comparable(left.kind, right.kind)?;
         let args = vec![self.align(left, kind)?, self.align(right, kind)?];
         Ok(self.node(op, args, Type::Bool))
@@ -83,14 +83,14 @@ impl Binder<'_> {
 
     pub(super) fn between(&mut self, value: Expr, low: Expr, high: Expr) -> Result<Expr> {
         let copy = self.copy(&value)?;
-        let above = self.compare(Op::Compare(Comparison::AtLeast), copy, low)?;
-        let below = self.compare(Op::Compare(Comparison::AtMost), value, high)?;
-        Ok(self.node(Op::And, vec![above, below], Type::Bool))
+        let above = self.compare(ExprKind::Compare(ComparisonOperator::AtLeast), copy, low)?;
+        let below = self.compare(ExprKind::Compare(ComparisonOperator::AtMost), value, high)?;
+        Ok(self.node(ExprKind::And, vec![above, below], Type::Bool))
     }
 
     pub(super) fn within(&mut self, value: Expr, among: &InTarget, scope: &Scope) -> Result<Expr> {
         let array = match among {
-            InTarget::Subquery(query) => self.subquery(query, Reduction::Array)?,
+            InTarget::Subquery(query) => self.subquery(query, SubqueryKind::Array)?,
             InTarget::List(items) => {
                 let items = self.exprs(items, scope)?;
                 let mut kinds = items.iter().map(|item| item.kind).filter(|k| *k != Type::Unknown);
@@ -102,7 +102,7 @@ impl Binder<'_> {
             }
             _ => return Err(error::unsupported("this form of IN")),
         };
-        self.any(Comparison::Equal, value, array)
+        self.any(ComparisonOperator::Equal, value, array)
     }
 
     /// `ANY`, or else `ALL`, which is true if no comparison is false.
@@ -116,14 +116,14 @@ impl Binder<'_> {
         let test = comparison(op).ok_or_else(|| error::unsupported(format!("{op} with ANY")))?;
         let value = self.expr(left, scope)?;
         let array = match right {
-            ast::Expr::Subquery(query) => self.subquery(query, Reduction::Array)?,
+            ast::Expr::Subquery(query) => self.subquery(query, SubqueryKind::Array)?,
             _ => self.expr(right, scope)?,
         };
         let any = self.any(if is_all { test.negated() } else { test }, value, array)?;
         Ok(self.negate_if(is_all, any))
     }
 
-    fn any(&mut self, comparison: Comparison, value: Expr, array: Expr) -> Result<Expr> {
+    fn any(&mut self, comparison: ComparisonOperator, value: Expr, array: Expr) -> Result<Expr> {
         let no_array = || {
             SqlState::WRONG_OBJECT_TYPE.because("op ANY/ALL (array) requires array on right side")
         };
@@ -131,22 +131,22 @@ impl Binder<'_> {
         let kind = comparable(value.kind, element.ok_or_else(no_array)?)?;
         let value = self.align(value, kind)?;
         let array = self.align(array, kind.array().ok_or_else(no_array)?)?;
-        if comparison != Comparison::Equal || !array.is_fixed() {
-            return Ok(self.node(Op::Any(comparison), vec![value, array], Type::Bool));
+        if comparison != ComparisonOperator::Equal || !array.is_fixed() {
+            return Ok(self.node(ExprKind::Any(comparison), vec![value, array], Type::Bool));
         }
         let kind = array.kind;
-        let sorted = match self.node(Op::Sorted, vec![array], kind) {
-            constant @ Expr { op: Op::Constant(_), .. } => constant,
-            sorted => self.hoist(Hoisted::Value(sorted), kind),
+        let sorted = match self.node(ExprKind::Sorted, vec![array], kind) {
+            constant @ Expr { op: ExprKind::Constant(_), .. } => constant,
+            sorted => self.add_init_plan(InitPlan::Value(sorted), kind),
         };
-        Ok(self.node(Op::Member, vec![value, sorted], Type::Bool))
+        Ok(self.node(ExprKind::Member, vec![value, sorted], Type::Bool))
     }
 
     /// `IS NULL`, or with a truth value, `IS TRUE` and `IS FALSE`.
     pub(super) fn is(&mut self, operand: Expr, truth: Option<bool>, is_not: bool) -> Result<Expr> {
         let operand = if truth.is_some() { self.boolean(operand, "IS")? } else { operand };
         let wanted = Expr::constant(Value::from(truth), operand.kind);
-        Ok(self.negate_if(is_not, self.node(Op::Same, vec![operand, wanted], Type::Bool)))
+        Ok(self.negate_if(is_not, self.node(ExprKind::Same, vec![operand, wanted], Type::Bool)))
     }
 
     /// Text joins with any single value, which it turns into text first.
@@ -161,14 +161,14 @@ impl Binder<'_> {
     }
 }
 
-fn comparison(op: &BinaryOperator) -> Option<Comparison> {
+fn comparison(op: &BinaryOperator) -> Option<ComparisonOperator> {
     Some(match op {
-        BinaryOperator::Eq => Comparison::Equal,
-        BinaryOperator::NotEq => Comparison::Unequal,
-        BinaryOperator::Lt => Comparison::Less,
-        BinaryOperator::LtEq => Comparison::AtMost,
-        BinaryOperator::Gt => Comparison::Greater,
-        BinaryOperator::GtEq => Comparison::AtLeast,
+        BinaryOperator::Eq => ComparisonOperator::Equal,
+        BinaryOperator::NotEq => ComparisonOperator::Unequal,
+        BinaryOperator::Lt => ComparisonOperator::Less,
+        BinaryOperator::LtEq => ComparisonOperator::AtMost,
+        BinaryOperator::Gt => ComparisonOperator::Greater,
+        BinaryOperator::GtEq => ComparisonOperator::AtLeast,
         _ => return None,
     })
 }

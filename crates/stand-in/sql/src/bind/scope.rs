@@ -3,7 +3,7 @@
 use snapdex_rows::{Column, Schema, SqlState};
 
 use crate::error::{Error, Result};
-use crate::expr::{Expr, Op};
+use crate::expr::{Expr, ExprKind};
 use crate::plan::Field;
 use crate::value::Type;
 
@@ -30,8 +30,8 @@ impl Scope {
         self
     }
 
-    pub fn field(&self, place: usize) -> Option<&Field> {
-        self.relations.iter().flat_map(|(_, fields)| fields).nth(place)
+    pub fn field(&self, ordinal: usize) -> Option<&Field> {
+        self.relations.iter().flat_map(|(_, fields)| fields).nth(ordinal)
     }
 
     /// The columns of one relation, or of all.
@@ -44,7 +44,9 @@ impl Scope {
         Ok(all
             .enumerate()
             .filter(move |(_, (name, _))| relation.is_none_or(|wanted| wanted == *name))
-            .map(|(place, (_, field))| (Expr::leaf(Op::Column(place), field.kind), field)))
+            .map(|(ordinal, (_, field))| {
+                (Expr::leaf(ExprKind::Column(ordinal), field.kind), field)
+            }))
     }
 
     pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr> {

@@ -11,10 +11,10 @@ use super::group::group;
 use super::operator::unordered;
 use super::scope::Scope;
 use crate::error::{self, Result, SqlState};
-use crate::expr::{Expr, Op};
-use crate::plan::{Contention, Field, Query, SortKey, Source};
+use crate::expr::{Expr, ExprKind};
+use crate::plan::{Field, LockWaitPolicy, Query, QuerySource, SortKey};
 use crate::syntax::{name, qualified_name};
-use crate::value::{Modifier, Type};
+use crate::value::{Type, TypeModifier};
 
 /// As in PostgreSQL.
 const MAX_COLUMNS: usize = 1664;
@@ -30,7 +30,7 @@ impl Binder<'_> {
             SetExpr::Query(inner) => {
                 let inner = self.inner_query(inner, hints)?;
                 let fields = inner.fields.clone();
-                (Source::Query(Box::new(inner)), fields)
+                (QuerySource::Query(Box::new(inner)), fields)
             }
             _ => return Err(error::unsupported("UNION, INTERSECT or EXCEPT")),
         };
@@ -114,11 +114,13 @@ impl Binder<'_> {
         scope: &Scope,
         hint: Type,
     ) -> Result<(Expr, Field)> {
-        let expr = self.expr(written, scope).and_then(|expr| self.settle(expr, hint))?;
+        let expr = self.expr(written, scope).and_then(|expr| self.resolve_unknown(expr, hint))?;
         let modifier = match expr.op {
-            Op::Column(place) => scope.field(place).map_or(Modifier::None, |field| field.modifier),
-            Op::Cast(modifier) => modifier,
-            _ => Modifier::None,
+            ExprKind::Column(ordinal) => {
+                scope.field(ordinal).map_or(TypeModifier::None, |field| field.modifier)
+            }
+            ExprKind::Cast(modifier) => modifier,
+            _ => TypeModifier::None,
         };
         let name = alias.unwrap_or_else(|| column_name(written));
         let field = Field { name, kind: expr.kind, modifier };
@@ -148,7 +150,7 @@ impl Binder<'_> {
         }
         bound.limit = self.row_count(limit, "LIMIT")?.or(bound.limit.take());
         bound.offset = self.row_count(offset, "OFFSET")?;
-        bound.locking = query.locks.iter().try_fold(None, |_, lock| contention(lock).map(Some))?;
+        bound.locking = query.locks.iter().try_fold(None, |_, lock| wait_policy(lock).map(Some))?;
         Ok(())
     }
 
@@ -163,8 +165,9 @@ impl Binder<'_> {
         let output = match named_output(&key.expr, bound, "ORDER BY")? {
             Some(output) => output,
             None => {
-                let expr =
-                    self.expr(&key.expr, scope).and_then(|it| self.settle(it, Type::Text))?;
+                let expr = self
+                    .expr(&key.expr, scope)
+                    .and_then(|it| self.resolve_unknown(it, Type::Text))?;
                 bound.outputs.iter().position(|output| *output == expr).unwrap_or_else(|| {
                     bound.outputs.push(expr);
                     bound.outputs.len() - 1
@@ -182,7 +185,7 @@ impl Binder<'_> {
         let is_input = matches!(key, ast::Expr::Identifier(_)) && self.expr(key, scope).is_ok();
         let key = match if is_input { None } else { named_output(key, bound, "GROUP BY")? } {
             Some(output) => self.copy(&bound.outputs[output])?,
-            None => self.expr(key, scope).and_then(|key| self.settle(key, Type::Text))?,
+            None => self.expr(key, scope).and_then(|key| self.resolve_unknown(key, Type::Text))?,
         };
         without_aggregate(key, "GROUP BY")
     }
@@ -208,12 +211,12 @@ fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
     }
 }
 
-fn contention(lock: &ast::LockClause) -> Result<Contention> {
+fn wait_policy(lock: &ast::LockClause) -> Result<LockWaitPolicy> {
     error::refuse([(lock.lock_type != ast::LockType::Update, "FOR SHARE")])?;
     Ok(match lock.nonblock {
-        None => Contention::Wait,
-        Some(ast::NonBlock::Nowait) => Contention::Fail,
-        Some(ast::NonBlock::SkipLocked) => Contention::Skip,
+        None => LockWaitPolicy::Wait,
+        Some(ast::NonBlock::Nowait) => LockWaitPolicy::Fail,
+        Some(ast::NonBlock::SkipLocked) => LockWaitPolicy::Skip,
     })
 }
 
@@ -236,7 +239,7 @@ fn check(query: &Query) -> Result<()> {
         return Err(unordered(expr.kind));
     }
     let merges_rows = query.is_distinct || query.grouping.is_some();
-    let reads_query = matches!(query.source, Source::Query(_));
+    let reads_query = matches!(query.source, QuerySource::Query(_));
     let is_unlockable = query.locking.is_some() && (merges_rows || reads_query);
     error::refuse([(is_unlockable, "FOR UPDATE with DISTINCT, grouping or a subquery")])
 }
@@ -245,8 +248,8 @@ fn check(query: &Query) -> Result<()> {
 fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<usize>> {
     match key {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
-            let place = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
-            place.filter(|place| *place < query.fields.len()).map(Some).ok_or_else(|| {
+            let ordinal = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
+            ordinal.filter(|ordinal| *ordinal < query.fields.len()).map(Some).ok_or_else(|| {
                 SqlState::INVALID_COLUMN_REFERENCE
                     .because(format!("{clause} position {digits} is not in select list"))
             })

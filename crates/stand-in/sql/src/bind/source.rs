@@ -8,24 +8,24 @@ use super::scope::{self, Scope};
 use super::{Binder, catalogue_name};
 use crate::error::{self, Result, SqlState};
 use crate::expr::Expr;
-use crate::plan::{Field, Source};
+use crate::plan::{Field, QuerySource};
 use crate::syntax::{name, qualified_name};
 use crate::value::Type;
 
 impl Binder<'_> {
-    pub(super) fn from(&mut self, from: &[ast::TableWithJoins]) -> Result<(Source, Scope)> {
+    pub(super) fn from(&mut self, from: &[ast::TableWithJoins]) -> Result<(QuerySource, Scope)> {
         let relation = match from {
-            [] => return Ok((Source::Values(vec![Vec::new()]), Scope::default())),
+            [] => return Ok((QuerySource::Values(vec![Vec::new()]), Scope::default())),
             [only] if only.joins.is_empty() => &only.relation,
             _ => return Err(error::unsupported("a join")),
         };
         match relation {
             TableFactor::Table { name, alias, args: None, sample: None, .. } => {
-                let (table, place) = self.table(&qualified_name(name))?;
+                let (table, ordinal) = self.table(&qualified_name(name))?;
                 let schema = table.schema();
                 let mut scope = aliased(&schema.name, scope::fields(schema), alias)?;
                 scope.key = Some(schema.key);
-                Ok((Source::Table(place), scope))
+                Ok((QuerySource::Table(ordinal), scope))
             }
             TableFactor::Table {
                 name, alias, args: Some(args), with_ordinality: false, ..
@@ -40,7 +40,7 @@ impl Binder<'_> {
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let query = self.inner_query(subquery, &[])?;
                 let scope = aliased("", query.fields.clone(), alias)?;
-                Ok((Source::Query(Box::new(query)), scope))
+                Ok((QuerySource::Query(Box::new(query)), scope))
             }
             _ => Err(error::unsupported("this kind of FROM")),
         }
@@ -51,21 +51,21 @@ impl Binder<'_> {
         function: &str,
         mut args: Vec<Expr>,
         alias: &Option<ast::TableAlias>,
-    ) -> Result<(Source, Scope)> {
+    ) -> Result<(QuerySource, Scope)> {
         let integer = args.iter().try_fold(Type::Int4, |kind, arg| kind.common(arg.kind));
         let element = args.first().and_then(|array| array.kind.element());
         let (source, kind) = match (function, args.len(), integer, element) {
             ("generate_series", 2 | 3, Some(kind @ (Type::Int4 | Type::Int8)), _) => {
                 args.resize(3, Expr::constant(1, kind));
                 let args = args.into_iter().map(|arg| self.convert(arg, kind));
-                (Source::Series(args.collect::<Result<_>>()?), kind)
+                (QuerySource::Series(args.collect::<Result<_>>()?), kind)
             }
-            ("unnest", 1, _, Some(kind)) => (Source::Unnest(args.remove(0)), kind),
+            ("unnest", 1, _, Some(kind)) => (QuerySource::Unnest(args.remove(0)), kind),
             ("generate_series" | "unnest", ..) => return Err(undefined(function, &args)),
             _ => {
                 let value = without_aggregate(self.scalar_call(function, args)?, "FROM")?;
                 let kind = value.kind;
-                (Source::Values(vec![vec![value]]), kind)
+                (QuerySource::Values(vec![vec![value]]), kind)
             }
         };
         let function = function.rsplit('.').next().unwrap_or(function);
@@ -74,18 +74,18 @@ impl Binder<'_> {
     }
 
     /// A VALUES list whose columns take their types from their own values.
-    pub(super) fn values(&mut self, values: &ast::Values) -> Result<(Source, Vec<Field>)> {
+    pub(super) fn values(&mut self, values: &ast::Values) -> Result<(QuerySource, Vec<Field>)> {
         let mut rows = vec![Vec::new(); values.rows.len()];
         let mut fields = Vec::new();
-        for place in 0..width(values)? {
-            let column = values.rows.iter().map(|row| &row.content[place]);
+        for ordinal in 0..width(values)? {
+            let column = values.rows.iter().map(|row| &row.content[ordinal]);
             let column = column.map(|value| self.scalar(value, &Scope::default(), "VALUES"));
             let column = column.collect::<Result<_>>()?;
             let (column, kind) = self.unify(column, "VALUES")?;
             rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
-            fields.push(Field::new(format!("column{}", place + 1), kind));
+            fields.push(Field::new(format!("column{}", ordinal + 1), kind));
         }
-        Ok((Source::Values(rows), fields))
+        Ok((QuerySource::Values(rows), fields))
     }
 }
 

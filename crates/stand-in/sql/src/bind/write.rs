@@ -8,8 +8,8 @@ use super::expr::without_aggregate;
 use super::scope::{self, Scope, no_column};
 use super::source::width;
 use crate::error::{self, Result, SqlState};
-use crate::expr::{Expr, Op};
-use crate::plan::{Change, Conflict, CopyIn, Field, Query, Source, Update, Write};
+use crate::expr::{Expr, ExprKind};
+use crate::plan::{ConflictAction, CopyIn, Field, Query, QuerySource, Update, Write, WriteKind};
 use crate::syntax::{self, name, qualified_name};
 use crate::value::Value;
 
@@ -19,14 +19,14 @@ impl Binder<'_> {
         let (ast::TableObject::TableName(table), false) = (&insert.table, is_foreign) else {
             return Err(error::unsupported("this form of INSERT"));
         };
-        let (table, place) = self.table(&qualified_name(table))?;
+        let (table, ordinal) = self.table(&qualified_name(table))?;
         let schema = table.schema();
         let names: Vec<_> =
             insert.columns.iter().map(|name| qualified_name(name).join(".")).collect();
         let targets = targets(schema, &names)?;
         let query = match &insert.source {
             Some(query) => self.new_rows(query, schema, &targets)?,
-            None => Query::all_of(Source::Values(vec![Vec::new()]), Vec::new()),
+            None => Query::all_of(QuerySource::Values(vec![Vec::new()]), Vec::new()),
         };
         check_width(query.fields.len(), targets.len())?;
         if query.fields.len() < names.len() {
@@ -35,8 +35,8 @@ impl Binder<'_> {
         let row = self.whole_row(schema, &targets, &query.fields)?;
         let alias = insert.table_alias.as_ref().map(|alias| name(&alias.alias));
         let conflict = self.conflict(insert.on.as_ref(), schema, alias.clone())?;
-        let change = Change::Insert { query: Box::new(query), row, conflict };
-        self.write(place, change, &insert.returning, &Scope::of_table(schema, alias))
+        let change = WriteKind::Insert { query: Box::new(query), row, conflict };
+        self.write(ordinal, change, &insert.returning, &Scope::of_table(schema, alias))
     }
 
     pub(super) fn update(&mut self, update: &ast::Update) -> Result<Write> {
@@ -45,10 +45,10 @@ impl Binder<'_> {
             (update.limit.is_some() || !update.order_by.is_empty(), "UPDATE with LIMIT"),
             (update.or.is_some() || update.output.is_some(), "this form of UPDATE"),
         ])?;
-        let (table, place, scope) = self.target(std::slice::from_ref(&update.table))?;
+        let (table, ordinal, scope) = self.target(std::slice::from_ref(&update.table))?;
         let filter = update.selection.as_ref();
         let change = self.assignments(&update.assignments, filter, table.schema(), &scope)?;
-        self.write(place, Change::Update(change), &update.returning, &scope)
+        self.write(ordinal, WriteKind::Update(change), &update.returning, &scope)
     }
 
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<Write> {
@@ -59,25 +59,25 @@ impl Binder<'_> {
         ])?;
         let (ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from)) =
             &delete.from;
-        let (_, place, scope) = self.target(from)?;
+        let (_, ordinal, scope) = self.target(from)?;
         let filter = self.filter(delete.selection.as_ref(), &scope)?;
-        self.write(place, Change::Delete(filter), &delete.returning, &scope)
+        self.write(ordinal, WriteKind::Delete(filter), &delete.returning, &scope)
     }
 
     pub(super) fn copy_in(&mut self, copy: &syntax::CopyIn) -> Result<CopyIn> {
-        let (table, place) = self.table(&copy.table)?;
+        let (table, ordinal) = self.table(&copy.table)?;
         let targets = targets(table.schema(), &copy.columns)?;
         let fields = target_fields(table.schema(), &targets);
         let row = self.whole_row(table.schema(), &targets, &fields)?;
-        Ok(CopyIn { table: place, format: copy.format.clone(), fields, row })
+        Ok(CopyIn { table: ordinal, format: copy.format.clone(), fields, row })
     }
 
     fn target(&mut self, from: &[ast::TableWithJoins]) -> Result<(Table, usize, Scope)> {
-        if let (Source::Table(place), scope) = self.from(from)?
-            && let Some(table) = self.transaction.table(&self.tables[place].0)
-            && table.id() == self.tables[place].1
+        if let (QuerySource::Table(ordinal), scope) = self.from(from)?
+            && let Some(table) = self.transaction.table(&self.tables[ordinal].0)
+            && table.id() == self.tables[ordinal].1
         {
-            return Ok((table, place, scope));
+            return Ok((table, ordinal, scope));
         }
         Err(SqlState::UNDEFINED_TABLE.because("there is no such table to change"))
     }
@@ -85,7 +85,7 @@ impl Binder<'_> {
     fn write(
         &mut self,
         table: usize,
-        change: Change,
+        change: WriteKind,
         returning: &Option<Vec<ast::SelectItem>>,
         scope: &Scope,
     ) -> Result<Write> {
@@ -116,7 +116,7 @@ impl Binder<'_> {
                 .map(|(value, at)| self.new_value(value, &schema.columns[*at], &Scope::default()));
             rows.push(row.collect::<Result<_>>()?);
         }
-        Ok(Query::all_of(Source::Values(rows), fields))
+        Ok(Query::all_of(QuerySource::Values(rows), fields))
     }
 
     /// An expression for each column: the `given` value that is aimed at it, or else its default.
@@ -127,10 +127,11 @@ impl Binder<'_> {
         given: &[Field],
     ) -> Result<Vec<Expr>> {
         let value =
-            |(place, column)| match targets[..given.len()].iter().position(|at| *at == place) {
-                Some(at) => {
-                    self.assign(Expr::leaf(Op::Column(at), given[at].kind), &scope::field(column))
-                }
+            |(ordinal, column)| match targets[..given.len()].iter().position(|at| *at == ordinal) {
+                Some(at) => self.assign(
+                    Expr::leaf(ExprKind::Column(at), given[at].kind),
+                    &scope::field(column),
+                ),
                 None => self.default(column),
             };
         schema.columns.iter().enumerate().map(value).collect()
@@ -182,13 +183,14 @@ impl Binder<'_> {
             };
             for (column, value) in columns.iter().zip(values) {
                 let name = qualified_name(column).join(".");
-                let place = schema.find(&name).ok_or_else(|| no_column(&name))?;
-                if assignments.iter().any(|(earlier, _)| *earlier == place) {
+                let ordinal = schema.find(&name).ok_or_else(|| no_column(&name))?;
+                if assignments.iter().any(|(earlier, _)| *earlier == ordinal) {
                     return Err(error::syntax(format!(
                         "multiple assignments to column \"{name}\""
                     )));
                 }
-                assignments.push((place, self.new_value(value, &schema.columns[place], scope)?));
+                assignments
+                    .push((ordinal, self.new_value(value, &schema.columns[ordinal], scope)?));
             }
         }
         Ok(Update { assignments, filter })
@@ -199,39 +201,41 @@ impl Binder<'_> {
         on: Option<&OnInsert>,
         schema: &Schema,
         alias: Option<String>,
-    ) -> Result<Conflict> {
+    ) -> Result<ConflictAction> {
         let on = match on {
-            None => return Ok(Conflict::Fail),
+            None => return Ok(ConflictAction::Fail),
             Some(OnInsert::OnConflict(on)) => on,
             Some(_) => return Err(error::syntax("write ON CONFLICT")),
         };
         on.conflict_target.iter().try_for_each(|target| check_conflict_target(target, schema))?;
-        let OnConflictAction::DoUpdate(update) = &on.action else { return Ok(Conflict::Skip) };
+        let OnConflictAction::DoUpdate(update) = &on.action else {
+            return Ok(ConflictAction::Skip);
+        };
         if on.conflict_target.is_none() {
             return Err(error::syntax("ON CONFLICT DO UPDATE must name the primary key's column"));
         }
         let scope = Scope::of_table(schema, alias).followed_by("excluded", scope::fields(schema));
         self.assignments(&update.assignments, update.selection.as_ref(), schema, &scope)
-            .map(Conflict::Update)
+            .map(ConflictAction::Update)
     }
 }
 
 /// The places of the named columns, or of all if none is named.
 fn targets(schema: &Schema, names: &[String]) -> Result<Vec<usize>> {
-    let mut places = Vec::new();
+    let mut ordinals = Vec::new();
     for name in names {
-        let place = schema.find(name).ok_or_else(|| no_column(name))?;
-        if places.contains(&place) {
+        let ordinal = schema.find(name).ok_or_else(|| no_column(name))?;
+        if ordinals.contains(&ordinal) {
             return Err(SqlState::DUPLICATE_COLUMN
                 .because(format!("column \"{name}\" specified more than once")));
         }
-        places.push(place);
+        ordinals.push(ordinal);
     }
-    Ok(if names.is_empty() { (0..schema.columns.len()).collect() } else { places })
+    Ok(if names.is_empty() { (0..schema.columns.len()).collect() } else { ordinals })
 }
 
 fn target_fields(schema: &Schema, targets: &[usize]) -> Vec<Field> {
-    targets.iter().map(|place| scope::field(&schema.columns[*place])).collect()
+    targets.iter().map(|ordinal| scope::field(&schema.columns[*ordinal])).collect()
 }
 
 fn check_width(values: usize, targets: usize) -> Result<()> {

@@ -5,22 +5,24 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use snapdex_rows::BigDecimal;
 
-use crate::accounting::{Held, Memory};
 use crate::error::Result;
-use crate::expr::{Env, Fold, extreme};
-use crate::function::Arithmetic;
-use crate::plan::{Aggregation, Grouping};
+use crate::expr::{AggregateFunction, EvalContext, extreme};
+use crate::function::ArithmeticOperator;
+use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::plan::{AggregateCall, Grouping};
 use crate::value::{Type, Value};
 
-pub(super) struct Groups {
+pub(super) struct HashAggregator {
     groups: IndexMap<Vec<Value>, Vec<Accumulator>, RandomState>,
     /// The present row's key, kept to spare an allocation.
     key: Vec<Value>,
-    memory: Memory,
+    memory: MemoryCharge,
 }
 
 /// The groups, once all their rows are in.
-pub(super) struct Totals(Held<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>);
+pub(super) struct FinishedGroups(
+    ChargedIterator<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>,
+);
 
 #[derive(Clone, Default)]
 struct Accumulator {
@@ -29,28 +31,28 @@ struct Accumulator {
     integers: i128,
     /// Any other sum, or the extreme so far.
     value: Value,
-    seen: Option<Box<Seen>>,
+    seen: Option<Box<DistinctValues>>,
 }
 
 #[derive(Clone, Default)]
-struct Seen(HashSet<Value>);
+struct DistinctValues(HashSet<Value>);
 
-impl Groups {
-    pub fn new(grouping: &Grouping) -> Groups {
+impl HashAggregator {
+    pub fn new(grouping: &Grouping) -> HashAggregator {
         let mut groups = IndexMap::default();
         if grouping.keys.is_empty() {
             groups.insert(Vec::new(), vec![Accumulator::default(); grouping.aggregates.len()]);
         }
-        Groups { groups, key: Vec::new(), memory: Memory::default() }
+        HashAggregator { groups, key: Vec::new(), memory: MemoryCharge::default() }
     }
 
-    pub fn add(&mut self, grouping: &Grouping, row: &[Value], env: &Env) -> Result<()> {
+    pub fn add(&mut self, grouping: &Grouping, row: &[Value], env: &EvalContext) -> Result<()> {
         self.key.clear();
         for key in &grouping.keys {
             self.key.push(key.eval(row, env)?);
         }
-        let place = match self.groups.get_index_of(&self.key) {
-            Some(place) => place,
+        let ordinal = match self.groups.get_index_of(&self.key) {
+            Some(ordinal) => ordinal,
             None => {
                 let fresh = vec![Accumulator::default(); grouping.aggregates.len()];
                 self.memory.hold(&self.key)?;
@@ -58,7 +60,8 @@ impl Groups {
                 self.groups.insert_full(self.key.clone(), fresh).0
             }
         };
-        for (accumulator, aggregation) in self.groups[place].iter_mut().zip(&grouping.aggregates) {
+        for (accumulator, aggregation) in self.groups[ordinal].iter_mut().zip(&grouping.aggregates)
+        {
             if aggregation.filter.holds(row, env)? {
                 let value = aggregation.argument.eval(row, env)?;
                 accumulator.add(aggregation, value, &mut self.memory)?;
@@ -67,12 +70,12 @@ impl Groups {
         Ok(())
     }
 
-    pub fn finish(self) -> Totals {
-        Totals(self.memory.keep_with(self.groups))
+    pub fn finish(self) -> FinishedGroups {
+        FinishedGroups(self.memory.keep_with(self.groups))
     }
 }
 
-impl Totals {
+impl FinishedGroups {
     /// The next group's keys and aggregates.
     pub fn next(&mut self, grouping: &Grouping) -> Result<Option<Vec<Value>>> {
         let Some((mut row, accumulators)) = self.0.next() else { return Ok(None) };
@@ -84,7 +87,12 @@ impl Totals {
 }
 
 impl Accumulator {
-    fn add(&mut self, aggregation: &Aggregation, value: Value, memory: &mut Memory) -> Result<()> {
+    fn add(
+        &mut self,
+        aggregation: &AggregateCall,
+        value: Value,
+        memory: &mut MemoryCharge,
+    ) -> Result<()> {
         if value.is_null() {
             return Ok(());
         }
@@ -96,33 +104,33 @@ impl Accumulator {
         }
         self.count += 1;
         self.value = match (aggregation.aggregate.fold, std::mem::take(&mut self.value), value) {
-            (Fold::Count, ..) => Value::Null,
-            (Fold::Extreme(side), best, value) => extreme(side, best, value),
+            (AggregateFunction::Count, ..) => Value::Null,
+            (AggregateFunction::Extreme(side), best, value) => extreme(side, best, value),
             (_, _, Value::Int(value)) => {
                 self.integers += i128::from(value);
                 Value::Null
             }
             (_, Value::Null, first) => first,
-            (_, sum, value) => Arithmetic::Add.apply(&sum, &value, aggregation.kind)?,
+            (_, sum, value) => ArithmeticOperator::Add.apply(&sum, &value, aggregation.kind)?,
         };
         Ok(())
     }
 
-    fn finish(self, aggregation: &Aggregation) -> Result<Value> {
-        let Aggregation { aggregate, argument, kind, .. } = aggregation;
+    fn finish(self, aggregation: &AggregateCall) -> Result<Value> {
+        let AggregateCall { aggregate, argument, kind, .. } = aggregation;
         let sum = match (aggregate.fold, kind) {
-            (Fold::Count, _) => return Ok(self.count.into()),
-            (Fold::Extreme(_), _) => return Ok(self.value),
+            (AggregateFunction::Count, _) => return Ok(self.count.into()),
+            (AggregateFunction::Extreme(_), _) => return Ok(self.value),
             _ if self.count == 0 => return Ok(Value::Null),
             (_, Type::Int8) => Value::integer(self.integers.try_into().ok(), *kind)?,
             _ if argument.kind.is_integer() => BigDecimal::from(self.integers).into(),
             _ => self.value,
         };
         let count = match (aggregate.fold, kind) {
-            (Fold::Mean, Type::Numeric) => BigDecimal::from(self.count).into(),
-            (Fold::Mean, _) => Value::Float(self.count as f64),
+            (AggregateFunction::Mean, Type::Numeric) => BigDecimal::from(self.count).into(),
+            (AggregateFunction::Mean, _) => Value::Float(self.count as f64),
             _ => return Ok(sum),
         };
-        Arithmetic::Divide.apply(&sum, &count, *kind)
+        ArithmeticOperator::Divide.apply(&sum, &count, *kind)
     }
 }

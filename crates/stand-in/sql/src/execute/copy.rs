@@ -10,12 +10,12 @@ use bytes::BytesMut;
 use snapdex_rows::{Row, Table};
 use tokio::task::JoinHandle;
 
-use super::Execution;
-use super::lines::{Lines, bad_format, take_field};
-use super::write::{Tally, new_row};
+use super::StatementExecutor;
+use super::copy_lines::{LineSplitter, bad_format, take_field};
+use super::write::{WriteProgress, new_row};
 use crate::error::{Result, SqlState};
-use crate::expr::Env;
-use crate::plan::{Conflict, CopyIn};
+use crate::expr::EvalContext;
+use crate::plan::{ConflictAction, CopyIn};
 use crate::value::{Value, utf8};
 
 const END_MARKER: &[u8] = b"\\.";
@@ -24,35 +24,43 @@ const BATCH_BYTES: usize = 1 << 20;
 const BATCHES_AHEAD: usize = 3;
 
 /// A COPY in progress.
-pub(crate) struct Loader {
-    reader: Arc<Reader>,
-    lines: Lines,
+pub(crate) struct CopyLoader {
+    reader: Arc<CopyRowParser>,
+    lines: LineSplitter,
     line_number: u64,
     has_met_end_marker: bool,
-    batch: Batch,
+    batch: LineBatch,
     ahead: VecDeque<JoinHandle<Vec<Result<Row>>>>,
-    tally: Tally,
+    progress: WriteProgress,
 }
 
 /// Makes rows of lines.
-struct Reader {
+struct CopyRowParser {
     plan: CopyIn,
     table: Table,
-    env: Env,
+    env: EvalContext,
 }
 
 /// Lines, with their numbers.
 #[derive(Default)]
-struct Batch {
+struct LineBatch {
     lines: Vec<(u64, BytesMut)>,
     size_bytes: usize,
 }
 
-impl Loader {
-    pub(super) fn new(plan: CopyIn, table: Table, env: Env) -> Loader {
-        let (lines, batch, ahead, tally) = Default::default();
-        let reader = Arc::new(Reader { plan, table, env });
-        Loader { reader, lines, line_number: 0, has_met_end_marker: false, batch, ahead, tally }
+impl CopyLoader {
+    pub(super) fn new(plan: CopyIn, table: Table, env: EvalContext) -> CopyLoader {
+        let (lines, batch, ahead, progress) = Default::default();
+        let reader = Arc::new(CopyRowParser { plan, table, env });
+        CopyLoader {
+            reader,
+            lines,
+            line_number: 0,
+            has_met_end_marker: false,
+            batch,
+            ahead,
+            progress,
+        }
     }
 
     pub fn width(&self) -> usize {
@@ -64,21 +72,25 @@ impl Loader {
         self.lines.size_bytes()
     }
 
-    pub async fn load(&mut self, execution: &mut Execution<'_>, bytes: &[u8]) -> Result<()> {
+    pub async fn load(&mut self, executor: &mut StatementExecutor<'_>, bytes: &[u8]) -> Result<()> {
         if !self.has_met_end_marker {
             self.lines.push(bytes)?;
         }
-        self.take_lines(execution, false).await
+        self.take_lines(executor, false).await
     }
 
     /// Returns the number of rows.
-    pub async fn finish(&mut self, execution: &mut Execution<'_>) -> Result<u64> {
-        self.take_lines(execution, true).await?;
-        self.hand_over(execution, 0).await?;
-        execution.end(true).await.map(|()| self.tally.count)
+    pub async fn finish(&mut self, executor: &mut StatementExecutor<'_>) -> Result<u64> {
+        self.take_lines(executor, true).await?;
+        self.parse_and_insert(executor, 0).await?;
+        executor.end(true).await.map(|()| self.progress.count)
     }
 
-    async fn take_lines(&mut self, execution: &mut Execution<'_>, is_at_end: bool) -> Result<()> {
+    async fn take_lines(
+        &mut self,
+        executor: &mut StatementExecutor<'_>,
+        is_at_end: bool,
+    ) -> Result<()> {
         while !self.has_met_end_marker
             && let Some(line) = self.lines.next(&self.reader.plan.format, is_at_end)
         {
@@ -90,25 +102,29 @@ impl Loader {
                 self.batch.lines.push((self.line_number, line));
             }
             if self.batch.lines.len() == BATCH_LINES || self.batch.size_bytes >= BATCH_BYTES {
-                self.hand_over(execution, BATCHES_AHEAD).await?;
+                self.parse_and_insert(executor, BATCHES_AHEAD).await?;
             }
         }
         Ok(())
     }
 
     /// Starts on the present batch, and inserts earlier ones until only `ahead` are left.
-    async fn hand_over(&mut self, execution: &mut Execution<'_>, ahead: usize) -> Result<()> {
+    async fn parse_and_insert(
+        &mut self,
+        executor: &mut StatementExecutor<'_>,
+        ahead: usize,
+    ) -> Result<()> {
         let reader = self.reader.clone();
         let batch = std::mem::take(&mut self.batch);
         self.ahead.push_back(tokio::task::spawn_blocking(move || reader.rows(&batch)));
         while self.ahead.len() > ahead
             && let Some(rows) = self.ahead.pop_front()
         {
-            let Reader { table, env, .. } = &*self.reader;
+            let CopyRowParser { table, env, .. } = &*self.reader;
             let failed = |_| SqlState::INTERNAL_ERROR.because("COPY's reader did not finish");
             for row in rows.await.map_err(failed)? {
-                if let Some(row) = execution.insert(table, row?, &Conflict::Fail, env).await? {
-                    execution.count(&mut self.tally, &row, &[], env).await?;
+                if let Some(row) = executor.insert(table, row?, &ConflictAction::Fail, env).await? {
+                    executor.count(&mut self.progress, &row, &[], env).await?;
                 }
             }
         }
@@ -116,11 +132,11 @@ impl Loader {
     }
 }
 
-impl Reader {
-    fn rows(&self, batch: &Batch) -> Vec<Result<Row>> {
+impl CopyRowParser {
+    fn rows(&self, batch: &LineBatch) -> Vec<Result<Row>> {
         let row = |(number, line): &(u64, BytesMut)| {
-            let place = || format!("It is in line {number} of the input.");
-            self.row(line).map_err(|error| error.with_detail(place()))
+            let ordinal = || format!("It is in line {number} of the input.");
+            self.row(line).map_err(|error| error.with_detail(ordinal()))
         };
         batch.lines.iter().map(row).collect()
     }

@@ -16,31 +16,31 @@ use foldhash::HashSet;
 use futures::future::BoxFuture;
 use snapdex_rows::{Table, Transaction};
 
-use super::access::{Access, KeyOrder};
-use super::aggregate::{Groups, Totals};
-use super::pace::Pace;
-use super::scan::{Columns, Scan};
+use super::access_path::{AccessPath, KeyOrder};
+use super::aggregate::{FinishedGroups, HashAggregator};
+use super::scan::{ColumnSet, TableScan};
 use super::sort::{SortedRows, Sorter};
-use crate::accounting::{Held, Memory};
+use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
-use crate::expr::{Env, Expr, Op, eval_all};
-use crate::plan::{Query, Source};
+use crate::expr::{EvalContext, Expr, ExprKind, eval_all};
+use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::plan::{Query, QuerySource};
 use crate::value::Value;
 
-type Next = Result<Option<Vec<Value>>>;
+type NextRow = Result<Option<Vec<Value>>>;
 
 pub(crate) struct Cursor {
-    input: Input,
-    totals: Option<Totals>,
-    distinct: (HashSet<Vec<Value>>, Memory),
+    input: CursorInput,
+    finished_groups: Option<FinishedGroups>,
+    distinct: (HashSet<Vec<Value>>, MemoryCharge),
     needs_sort: bool,
     sorted: Option<SortedRows<()>>,
-    window: Window,
-    pace: Pace,
+    limit_offset: LimitOffset,
+    yield_check: YieldCheck,
 }
 
-enum Input {
-    Table(Box<Scan>),
+enum CursorInput {
+    Table(Box<TableScan>),
     /// The place of the next row.
     Values(usize),
     Series {
@@ -48,18 +48,18 @@ enum Input {
         last: i64,
         step: i64,
     },
-    Items(Held<IntoIter<Value>>),
+    Items(ChargedIterator<IntoIter<Value>>),
     Query(Box<Cursor>),
 }
 
 /// What is left of OFFSET and LIMIT.
-pub(super) struct Window {
+pub(super) struct LimitOffset {
     to_skip: u64,
-    to_give: u64,
+    to_return: u64,
 }
 
-impl Window {
-    pub fn of(query: &Query, env: &Env) -> Result<Window> {
+impl LimitOffset {
+    pub fn of(query: &Query, env: &EvalContext) -> Result<LimitOffset> {
         let count = |count: &Option<Expr>, state: SqlState, clause: &str| {
             let Some(Value::Int(count)) = count.as_ref().map(|it| it.eval(&[], env)).transpose()?
             else {
@@ -70,18 +70,18 @@ impl Window {
         };
         let offset = count(&query.offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET, "OFFSET")?;
         let limit = count(&query.limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT, "LIMIT")?;
-        Ok(Window { to_skip: offset.unwrap_or(0), to_give: limit.unwrap_or(u64::MAX) })
+        Ok(LimitOffset { to_skip: offset.unwrap_or(0), to_return: limit.unwrap_or(u64::MAX) })
     }
 
     pub fn is_open(&self) -> bool {
-        self.to_give > 0
+        self.to_return > 0
     }
 
     /// Counts a row, and says whether it is one to give.
     pub fn admits(&mut self) -> bool {
-        let is_given = self.to_skip == 0;
-        *(if is_given { &mut self.to_give } else { &mut self.to_skip }) -= 1;
-        is_given
+        let is_returned = self.to_skip == 0;
+        *(if is_returned { &mut self.to_return } else { &mut self.to_skip }) -= 1;
+        is_returned
     }
 }
 
@@ -90,9 +90,9 @@ pub(super) fn scan(
     query: &Query,
     table: &Table,
     transaction: &Transaction,
-    env: &Env,
-) -> Result<(Scan, bool)> {
-    let key = Op::Column(table.schema().key);
+    env: &EvalContext,
+) -> Result<(TableScan, bool)> {
+    let key = ExprKind::Column(table.schema().key);
     let order = match (&query.order[..], &query.grouping) {
         ([only], None) if query.outputs[only.output].op == key => {
             Some(KeyOrder { is_descending: only.is_descending, is_limited: query.limit.is_some() })
@@ -102,13 +102,16 @@ pub(super) fn scan(
     let used = match &query.grouping {
         Some(grouping) => {
             let aggregated = grouping.aggregates.iter().flat_map(|it| [&it.argument, &it.filter]);
-            Columns::of(grouping.keys.iter().chain(aggregated))
+            ColumnSet::of(grouping.keys.iter().chain(aggregated))
         }
-        None => Columns::of(&query.outputs),
+        None => ColumnSet::of(&query.outputs),
     };
-    let access = Access::choose(table, query.filter.as_ref(), order, env)?;
+    let access = AccessPath::choose(table, query.filter.as_ref(), order, env)?;
     let is_sorted = query.order.is_empty() || (order.is_some() && access.is_in_key_order());
-    Ok((Scan::new(table, transaction.view(table), access, query.filter.as_ref(), used), !is_sorted))
+    Ok((
+        TableScan::new(table, transaction.view(table), access, query.filter.as_ref(), used),
+        !is_sorted,
+    ))
 }
 
 impl Cursor {
@@ -116,41 +119,43 @@ impl Cursor {
         query: &Query,
         tables: &[Table],
         transaction: &Transaction,
-        env: &Env,
+        env: &EvalContext,
     ) -> Result<Cursor> {
         let mut needs_sort = !query.order.is_empty();
         let input = match &query.source {
-            Source::Table(place) => {
+            QuerySource::Table(ordinal) => {
                 let rows;
-                (rows, needs_sort) = scan(query, &tables[*place], transaction, env)?;
-                Input::Table(Box::new(rows))
+                (rows, needs_sort) = scan(query, &tables[*ordinal], transaction, env)?;
+                CursorInput::Table(Box::new(rows))
             }
-            Source::Values(_) => Input::Values(0),
-            Source::Series(args) => series(&eval_all(args, &[], env)?)?,
-            Source::Unnest(array) => {
+            QuerySource::Values(_) => CursorInput::Values(0),
+            QuerySource::Series(args) => series(&eval_all(args, &[], env)?)?,
+            QuerySource::Unnest(array) => {
                 let array = array.eval(&[], env)?;
-                Input::Items(Memory::of(array.size_bytes())?.keep_with(Vec::from(array.items())))
+                CursorInput::Items(
+                    MemoryCharge::of(array.size_bytes())?.keep_with(Vec::from(array.items())),
+                )
             }
-            Source::Query(inner) => {
-                Input::Query(Box::new(Cursor::open(inner, tables, transaction, env)?))
+            QuerySource::Query(inner) => {
+                CursorInput::Query(Box::new(Cursor::open(inner, tables, transaction, env)?))
             }
         };
         Ok(Cursor {
             input,
-            totals: None,
+            finished_groups: None,
             distinct: Default::default(),
             needs_sort,
             sorted: None,
-            window: Window::of(query, env)?,
-            pace: Pace::default(),
+            limit_offset: LimitOffset::of(query, env)?,
+            yield_check: YieldCheck::default(),
         })
     }
 
-    pub(super) async fn next(&mut self, query: &Query, env: &Env) -> Next {
-        while self.window.is_open()
+    pub(super) async fn next(&mut self, query: &Query, env: &EvalContext) -> NextRow {
+        while self.limit_offset.is_open()
             && let Some(mut row) = self.sorted(query, env).await?
         {
-            if self.window.admits() {
+            if self.limit_offset.admits() {
                 row.truncate(query.fields.len());
                 return Ok(Some(row));
             }
@@ -158,9 +163,9 @@ impl Cursor {
         Ok(None)
     }
 
-    async fn sorted(&mut self, query: &Query, env: &Env) -> Next {
+    async fn sorted(&mut self, query: &Query, env: &EvalContext) -> NextRow {
         if std::mem::take(&mut self.needs_sort) {
-            let wanted = self.window.to_skip.saturating_add(self.window.to_give);
+            let wanted = self.limit_offset.to_skip.saturating_add(self.limit_offset.to_return);
             let mut sorter = Sorter::new(&query.order, wanted);
             while let Some(row) = self.projected(query, env).await? {
                 sorter.push(row, ()).await?;
@@ -168,11 +173,11 @@ impl Cursor {
             self.sorted = Some(sorter.finish().await?);
         }
         let Some(sorted) = &mut self.sorted else { return self.projected(query, env).await };
-        self.pace.step().await;
+        self.yield_check.step().await;
         Ok(sorted.next().map(|(row, ())| row))
     }
 
-    async fn projected(&mut self, query: &Query, env: &Env) -> Next {
+    async fn projected(&mut self, query: &Query, env: &EvalContext) -> NextRow {
         while let Some(row) = self.grouped(query, env).await? {
             let row = eval_all(&query.outputs, &row, env)?;
             let (seen, memory) = &mut self.distinct;
@@ -187,17 +192,19 @@ impl Cursor {
         Ok(None)
     }
 
-    async fn grouped(&mut self, query: &Query, env: &Env) -> Next {
+    async fn grouped(&mut self, query: &Query, env: &EvalContext) -> NextRow {
         let Some(grouping) = &query.grouping else { return self.filtered(query, env).await };
-        if self.totals.is_none() {
-            let mut groups = Groups::new(grouping);
+        if self.finished_groups.is_none() {
+            let mut groups = HashAggregator::new(grouping);
             while let Some(row) = self.filtered(query, env).await? {
                 groups.add(grouping, &row, env)?;
             }
-            self.totals = Some(groups.finish());
+            self.finished_groups = Some(groups.finish());
         }
-        while let Some(row) = self.totals.as_mut().map_or(Ok(None), |all| all.next(grouping))? {
-            self.pace.step().await;
+        while let Some(row) =
+            self.finished_groups.as_mut().map_or(Ok(None), |all| all.next(grouping))?
+        {
+            self.yield_check.step().await;
             if grouping.having.as_ref().map_or(Ok(true), |having| having.holds(&row, env))? {
                 return Ok(Some(row));
             }
@@ -205,12 +212,12 @@ impl Cursor {
         Ok(None)
     }
 
-    async fn filtered(&mut self, query: &Query, env: &Env) -> Next {
-        if let Input::Table(scan) = &mut self.input {
+    async fn filtered(&mut self, query: &Query, env: &EvalContext) -> NextRow {
+        if let CursorInput::Table(scan) = &mut self.input {
             return Ok(scan.next(query.filter.as_ref(), env).await?.map(|(_, row)| row));
         }
-        while let Some(row) = self.made_up(&query.source, env).await? {
-            self.pace.step().await;
+        while let Some(row) = self.next_from_source(&query.source, env).await? {
+            self.yield_check.step().await;
             if query.filter.as_ref().map_or(Ok(true), |filter| filter.holds(&row, env))? {
                 return Ok(Some(row));
             }
@@ -219,34 +226,40 @@ impl Cursor {
     }
 
     /// The next row of any source but a table.
-    async fn made_up(&mut self, source: &Source, env: &Env) -> Next {
+    async fn next_from_source(&mut self, source: &QuerySource, env: &EvalContext) -> NextRow {
         match (&mut self.input, source) {
-            (Input::Values(next), Source::Values(rows)) => {
+            (CursorInput::Values(next), QuerySource::Values(rows)) => {
                 *next += 1;
                 rows.get(*next - 1).map(|row| eval_all(row, &[], env)).transpose()
             }
-            (Input::Series { next, last, step }, _) => {
+            (CursorInput::Series { next, last, step }, _) => {
                 let number =
                     next.filter(|next| if *step > 0 { next <= last } else { next >= last });
                 *next = number.and_then(|number| number.checked_add(*step));
                 Ok(number.map(|number| vec![number.into()]))
             }
-            (Input::Items(items), _) => Ok(items.next().map(|item| vec![item])),
-            (Input::Query(cursor), Source::Query(query)) => cursor.next_boxed(query, env).await,
+            (CursorInput::Items(items), _) => Ok(items.next().map(|item| vec![item])),
+            (CursorInput::Query(cursor), QuerySource::Query(query)) => {
+                cursor.next_boxed(query, env).await
+            }
             _ => Ok(None),
         }
     }
 
     /// A future cannot contain itself.
-    fn next_boxed<'a>(&'a mut self, query: &'a Query, env: &'a Env) -> BoxFuture<'a, Next> {
+    fn next_boxed<'a>(
+        &'a mut self,
+        query: &'a Query,
+        env: &'a EvalContext,
+    ) -> BoxFuture<'a, NextRow> {
         Box::pin(self.next(query, env))
     }
 }
 
-fn series(args: &[Value]) -> Result<Input> {
+fn series(args: &[Value]) -> Result<CursorInput> {
     let next = (!args.iter().any(Value::is_null)).then(|| args[0].int());
     if args[2] == Value::Int(0) {
         return Err(SqlState::INVALID_PARAMETER_VALUE.because("step size cannot equal zero"));
     }
-    Ok(Input::Series { next, last: args[1].int(), step: args[2].int() })
+    Ok(CursorInput::Series { next, last: args[1].int(), step: args[2].int() })
 }

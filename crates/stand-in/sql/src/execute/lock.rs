@@ -6,21 +6,21 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use snapdex_rows::{Locked, Table, Version};
+use snapdex_rows::{RowLockOutcome, Table, Version};
 
-use super::Execution;
-use super::cursor::{self, Window};
-use super::pace::Pace;
-use super::scan::Scan;
+use super::StatementExecutor;
+use super::cursor::{self, LimitOffset};
+use super::scan::TableScan;
 use super::sort::Sorter;
-use crate::accounting::{Held, Memory};
+use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
-use crate::expr::{Env, Expr, eval_all};
-use crate::plan::{Contention, Query};
+use crate::expr::{EvalContext, Expr, eval_all};
+use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::plan::{LockWaitPolicy, Query};
 use crate::value::Value;
 
 /// A version, and the values of the columns that the statement uses.
-pub(super) type Found = (Version, Vec<Value>);
+pub(super) type MatchedRow = (Version, Vec<Value>);
 
 /// Bounds a future that waits for nothing but locks.
 pub(super) async fn within<T>(
@@ -42,44 +42,44 @@ fn at_once<T>(locking: impl Future<Output = Result<T>>) -> Result<Option<T>> {
 }
 
 /// What a statement is looking for, and where.
-pub(super) struct Search<'a> {
+pub(super) struct FilteredScan<'a> {
     pub table: &'a Table,
-    pub scan: Scan,
+    pub scan: TableScan,
     pub filter: Option<&'a Expr>,
-    pub env: &'a Env,
+    pub env: &'a EvalContext,
 }
 
-impl Search<'_> {
-    pub async fn next(&mut self) -> Result<Option<Found>> {
+impl FilteredScan<'_> {
+    pub async fn next(&mut self) -> Result<Option<MatchedRow>> {
         self.scan.next(self.filter, self.env).await
     }
 }
 
-impl Execution<'_> {
+impl StatementExecutor<'_> {
     /// Locks a row, and returns it as it now is, unless it is no longer one to act on.
     pub(super) async fn lock(
         &mut self,
-        search: &Search<'_>,
-        (version, values): Found,
-        contention: Contention,
-    ) -> Result<Option<Found>> {
-        let locking = self.work.transaction.lock(search.table, &version);
-        let locked = match contention {
-            Contention::Wait => within(self.settings.lock_timeout, locking).await?,
-            Contention::Skip => at_once(locking)?.unwrap_or(Locked::Gone),
-            Contention::Fail => at_once(locking)?.ok_or_else(|| {
+        search: &FilteredScan<'_>,
+        (version, values): MatchedRow,
+        wait_policy: LockWaitPolicy,
+    ) -> Result<Option<MatchedRow>> {
+        let locking = self.session_txn.transaction.lock(search.table, &version);
+        let locked = match wait_policy {
+            LockWaitPolicy::Wait => within(self.settings.lock_timeout, locking).await?,
+            LockWaitPolicy::Skip => at_once(locking)?.unwrap_or(RowLockOutcome::Gone),
+            LockWaitPolicy::Fail => at_once(locking)?.ok_or_else(|| {
                 let name = &search.table.schema().name;
                 SqlState::LOCK_NOT_AVAILABLE
                     .because(format!("could not obtain lock on row in relation \"{name}\""))
             })?,
         };
         Ok(match locked {
-            Locked::Unchanged => Some((version, values)),
-            Locked::Newer(newer) => {
+            RowLockOutcome::Unchanged => Some((version, values)),
+            RowLockOutcome::Newer(newer) => {
                 let values = search.scan.admit(&newer.row, search.filter, search.env)?;
                 values.map(|values| (newer, values))
             }
-            Locked::Gone => None,
+            RowLockOutcome::Gone => None,
         })
     }
 
@@ -87,12 +87,12 @@ impl Execution<'_> {
     pub(super) async fn lock_rows(
         &mut self,
         query: &Query,
-        contention: Contention,
+        wait_policy: LockWaitPolicy,
         table: &Table,
-        env: &Env,
-    ) -> Result<Held<std::vec::IntoIter<Vec<Value>>>> {
-        let (scan, needs_sort) = cursor::scan(query, table, &self.work.transaction, env)?;
-        let mut search = Search { table, scan, filter: query.filter.as_ref(), env };
+        env: &EvalContext,
+    ) -> Result<ChargedIterator<std::vec::IntoIter<Vec<Value>>>> {
+        let (scan, needs_sort) = cursor::scan(query, table, &self.session_txn.transaction, env)?;
+        let mut search = FilteredScan { table, scan, filter: query.filter.as_ref(), env };
         let mut sorted = None;
         if needs_sort {
             let mut sorter = Sorter::new(&query.order, u64::MAX);
@@ -101,19 +101,19 @@ impl Execution<'_> {
             }
             sorted = Some(sorter.finish().await?.map(|(_, found)| found));
         }
-        let mut window = Window::of(query, env)?;
+        let mut limit_offset = LimitOffset::of(query, env)?;
         let mut rows = Vec::new();
-        let mut memory = Memory::default();
-        let mut pace = Pace::default();
-        while window.is_open() {
-            pace.step().await;
+        let mut memory = MemoryCharge::default();
+        let mut yield_check = YieldCheck::default();
+        while limit_offset.is_open() {
+            yield_check.step().await;
             let found = match &mut sorted {
                 Some(sorted) => sorted.next(),
                 None => search.next().await?,
             };
             let Some(found) = found else { break };
-            if let Some((_, values)) = self.lock(&search, found, contention).await?
-                && window.admits()
+            if let Some((_, values)) = self.lock(&search, found, wait_policy).await?
+                && limit_offset.admits()
             {
                 let row = eval_all(&query.outputs[..query.fields.len()], &values, env)?;
                 memory.hold(&row)?;

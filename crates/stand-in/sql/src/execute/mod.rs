@@ -1,84 +1,84 @@
 //! Running a plan.
 //!
 //! A statement takes its snapshot, locks its tables, works out its hoisted values, and then acts.
-//! A write is finished before this returns. A query is only started: its [`Results`] hold their own
+//! A write is finished before this returns. A query is only started: its [`ResultRows`] hold their own
 //! view of the tables, and make each row when it is asked for.
 
-mod access;
+mod access_path;
 mod aggregate;
 mod copy;
+mod copy_lines;
 mod cursor;
-mod define;
-mod hoist;
-mod lines;
+mod ddl;
+mod init_plan;
 mod lock;
-mod pace;
 mod scan;
 mod sort;
 mod write;
+mod yield_check;
 
 use std::sync::Arc;
 
 use snapdex_rows::{Database, Isolation, Table};
 
-pub(crate) use copy::Loader;
+pub(crate) use copy::CopyLoader;
 
-use crate::accounting::{Held, Memory};
 use crate::backends::Backend;
 use crate::error::{Result, SqlState};
-use crate::expr::Env;
-use crate::function::Context;
-use crate::plan::{Action, Plan, Query, Source};
-use crate::settings::Values;
+use crate::expr::EvalContext;
+use crate::function::FunctionContext;
+use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::plan::{Plan, PlanAction, Query, QuerySource};
+use crate::session_transaction::SessionTransaction;
+use crate::settings::SettingValues;
 use crate::value::Value;
-use crate::work::Work;
-use crate::{Notices, Purpose};
+use crate::{NoticeSender, SnapshotPurpose};
 use cursor::Cursor;
 
 /// What a statement has of its session.
-pub(crate) struct Execution<'a> {
-    pub work: &'a mut Work,
+pub(crate) struct StatementExecutor<'a> {
+    pub session_txn: &'a mut SessionTransaction,
     pub database: &'a Database,
-    pub settings: &'a Values,
+    pub settings: &'a SettingValues,
     pub backend: &'a Backend,
-    pub notices: &'a Notices,
+    pub notices: &'a NoticeSender,
 }
 
-pub(crate) enum Outcome {
-    Rows(Results),
+pub(crate) enum StatementOutcome {
+    Rows(ResultRows),
     Changed(u64),
     Defined,
     /// The statement goes on, with rows from the client.
-    CopyIn(Box<Loader>),
+    CopyIn(Box<CopyLoader>),
 }
 
-pub(crate) enum Results {
-    Streamed(Arc<Plan>, Box<(Cursor, Env, Memory)>),
-    Held(Held<std::vec::IntoIter<Vec<Value>>>),
+pub(crate) enum ResultRows {
+    Streamed(Arc<Plan>, Box<(Cursor, EvalContext, MemoryCharge)>),
+    Held(ChargedIterator<std::vec::IntoIter<Vec<Value>>>),
 }
 
-impl Results {
+impl ResultRows {
     /// Results that are too small to be charged for.
-    pub fn of(rows: Vec<Vec<Value>>) -> Results {
-        Results::Held(Memory::default().keep_with(rows))
+    pub fn of(rows: Vec<Vec<Value>>) -> ResultRows {
+        ResultRows::Held(MemoryCharge::default().keep_with(rows))
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Value>>> {
         match self {
-            Results::Held(rows) => Ok(rows.next()),
-            Results::Streamed(plan, state) => match &plan.action {
-                Action::Query(query) => state.0.next(query, &state.1).await,
+            ResultRows::Held(rows) => Ok(rows.next()),
+            ResultRows::Streamed(plan, state) => match &plan.action {
+                PlanAction::Query(query) => state.0.next(query, &state.1).await,
                 _ => Ok(None),
             },
         }
     }
 }
 
-impl Execution<'_> {
+impl StatementExecutor<'_> {
     /// Starts a statement. `is_alone` says that it is all of its transaction.
     /// Returns the purpose for which it took a new snapshot, if it took one.
-    pub async fn begin(&mut self, plan: &Plan, is_alone: bool) -> Result<Option<Purpose>> {
-        let Work { escort, transaction, is_read_only, .. } = self.work;
+    pub async fn begin(&mut self, plan: &Plan, is_alone: bool) -> Result<Option<SnapshotPurpose>> {
+        let SessionTransaction { hooks, transaction, is_read_only, .. } = self.session_txn;
         if *is_read_only && !plan.only_reads() {
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION.because(format!(
                 "cannot execute this {} in a read-only transaction",
@@ -87,18 +87,22 @@ impl Execution<'_> {
         }
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let ignores_snapshot = is_read_committed
-            && matches!(plan.action, Action::Query(_))
+            && matches!(plan.action, PlanAction::Query(_))
             && plan.tables.is_empty()
-            && plan.hoisted.is_empty();
+            && plan.init_plans.is_empty();
         let purpose = (transaction.needs_snapshot() && !ignores_snapshot).then(|| {
-            let returns_nothing = plan.fields().is_none() && plan.hoisted.is_empty();
+            let returns_nothing = plan.fields().is_none() && plan.init_plans.is_empty();
             // Under REPEATABLE READ, the statements that follow read at this snapshot too.
             let is_last_use =
-                is_alone || is_read_committed && matches!(plan.action, Action::Write(_));
-            if returns_nothing && is_last_use { Purpose::Write } else { Purpose::Read }
+                is_alone || is_read_committed && matches!(plan.action, PlanAction::Write(_));
+            if returns_nothing && is_last_use {
+                SnapshotPurpose::Write
+            } else {
+                SnapshotPurpose::Read
+            }
         });
         if let Some(purpose) = purpose {
-            escort.confirm(purpose).await?;
+            hooks.confirm(purpose).await?;
         }
         transaction.begin_statement().map(|()| purpose)
     }
@@ -107,7 +111,7 @@ impl Execution<'_> {
     pub async fn open(&mut self, plan: &Plan) -> Result<Option<Vec<Table>>> {
         let mut tables = Vec::with_capacity(plan.tables.len());
         for (name, id) in &plan.tables {
-            let opening = self.work.transaction.open(name);
+            let opening = self.session_txn.transaction.open(name);
             let table = lock::within(self.settings.lock_timeout, opening).await?;
             if table.id() != *id {
                 return Ok(None);
@@ -122,35 +126,38 @@ impl Execution<'_> {
         plan: &Arc<Plan>,
         tables: &[Table],
         parameters: Vec<Value>,
-    ) -> Result<Outcome> {
+    ) -> Result<StatementOutcome> {
         let zone = self.settings.zone.clone();
-        let context = Context { zone, began_micros: self.work.began_micros };
-        let mut env = Env { parameters, hoisted: Vec::new(), context };
-        let mut memory = Memory::default();
-        if !plan.hoisted.is_empty() {
-            Box::pin(self.hoist(&plan.hoisted, tables, &mut env, &mut memory)).await?;
+        let context = FunctionContext { zone, began_micros: self.session_txn.began_micros };
+        let mut env = EvalContext { parameters, init_plans: Vec::new(), context };
+        let mut memory = MemoryCharge::default();
+        if !plan.init_plans.is_empty() {
+            Box::pin(self.run_init_plans(&plan.init_plans, tables, &mut env, &mut memory)).await?;
         }
         let outcome = match &plan.action {
-            Action::Query(
-                query @ Query { source: Source::Table(place), locking: Some(how), .. },
+            PlanAction::Query(
+                query @ Query { source: QuerySource::Table(ordinal), locking: Some(how), .. },
             ) => {
-                let rows = Box::pin(self.lock_rows(query, *how, &tables[*place], &env)).await?;
-                Outcome::Rows(Results::Held(rows))
+                let rows = Box::pin(self.lock_rows(query, *how, &tables[*ordinal], &env)).await?;
+                StatementOutcome::Rows(ResultRows::Held(rows))
             }
-            Action::Query(query) => {
-                let cursor = Cursor::open(query, tables, &self.work.transaction, &env)?;
-                Outcome::Rows(Results::Streamed(plan.clone(), Box::new((cursor, env, memory))))
+            PlanAction::Query(query) => {
+                let cursor = Cursor::open(query, tables, &self.session_txn.transaction, &env)?;
+                StatementOutcome::Rows(ResultRows::Streamed(
+                    plan.clone(),
+                    Box::new((cursor, env, memory)),
+                ))
             }
-            Action::Write(write) => self.write(write, tables, &env).await?,
-            Action::CopyIn(copy) => {
-                let loader = Loader::new(copy.clone(), tables[copy.table].clone(), env);
-                return Ok(Outcome::CopyIn(Box::new(loader)));
+            PlanAction::Write(write) => self.write(write, tables, &env).await?,
+            PlanAction::CopyIn(copy) => {
+                let loader = CopyLoader::new(copy.clone(), tables[copy.table].clone(), env);
+                return Ok(StatementOutcome::CopyIn(Box::new(loader)));
             }
-            Action::Define(definition) => {
+            PlanAction::Define(definition) => {
                 // Checking a name goes through all the tables.
                 crate::scheduling::move_to_background().await;
                 let defining = Box::pin(self.define(definition, tables));
-                defining.await.map(|()| Outcome::Defined)?
+                defining.await.map(|()| StatementOutcome::Defined)?
             }
         };
         self.end(!plan.only_reads()).await.map(|()| outcome)
@@ -158,9 +165,9 @@ impl Execution<'_> {
 
     async fn end(&mut self, may_have_written: bool) -> Result<()> {
         if may_have_written {
-            self.work.escort.advance(&self.work.transaction).await?;
+            self.session_txn.hooks.advance(&self.session_txn.transaction).await?;
         }
-        self.work.transaction.end_statement();
+        self.session_txn.transaction.end_statement();
         Ok(())
     }
 }

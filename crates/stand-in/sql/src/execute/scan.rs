@@ -3,52 +3,54 @@
 //! Unpacking a value costs more than skipping it. So a row's filtered columns are unpacked first,
 //! and the others that the statement uses only if it passes.
 
-use snapdex_rows::{Row, Rows, Selection, Table, Version, View};
+use snapdex_rows::{Row, RowIterator, RowSelection, Table, TableView, Version};
 
-use super::access::Access;
-use super::pace::Pace;
+use super::access_path::AccessPath;
+use super::yield_check::YieldCheck;
 use crate::error::Result;
-use crate::expr::{Env, Expr, Op};
+use crate::expr::{EvalContext, Expr, ExprKind};
 use crate::scheduling::count_work;
 use crate::value::Value;
 
-pub(super) struct Scan {
+pub(super) struct TableScan {
     table: Table,
-    view: View,
+    view: TableView,
     /// What is left of the path, last first.
-    access: Access,
+    access: AccessPath,
     /// The rows with the present key or value, or in the range.
-    rows: Candidates,
-    filtered: Columns,
-    used: Columns,
-    pace: Pace,
+    rows: CandidateRows,
+    filtered: ColumnSet,
+    used: ColumnSet,
+    yield_check: YieldCheck,
 }
 
-enum Candidates {
+enum CandidateRows {
     Keyed(Vec<Version>),
     /// With the column, and the value that was looked up.
-    Valued(Box<Rows>, usize, Value),
-    Ranged(Box<Rows>),
+    Valued(Box<RowIterator>, usize, Value),
+    Ranged(Box<RowIterator>),
 }
 
 /// The places of the columns that some expressions read, in order.
-pub(super) struct Columns(Vec<usize>);
+pub(super) struct ColumnSet(Vec<usize>);
 
-impl Columns {
-    pub fn of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
-        let place = |node: &Expr| if let Op::Column(place) = node.op { Some(place) } else { None };
-        let mut places: Vec<_> =
-            exprs.into_iter().flat_map(Expr::nodes).filter_map(place).collect();
-        places.sort_unstable();
-        places.dedup();
-        Columns(places)
+impl ColumnSet {
+    pub fn of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+        let ordinal = |node: &Expr| {
+            if let ExprKind::Column(ordinal) = node.op { Some(ordinal) } else { None }
+        };
+        let mut ordinals: Vec<_> =
+            exprs.into_iter().flat_map(Expr::nodes).filter_map(ordinal).collect();
+        ordinals.sort_unstable();
+        ordinals.dedup();
+        ColumnSet(ordinals)
     }
 
     /// The row as far as the last of these columns, with NULL in the others.
     fn unpack(&self, row: &Row) -> Vec<Value> {
         let mut values = Vec::new();
         values.resize_with(self.0.last().map_or(0, |last| last + 1), Value::default);
-        row.project(&self.0, |place, datum| values[place] = datum.into());
+        row.project(&self.0, |ordinal, datum| values[ordinal] = datum.into());
         values
     }
 }
@@ -57,36 +59,44 @@ pub(super) fn unpack_all(row: &Row) -> Vec<Value> {
     row.values().into_iter().map(Value::from).collect()
 }
 
-impl Scan {
+impl TableScan {
     pub fn new(
         table: &Table,
-        view: View,
-        mut access: Access,
+        view: TableView,
+        mut access: AccessPath,
         filter: Option<&Expr>,
-        used: Columns,
-    ) -> Scan {
-        let mut rows = Candidates::Keyed(Vec::new());
+        used: ColumnSet,
+    ) -> TableScan {
+        let mut rows = CandidateRows::Keyed(Vec::new());
         match &mut access {
-            Access::Keys(keys) => keys.reverse(),
-            Access::Values(_, values) => values.reverse(),
-            Access::Range(selection) => {
-                rows = Candidates::Ranged(Box::new(view.rows(selection.clone())))
+            AccessPath::Keys(keys) => keys.reverse(),
+            AccessPath::Values(_, values) => values.reverse(),
+            AccessPath::Range(selection) => {
+                rows = CandidateRows::Ranged(Box::new(view.rows(selection.clone())))
             }
         }
-        let filtered = Columns::of(filter);
-        Scan { table: table.clone(), view, access, rows, filtered, used, pace: Pace::default() }
+        let filtered = ColumnSet::of(filter);
+        TableScan {
+            table: table.clone(),
+            view,
+            access,
+            rows,
+            filtered,
+            used,
+            yield_check: YieldCheck::default(),
+        }
     }
 
     /// The next version that passes `filter`, and the values of its used columns.
     pub async fn next(
         &mut self,
         filter: Option<&Expr>,
-        env: &Env,
+        env: &EvalContext,
     ) -> Result<Option<(Version, Vec<Value>)>> {
         loop {
-            self.pace.step().await;
+            self.yield_check.step().await;
             match self.rows.next() {
-                Some(version) if self.rows.is_stray(&version) => {}
+                Some(version) if self.rows.is_false_match(&version) => {}
                 Some(version) => {
                     if let Some(values) = self.admit(&version.row, filter, env)? {
                         return Ok(Some((version, values)));
@@ -101,39 +111,46 @@ impl Scan {
     }
 
     /// The values of the row's used columns, if it passes.
-    pub fn admit(&self, row: &Row, filter: Option<&Expr>, env: &Env) -> Result<Option<Vec<Value>>> {
+    pub fn admit(
+        &self,
+        row: &Row,
+        filter: Option<&Expr>,
+        env: &EvalContext,
+    ) -> Result<Option<Vec<Value>>> {
         count_work(row.size_bytes())?;
         let passes = filter.map_or(Ok(true), |it| it.holds(&self.filtered.unpack(row), env))?;
         Ok(passes.then(|| self.used.unpack(row)))
     }
 
-    fn look_up(&mut self) -> Option<Candidates> {
+    fn look_up(&mut self) -> Option<CandidateRows> {
         match &mut self.access {
-            Access::Keys(keys) => Some(Candidates::Keyed(self.view.get(&keys.pop()?).collect())),
-            Access::Values(column, values) => {
+            AccessPath::Keys(keys) => {
+                Some(CandidateRows::Keyed(self.view.get(&keys.pop()?).collect()))
+            }
+            AccessPath::Values(column, values) => {
                 let column = *column;
                 let value = values.pop()?;
                 let end = Some(value.clone().into_datum(self.table.schema().columns[column].kind));
                 let rows =
-                    self.view.rows(Selection::Values { column, low: end.clone(), high: end });
-                Some(Candidates::Valued(Box::new(rows), column, value))
+                    self.view.rows(RowSelection::Values { column, low: end.clone(), high: end });
+                Some(CandidateRows::Valued(Box::new(rows), column, value))
             }
-            Access::Range(_) => None,
+            AccessPath::Range(_) => None,
         }
     }
 }
 
-impl Candidates {
+impl CandidateRows {
     fn next(&mut self) -> Option<Version> {
         match self {
-            Candidates::Keyed(versions) => (!versions.is_empty()).then(|| versions.remove(0)),
-            Candidates::Valued(rows, ..) | Candidates::Ranged(rows) => rows.next(),
+            CandidateRows::Keyed(versions) => (!versions.is_empty()).then(|| versions.remove(0)),
+            CandidateRows::Valued(rows, ..) | CandidateRows::Ranged(rows) => rows.next(),
         }
     }
 
     /// An index may offer a row that has another value, and would offer it again for that one.
-    fn is_stray(&self, version: &Version) -> bool {
-        let Candidates::Valued(_, column, value) = self else { return false };
+    fn is_false_match(&self, version: &Version) -> bool {
+        let CandidateRows::Valued(_, column, value) = self else { return false };
         Value::from(version.row.get(*column)) != *value
     }
 }

@@ -2,15 +2,15 @@
 
 use std::cmp::Ordering;
 
-use crate::accounting::{Held, Memory};
 use crate::error::{Result, SqlState};
+use crate::memory_accounting::{ChargedIterator, MemoryCharge};
 use crate::plan::SortKey;
 use crate::value::Value;
 
 /// A longer sort than this would hold up the other sessions on its thread.
 const INLINE_ROWS: usize = 4096;
 
-pub(super) type SortedRows<T> = Held<std::vec::IntoIter<(Vec<Value>, T)>>;
+pub(super) type SortedRows<T> = ChargedIterator<std::vec::IntoIter<(Vec<Value>, T)>>;
 
 /// Sorts rows, each with something that it carries along. Ties stay in the order they came.
 pub(super) struct Sorter<T> {
@@ -19,13 +19,13 @@ pub(super) struct Sorter<T> {
     wanted: usize,
     /// The last of the rows that were kept, once some have been let go.
     cutoff: Option<Vec<Value>>,
-    memory: Memory,
+    memory: MemoryCharge,
 }
 
 impl<T: Send + 'static> Sorter<T> {
     pub fn new(order: &[SortKey], wanted: u64) -> Sorter<T> {
         let wanted = usize::try_from(wanted).unwrap_or(usize::MAX);
-        let memory = Memory::default();
+        let memory = MemoryCharge::default();
         Sorter { order: order.to_vec(), rows: Vec::new(), wanted, cutoff: None, memory }
     }
 
@@ -38,7 +38,7 @@ impl<T: Send + 'static> Sorter<T> {
         if self.rows.len() / 2 > self.wanted {
             self.sort().await?;
             self.cutoff = self.rows.last().map(|(row, _)| row.clone());
-            self.memory = Memory::default();
+            self.memory = MemoryCharge::default();
             self.rows.iter().try_for_each(|(row, _)| self.memory.hold(row))?;
         }
         Ok(())

@@ -1,61 +1,65 @@
 //! INSERT, UPDATE and DELETE, a row at a time. A statement's view does not hold its own writes, so
 //! it can read a table while it changes it.
 
-use snapdex_rows::{Insertion, OnConflict, Row, Table};
+use snapdex_rows::{InsertOutcome, OnConflict, Row, Table};
 
-use super::access::Access;
+use super::access_path::AccessPath;
 use super::cursor::Cursor;
-use super::lock::{Search, within};
-use super::pace::Pace;
-use super::scan::{Columns, Scan, unpack_all};
-use super::{Execution, Outcome, Results};
-use crate::accounting::Memory;
+use super::lock::{FilteredScan, within};
+use super::scan::{ColumnSet, TableScan, unpack_all};
+use super::yield_check::YieldCheck;
+use super::{ResultRows, StatementExecutor, StatementOutcome};
 use crate::error::Result;
-use crate::expr::{Env, Expr, eval_all};
-use crate::plan::{Change, Conflict, Contention, Update, Write};
+use crate::expr::{EvalContext, Expr, eval_all};
+use crate::memory_accounting::MemoryCharge;
+use crate::plan::{ConflictAction, LockWaitPolicy, Update, Write, WriteKind};
 use crate::scheduling::count_work;
 use crate::value::Value;
 
 /// What a statement has written so far.
 #[derive(Default)]
-pub(super) struct Tally {
+pub(super) struct WriteProgress {
     pub count: u64,
     returned: Vec<Vec<Value>>,
-    memory: Memory,
-    pace: Pace,
+    memory: MemoryCharge,
+    yield_check: YieldCheck,
 }
 
-impl Execution<'_> {
+impl StatementExecutor<'_> {
     pub(super) async fn write(
         &mut self,
         write: &Write,
         tables: &[Table],
-        env: &Env,
-    ) -> Result<Outcome> {
+        env: &EvalContext,
+    ) -> Result<StatementOutcome> {
         let table = &tables[write.table];
         let returning = &write.returning[..];
-        let mut tally = Tally::default();
+        let mut progress = WriteProgress::default();
         match &write.change {
-            Change::Insert { query, row, conflict } => {
-                let mut cursor = Cursor::open(query, tables, &self.work.transaction, env)?;
+            WriteKind::Insert { query, row, conflict } => {
+                let mut cursor = Cursor::open(query, tables, &self.session_txn.transaction, env)?;
                 while let Some(values) = cursor.next(query, env).await? {
                     let row = new_row(table, row, &values, env)?;
                     if let Some(row) = self.insert(table, row, conflict, env).await? {
-                        self.count(&mut tally, &row, returning, env).await?;
+                        self.count(&mut progress, &row, returning, env).await?;
                     }
                 }
             }
-            Change::Update(update) => {
+            WriteKind::Update(update) => {
                 let filter = update.filter.as_ref();
-                self.alter(table, filter, Some(update), returning, env, &mut tally).await?;
+                self.update_or_delete(table, filter, Some(update), returning, env, &mut progress)
+                    .await?;
             }
-            Change::Delete(filter) => {
-                self.alter(table, filter.as_ref(), None, returning, env, &mut tally).await?;
+            WriteKind::Delete(filter) => {
+                self.update_or_delete(table, filter.as_ref(), None, returning, env, &mut progress)
+                    .await?;
             }
         }
         Ok(match returning {
-            [] => Outcome::Changed(tally.count),
-            _ => Outcome::Rows(Results::Held(tally.memory.keep_with(tally.returned))),
+            [] => StatementOutcome::Changed(progress.count),
+            _ => StatementOutcome::Rows(ResultRows::Held(
+                progress.memory.keep_with(progress.returned),
+            )),
         })
     }
 
@@ -64,51 +68,52 @@ impl Execution<'_> {
         &mut self,
         table: &Table,
         row: Row,
-        conflict: &Conflict,
-        env: &Env,
+        conflict: &ConflictAction,
+        env: &EvalContext,
     ) -> Result<Option<Row>> {
-        let transaction = &mut self.work.transaction;
+        let transaction = &mut self.session_txn.transaction;
         let timeout = self.settings.lock_timeout;
         let on_conflict = match conflict {
-            Conflict::Fail => OnConflict::Fail,
-            Conflict::Skip => OnConflict::Skip,
-            Conflict::Update(_) => OnConflict::Lock,
+            ConflictAction::Fail => OnConflict::Fail,
+            ConflictAction::Skip => OnConflict::Skip,
+            ConflictAction::Update(_) => OnConflict::Lock,
         };
         let insertion =
             within(timeout, transaction.insert(table, row.clone(), on_conflict)).await?;
-        let Insertion::Conflict(rival) = insertion else { return Ok(Some(row)) };
-        let Conflict::Update(update) = conflict else { return Ok(None) };
-        count_work(rival.row.size_bytes())?;
-        let both = [unpack_all(&rival.row), unpack_all(&row)].concat();
+        let InsertOutcome::Conflict(conflicting) = insertion else { return Ok(Some(row)) };
+        let ConflictAction::Update(update) = conflict else { return Ok(None) };
+        count_work(conflicting.row.size_bytes())?;
+        let both = [unpack_all(&conflicting.row), unpack_all(&row)].concat();
         if !update.filter.as_ref().map_or(Ok(true), |filter| filter.holds(&both, env))? {
             return Ok(None);
         }
-        let row = updated_row(table, &rival.row, update, &both, env)?;
-        within(timeout, transaction.update(table, &rival, row.clone())).await?;
+        let row = updated_row(table, &conflicting.row, update, &both, env)?;
+        within(timeout, transaction.update(table, &conflicting, row.clone())).await?;
         Ok(Some(row))
     }
 
     /// Updates the rows that pass `filter`, or else deletes them.
-    async fn alter(
+    async fn update_or_delete(
         &mut self,
         table: &Table,
         filter: Option<&Expr>,
         update: Option<&Update>,
         returning: &[Expr],
-        env: &Env,
-        tally: &mut Tally,
+        env: &EvalContext,
+        progress: &mut WriteProgress,
     ) -> Result<()> {
         let assigned = update.into_iter().flat_map(|update| &update.assignments);
-        let used = Columns::of(assigned.map(|(_, value)| value));
-        let access = Access::choose(table, filter, None, env)?;
-        let scan = Scan::new(table, self.work.transaction.view(table), access, filter, used);
-        let mut search = Search { table, scan, filter, env };
+        let used = ColumnSet::of(assigned.map(|(_, value)| value));
+        let access = AccessPath::choose(table, filter, None, env)?;
+        let scan =
+            TableScan::new(table, self.session_txn.transaction.view(table), access, filter, used);
+        let mut search = FilteredScan { table, scan, filter, env };
         let timeout = self.settings.lock_timeout;
         while let Some(found) = search.next().await? {
-            let Some((old, values)) = self.lock(&search, found, Contention::Wait).await? else {
+            let Some((old, values)) = self.lock(&search, found, LockWaitPolicy::Wait).await? else {
                 continue;
             };
-            let transaction = &mut self.work.transaction;
+            let transaction = &mut self.session_txn.transaction;
             let row = match update {
                 Some(update) => {
                     let new = updated_row(table, &old.row, update, &values, env)?;
@@ -118,7 +123,7 @@ impl Execution<'_> {
                 }
                 None => within(timeout, transaction.delete(table, &old)).await.map(|()| old.row),
             };
-            self.count(tally, &row?, returning, env).await?;
+            self.count(progress, &row?, returning, env).await?;
         }
         Ok(())
     }
@@ -126,26 +131,31 @@ impl Execution<'_> {
     /// Counts a row that was written, and now and then lets the host catch up.
     pub(super) async fn count(
         &mut self,
-        tally: &mut Tally,
+        progress: &mut WriteProgress,
         row: &Row,
         returning: &[Expr],
-        env: &Env,
+        env: &EvalContext,
     ) -> Result<()> {
-        tally.count += 1;
+        progress.count += 1;
         count_work(row.size_bytes())?;
         if !returning.is_empty() {
             let returned = eval_all(returning, &unpack_all(row), env)?;
-            tally.memory.hold(&returned)?;
-            tally.returned.push(returned);
+            progress.memory.hold(&returned)?;
+            progress.returned.push(returned);
         }
-        if tally.pace.step_written().await {
-            self.work.escort.advance(&self.work.transaction).await?;
+        if progress.yield_check.step_written().await {
+            self.session_txn.hooks.advance(&self.session_txn.transaction).await?;
         }
         Ok(())
     }
 }
 
-pub(super) fn new_row(table: &Table, columns: &[Expr], values: &[Value], env: &Env) -> Result<Row> {
+pub(super) fn new_row(
+    table: &Table,
+    columns: &[Expr],
+    values: &[Value],
+    env: &EvalContext,
+) -> Result<Row> {
     let mut datums = Vec::with_capacity(columns.len());
     for (value, column) in columns.iter().zip(&table.schema().columns) {
         datums.push(value.eval(values, env)?.into_datum(column.kind));
@@ -158,11 +168,11 @@ fn updated_row(
     old: &Row,
     update: &Update,
     values: &[Value],
-    env: &Env,
+    env: &EvalContext,
 ) -> Result<Row> {
     let schema = table.schema();
-    let changes = update.assignments.iter().map(|(place, value)| {
-        Ok((*place, value.eval(values, env)?.into_datum(schema.columns[*place].kind)))
+    let changes = update.assignments.iter().map(|(ordinal, value)| {
+        Ok((*ordinal, value.eval(values, env)?.into_datum(schema.columns[*ordinal].kind)))
     });
     schema.changed_row(old, changes.collect::<Result<_>>()?)
 }

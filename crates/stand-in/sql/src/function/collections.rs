@@ -15,8 +15,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok((length > 0 && x[1].int() == 1).then_some(length).into())
     }),
     function("[]", &[ARRAY, Int4], ELEMENT, |x, _| {
-        let place = usize::try_from(x[1].int() - 1).ok();
-        Ok(place.and_then(|place| x[0].items().get(place).cloned()).into())
+        let ordinal = usize::try_from(x[1].int() - 1).ok();
+        Ok(ordinal.and_then(|ordinal| x[0].items().get(ordinal).cloned()).into())
     }),
     function("@>", &[ARRAY, ARRAY], Bool, |x, _| Ok(found(&x[1], &x[0]).all(|is| is).into())),
     function("<@", &[ARRAY, ARRAY], Bool, |x, _| Ok(found(&x[0], &x[1]).all(|is| is).into())),

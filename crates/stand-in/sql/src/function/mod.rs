@@ -10,7 +10,7 @@ mod times;
 
 use jiff::tz::TimeZone;
 
-pub(crate) use numbers::Arithmetic;
+pub(crate) use numbers::ArithmeticOperator;
 
 use crate::error::Result;
 use crate::value::{Type, Value};
@@ -21,13 +21,13 @@ const ARRAY: Type = Type::Array(&ELEMENT);
 
 /// What a function may know beyond its arguments.
 #[derive(Clone)]
-pub(crate) struct Context {
+pub(crate) struct FunctionContext {
     pub zone: TimeZone,
     /// When the transaction began.
     pub began_micros: i64,
 }
 
-type Body = fn(&[Value], &Context) -> Result<Value>;
+type FunctionBody = fn(&[Value], &FunctionContext) -> Result<Value>;
 
 pub(crate) struct Function {
     name: &'static str,
@@ -36,7 +36,7 @@ pub(crate) struct Function {
     pub volatility: Volatility,
     /// Whether any NULL argument makes the result NULL, without a call.
     pub is_strict: bool,
-    pub body: Body,
+    pub body: FunctionBody,
 }
 
 /// For how long the same arguments give the same result.
@@ -50,7 +50,7 @@ pub(crate) enum Volatility {
 }
 
 /// A function, with the types that it takes and gives in one call.
-pub(crate) struct Resolved {
+pub(crate) struct ResolvedFunction {
     pub function: &'static Function,
     pub parameters: Vec<Type>,
     pub returns: Type,
@@ -60,7 +60,7 @@ const fn function(
     name: &'static str,
     parameters: &'static [Type],
     returns: Type,
-    body: Body,
+    body: FunctionBody,
 ) -> Function {
     Function { name, parameters, returns, volatility: Volatility::Immutable, is_strict: true, body }
 }
@@ -78,7 +78,7 @@ impl Function {
         Function { is_strict: false, ..self }
     }
 
-    fn instantiate(&'static self, arguments: &[Type]) -> Option<Resolved> {
+    fn instantiate(&'static self, arguments: &[Type]) -> Option<ResolvedFunction> {
         let mut element = Type::Unknown;
         for (parameter, argument) in self.parameters.iter().zip(arguments) {
             element = match *parameter {
@@ -95,7 +95,11 @@ impl Function {
         };
         let parameters: Vec<Type> = self.parameters.iter().map(actual).collect::<Option<_>>()?;
         let fits = arguments.iter().zip(&parameters).all(|(from, to)| from.widens_to(*to));
-        fits.then_some(Resolved { function: self, parameters, returns: actual(&self.returns)? })
+        fits.then_some(ResolvedFunction {
+            function: self,
+            parameters,
+            returns: actual(&self.returns)?,
+        })
     }
 }
 
@@ -106,7 +110,7 @@ impl PartialEq for Function {
 }
 
 /// The function of this name that needs its arguments changed least; of equals, the first.
-pub(crate) fn resolve(name: &str, arguments: &[Type]) -> Option<Resolved> {
+pub(crate) fn resolve(name: &str, arguments: &[Type]) -> Option<ResolvedFunction> {
     let cost = |(from, to): (&Type, &Type)| match (*from, *to) {
         _ if from == to => 0,
         (Type::Unknown, _) if arguments.contains(to) => 0,

@@ -8,7 +8,7 @@ use crate::value::Type::{self, Float4, Float8, Int2, Int4, Int8, Numeric};
 use crate::value::{Value, numeric};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Arithmetic {
+pub(crate) enum ArithmeticOperator {
     Add,
     Subtract,
     Multiply,
@@ -16,7 +16,7 @@ pub(crate) enum Arithmetic {
     Remainder,
 }
 
-impl Arithmetic {
+impl ArithmeticOperator {
     /// Both operands, and the result, are of `kind`.
     pub fn apply(self, a: &Value, b: &Value, kind: Type) -> Result<Value> {
         match (a, b) {

@@ -81,7 +81,7 @@ fn length(text: &str) -> i64 {
 
 /// The characters from place `start` up to place `end`, counting from 1.
 fn chars(text: &Value, start: i64, end: i64) -> Value {
-    let before = |place: i64| (place.max(1) - 1) as usize;
+    let before = |ordinal: i64| (ordinal.max(1) - 1) as usize;
     text.text().chars().take(before(end)).skip(before(start)).collect::<String>().into()
 }
 

@@ -4,10 +4,10 @@
 //! bound to a portal and executed. In both, a transaction that no BEGIN opened lasts until the
 //! server next says that it is ready.
 
-mod block;
 mod command;
-mod extended;
+mod extended_protocol;
 mod portal;
+mod transaction_block;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,16 +17,16 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use tokio::sync::Semaphore;
 
-use crate::accounting::{self, Memory};
 use crate::backends::Backend;
-use crate::bind::Parameters;
+use crate::bind::ParameterTypes;
 use crate::error::{Error, Result, SqlState};
-use crate::settings::{Settings, Values};
+use crate::memory_accounting::{self, MemoryCharge};
+use crate::settings::{SettingValues, Settings};
 use crate::syntax::{self, Statement};
-use crate::wire::{Client, Connection, Received, Severity};
-use crate::{Notices, Purpose, Tenure, scheduling};
-use block::Block;
-use portal::{Portal, Prepared};
+use crate::wire::{Client, Connection, ReceivedMessage, Severity};
+use crate::{Leadership, NoticeSender, SnapshotPurpose, scheduling};
+use portal::{Portal, PreparedStatement};
+use transaction_block::TransactionBlock;
 
 /// The work of parsing and binding, for each byte of a statement.
 const WORK_BYTES_PER_TEXT_BYTE: usize = 32;
@@ -41,14 +41,14 @@ static PARSING: Semaphore = Semaphore::const_new(syntax::MAX_TEXT_BYTES);
 
 pub(crate) struct Session<'a> {
     /// First, so that its locks are the first thing to go.
-    block: Block,
+    block: TransactionBlock,
     client: Client<'a>,
-    tenure: Arc<dyn Tenure>,
+    leadership: Arc<dyn Leadership>,
     backend: Backend,
-    notices: Notices,
+    notices: NoticeSender,
     /// The settings as the client last heard of them.
-    reported: Option<Arc<Values>>,
-    statements: HashMap<String, Arc<Prepared>>,
+    reported: Option<Arc<SettingValues>>,
+    statements: HashMap<String, Arc<PreparedStatement>>,
     portals: HashMap<String, Portal>,
     /// After an error in the extended protocol, all is ignored until the next Sync.
     is_skipping: bool,
@@ -57,15 +57,16 @@ pub(crate) struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn new(
         connection: &'a mut Connection,
-        tenure: Arc<dyn Tenure>,
+        leadership: Arc<dyn Leadership>,
         backend: Backend,
         settings: Settings,
     ) -> Session<'a> {
-        let (client, notices) = Client::new(connection, tenure.clone(), backend.cancellations());
+        let (client, notices) =
+            Client::new(connection, leadership.clone(), backend.cancellations());
         Session {
-            block: Block::new(settings, format!("session {}", backend.pid).into()),
+            block: TransactionBlock::new(settings, format!("session {}", backend.pid).into()),
             client,
-            tenure,
+            leadership,
             backend,
             notices,
             reported: None,
@@ -78,7 +79,8 @@ impl<'a> Session<'a> {
     /// Runs until the client leaves, or returns why the session was cut short.
     pub async fn run(mut self) -> Result<()> {
         let outcome = self.serve_messages().await;
-        if self.block.changed_bytes() + accounting::held_bytes() > MAX_FOREGROUND_FREE_BYTES {
+        if self.block.changed_bytes() + memory_accounting::held_bytes() > MAX_FOREGROUND_FREE_BYTES
+        {
             scheduling::move_to_background().await;
         }
         outcome
@@ -92,7 +94,7 @@ impl<'a> Session<'a> {
         self.ready().await?;
         let mut ends_exchange = true;
         loop {
-            let Received { kind, message, memory: _memory } =
+            let ReceivedMessage { kind, message, memory: _memory } =
                 self.client.receive(self.block.idle_timeout()).await?;
             if ends_exchange {
                 self.client.connection.has_committed = false;
@@ -146,8 +148,9 @@ impl<'a> Session<'a> {
             self.client.connection.send(EmptyQueryResponse::new());
             return self.commit_implicit().await;
         }
-        for (place, statement) in statements.into_iter().enumerate() {
-            let prepared = self.prepare(Some(statement), Parameters::None, Memory::default())?;
+        for (ordinal, statement) in statements.into_iter().enumerate() {
+            let prepared =
+                self.prepare(Some(statement), ParameterTypes::None, MemoryCharge::default())?;
             if let Some(fields) = &prepared.fields {
                 self.client.connection.describe(Some(fields), &[]);
             }
@@ -155,7 +158,7 @@ impl<'a> Session<'a> {
             let tag = self.run_portal(&mut portal, None, count == 1).await?;
             drop(portal);
             // The client must not hear that its last statement succeeded if the commit then fails.
-            if place + 1 == count {
+            if ordinal + 1 == count {
                 self.commit_implicit().await?;
             }
             self.client.connection.send(CommandComplete::new(tag.unwrap_or_default()));
@@ -182,7 +185,7 @@ impl<'a> Session<'a> {
         self.portals.retain(|_, portal| portal.depth < depth);
         // These classes tell of rows and tables, which a write or the binder saw unconfirmed.
         if ["21", "22", "23", "42"].iter().any(|class| error.state.0.starts_with(class)) {
-            self.tenure.escort().confirm(Purpose::Read).await?;
+            self.leadership.hooks().confirm(SnapshotPurpose::Read).await?;
         }
         self.client.connection.report(Severity::Error, error);
         Ok(())
@@ -205,7 +208,7 @@ impl<'a> Session<'a> {
         if self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, now)) {
             return;
         }
-        for (name, value) in now.news(self.reported.as_deref()) {
+        for (name, value) in now.changes_since(self.reported.as_deref()) {
             self.client.connection.send(ParameterStatus::new(name.into(), value.into()));
         }
         self.reported = Some(now.clone());
@@ -213,7 +216,7 @@ impl<'a> Session<'a> {
 }
 
 /// Parses `text`, and returns the charge for its statements with them.
-async fn read(text: String) -> Result<(Vec<Statement>, Memory)> {
+async fn read(text: String) -> Result<(Vec<Statement>, MemoryCharge)> {
     scheduling::prepare_for(text.len() * WORK_BYTES_PER_TEXT_BYTE).await;
     let _permits = match text.len() {
         LONG_TEXT_BYTES..=syntax::MAX_TEXT_BYTES => {
@@ -221,6 +224,6 @@ async fn read(text: String) -> Result<(Vec<Statement>, Memory)> {
         }
         _ => None,
     };
-    let mut memory = Memory::default();
+    let mut memory = MemoryCharge::default();
     Ok((memory.hold_result(|| syntax::parse(&text))?, memory))
 }

@@ -9,81 +9,81 @@ use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::copy::CopyInResponse;
 
 use super::Session;
-use super::command::Answer;
-use crate::Purpose;
-use crate::accounting::Memory;
-use crate::bind::{Parameters, bind};
+use super::command::CommandResult;
+use crate::SnapshotPurpose;
+use crate::bind::{ParameterTypes, bind};
 use crate::error::{Result, SqlState};
-use crate::execute::{Execution, Loader, Outcome, Results};
+use crate::execute::{CopyLoader, ResultRows, StatementExecutor, StatementOutcome};
+use crate::memory_accounting::MemoryCharge;
 use crate::plan::{Field, Plan};
 use crate::settings;
-use crate::syntax::{Command, Statement};
-use crate::value::{Format, Type, Value};
-use crate::wire::{Client, Received, data_row};
+use crate::syntax::{SessionCommand, Statement};
+use crate::value::{Type, Value, WireFormat};
+use crate::wire::{Client, ReceivedMessage, data_row};
 
 /// Rows are made in batches of this size, and the next is not begun until the client takes them.
 const BATCH_BYTES: usize = 64 << 10;
 
-pub(super) struct Prepared {
+pub(super) struct PreparedStatement {
     pub parameters: Vec<Type>,
     /// The result's columns, if there is a result.
     pub fields: Option<Vec<Field>>,
-    body: Body,
-    _memory: Memory,
+    body: StatementBody,
+    _memory: MemoryCharge,
 }
 
-enum Body {
+enum StatementBody {
     Empty,
-    Command(Command),
+    Command(SessionCommand),
     /// The statement is kept, to be bound again if a table is replaced.
     Planned(Statement, Mutex<Arc<Plan>>),
 }
 
 pub(super) struct Portal {
-    pub prepared: Arc<Prepared>,
-    pub formats: Vec<Format>,
+    pub prepared: Arc<PreparedStatement>,
+    pub formats: Vec<WireFormat>,
     /// How many savepoints it lies within. A rollback to any of them closes it.
     pub depth: usize,
     /// The charge for its name and parameters.
-    pub memory: Memory,
-    stage: Stage,
+    pub memory: MemoryCharge,
+    stage: PortalState,
 }
 
-enum Stage {
+enum PortalState {
     Bound(Vec<Value>),
     /// With the statement's verb, for its tag.
-    Giving(Results, &'static str),
+    Returning(ResultRows, &'static str),
     Done,
 }
 
-impl Prepared {
+impl PreparedStatement {
     pub fn is_empty(&self) -> bool {
-        matches!(self.body, Body::Empty)
+        matches!(self.body, StatementBody::Empty)
     }
 
     pub fn is_command(&self) -> bool {
-        matches!(self.body, Body::Command(_))
+        matches!(self.body, StatementBody::Command(_))
     }
 
     /// Whether it may be used in a block that has failed.
     pub fn ends_failure(&self) -> bool {
-        matches!(&self.body, Body::Command(command) if command.ends_failure())
+        matches!(&self.body, StatementBody::Command(command) if command.ends_failure())
     }
 }
 
 impl Portal {
     pub fn new(
-        prepared: Arc<Prepared>,
+        prepared: Arc<PreparedStatement>,
         parameters: Vec<Value>,
-        formats: Vec<Format>,
+        formats: Vec<WireFormat>,
         depth: usize,
     ) -> Portal {
         Portal {
             prepared,
             formats,
             depth,
-            memory: Memory::default(),
-            stage: Stage::Bound(parameters),
+            memory: MemoryCharge::default(),
+            stage: PortalState::Bound(parameters),
         }
     }
 }
@@ -92,39 +92,41 @@ impl<'a> Session<'a> {
     pub(super) fn prepare(
         &mut self,
         statement: Option<Statement>,
-        parameters: Parameters,
-        mut memory: Memory,
-    ) -> Result<Prepared> {
+        parameters: ParameterTypes,
+        mut memory: MemoryCharge,
+    ) -> Result<PreparedStatement> {
         let (body, fields) = match statement {
-            None => (Body::Empty, None),
-            Some(Statement::Command(Command::Show(name))) => {
-                let (work, settings) = self.block.work(&*self.tenure, &self.backend)?;
-                work.setting(&name, settings.now())?;
+            None => (StatementBody::Empty, None),
+            Some(Statement::Command(SessionCommand::Show(name))) => {
+                let (session_txn, settings) =
+                    self.block.session_txn(&*self.leadership, &self.backend)?;
+                session_txn.setting(&name, settings.now())?;
                 let field = Field::new(settings::heading(&name), Type::Text);
-                (Body::Command(Command::Show(name)), Some(vec![field]))
+                (StatementBody::Command(SessionCommand::Show(name)), Some(vec![field]))
             }
             Some(Statement::Command(command)) => {
                 if !command.ends_failure() {
                     self.block.check()?;
                 }
-                (Body::Command(command), None)
+                (StatementBody::Command(command), None)
             }
             Some(statement) => {
-                let (work, settings) = self.block.work(&*self.tenure, &self.backend)?;
+                let (session_txn, settings) =
+                    self.block.session_txn(&*self.leadership, &self.backend)?;
                 let zone = &settings.now().zone;
-                let plan =
-                    memory.hold_result(|| bind(&statement, parameters, &work.transaction, zone))?;
+                let plan = memory
+                    .hold_result(|| bind(&statement, parameters, &session_txn.transaction, zone))?;
                 let parameters = plan.parameters.clone();
                 let fields = plan.fields().map(Vec::from);
-                let body = Body::Planned(statement, Mutex::new(Arc::new(plan)));
-                return Ok(Prepared { parameters, fields, body, _memory: memory });
+                let body = StatementBody::Planned(statement, Mutex::new(Arc::new(plan)));
+                return Ok(PreparedStatement { parameters, fields, body, _memory: memory });
             }
         };
         let parameters = match parameters {
-            Parameters::Declared(types) => types.to_vec(),
-            Parameters::None => Vec::new(),
+            ParameterTypes::Declared(types) => types.to_vec(),
+            ParameterTypes::None => Vec::new(),
         };
-        Ok(Prepared { parameters, fields, body, _memory: memory })
+        Ok(PreparedStatement { parameters, fields, body, _memory: memory })
     }
 
     /// Runs a portal to its end and returns its tag, unless it gives `limit` rows first. `is_alone`
@@ -136,49 +138,51 @@ impl<'a> Session<'a> {
         is_alone: bool,
     ) -> Result<Option<String>> {
         self.client.begin_statement(self.block.settings.now().statement_timeout);
-        let (mut results, verb) = match std::mem::replace(&mut portal.stage, Stage::Done) {
-            Stage::Bound(parameters) => match &portal.prepared.body {
-                Body::Empty => return Ok(Some(String::new())),
-                Body::Command(command) => match self.command(command, is_alone).await? {
-                    Answer::Tag(tag) => return Ok(Some(tag.into())),
-                    Answer::Shown(value) => (Results::of(vec![vec![value]]), "SHOW"),
+        let (mut results, verb) = match std::mem::replace(&mut portal.stage, PortalState::Done) {
+            PortalState::Bound(parameters) => match &portal.prepared.body {
+                StatementBody::Empty => return Ok(Some(String::new())),
+                StatementBody::Command(command) => match self.command(command, is_alone).await? {
+                    CommandResult::Tag(tag) => return Ok(Some(tag.into())),
+                    CommandResult::Shown(value) => (ResultRows::of(vec![vec![value]]), "SHOW"),
                 },
-                Body::Planned(statement, plan) => {
+                StatementBody::Planned(statement, plan) => {
                     match self.start(statement, plan, parameters, is_alone).await? {
-                        (Outcome::Rows(results), verb) => (results, verb),
-                        (Outcome::Changed(count), verb) => return Ok(Some(tag(verb, count))),
-                        (Outcome::Defined, verb) => return Ok(Some(verb.into())),
-                        (Outcome::CopyIn(loader), verb) => {
+                        (StatementOutcome::Rows(results), verb) => (results, verb),
+                        (StatementOutcome::Changed(count), verb) => {
+                            return Ok(Some(tag(verb, count)));
+                        }
+                        (StatementOutcome::Defined, verb) => return Ok(Some(verb.into())),
+                        (StatementOutcome::CopyIn(loader), verb) => {
                             return Ok(Some(tag(verb, Box::pin(self.copy_in(loader)).await?)));
                         }
                     }
                 }
             },
-            Stage::Giving(results, verb) => (results, verb),
-            Stage::Done => {
+            PortalState::Returning(results, verb) => (results, verb),
+            PortalState::Done => {
                 return Err(
                     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.because("portal cannot be run")
                 );
             }
         };
-        let count = self.give(&mut results, portal, limit.unwrap_or(u64::MAX)).await?;
+        let count = self.send_rows(&mut results, portal, limit.unwrap_or(u64::MAX)).await?;
         let is_suspended = Some(count) == limit;
         // A portal lasts as long as its transaction, and a spent one must not hold a snapshot open.
-        let rest = if is_suspended { results } else { Results::of(Vec::new()) };
-        portal.stage = Stage::Giving(rest, verb);
+        let rest = if is_suspended { results } else { ResultRows::of(Vec::new()) };
+        portal.stage = PortalState::Returning(rest, verb);
         Ok((!is_suspended).then(|| tag(verb, count)))
     }
 
-    fn execution(&mut self) -> Result<(Execution<'_>, &mut Client<'a>)> {
-        let (work, settings) = self.block.work(&*self.tenure, &self.backend)?;
-        let execution = Execution {
-            work,
-            database: self.tenure.database(),
+    fn executor(&mut self) -> Result<(StatementExecutor<'_>, &mut Client<'a>)> {
+        let (session_txn, settings) = self.block.session_txn(&*self.leadership, &self.backend)?;
+        let executor = StatementExecutor {
+            session_txn,
+            database: self.leadership.database(),
             settings: settings.now(),
             backend: &self.backend,
             notices: &self.notices,
         };
-        Ok((execution, &mut self.client))
+        Ok((executor, &mut self.client))
     }
 
     async fn start(
@@ -187,36 +191,44 @@ impl<'a> Session<'a> {
         cached: &Mutex<Arc<Plan>>,
         parameters: Vec<Value>,
         is_alone: bool,
-    ) -> Result<(Outcome, &'static str)> {
+    ) -> Result<(StatementOutcome, &'static str)> {
         let is_alone = is_alone && !self.block.is_explicit();
-        let (mut execution, client) = self.execution()?;
+        let (mut executor, client) = self.executor()?;
         let mut plan = cached.lock().clone();
         let running = async {
             let began = Instant::now();
-            let earlier_lock_wait = execution.work.transaction.lock_wait();
-            let purpose = execution.begin(&plan, is_alone).await?;
+            let earlier_lock_wait = executor.session_txn.transaction.lock_wait();
+            let purpose = executor.begin(&plan, is_alone).await?;
             loop {
-                if let Some(tables) = execution.open(&plan).await? {
-                    let outcome = execution.run(&plan, &tables, parameters).await?;
+                if let Some(tables) = executor.open(&plan).await? {
+                    let outcome = executor.run(&plan, &tables, parameters).await?;
                     // A client that hears "no such row" may act on that, and never commit.
-                    if purpose == Some(Purpose::Write) && matches!(outcome, Outcome::Changed(0)) {
-                        execution.work.escort.confirm(Purpose::Read).await?;
+                    if purpose == Some(SnapshotPurpose::Write)
+                        && matches!(outcome, StatementOutcome::Changed(0))
+                    {
+                        executor.session_txn.hooks.confirm(SnapshotPurpose::Read).await?;
                     }
-                    if matches!(outcome, Outcome::Changed(_)) {
-                        let lock_wait = execution.work.transaction.lock_wait() - earlier_lock_wait;
-                        execution.work.escort.record_write(began.elapsed(), lock_wait);
+                    if matches!(outcome, StatementOutcome::Changed(_)) {
+                        let lock_wait =
+                            executor.session_txn.transaction.lock_wait() - earlier_lock_wait;
+                        executor.session_txn.hooks.record_write(began.elapsed(), lock_wait);
                     }
                     return Ok((outcome, plan.verb()));
                 }
-                plan = Arc::new(bind_again(statement, &plan, &execution)?);
+                plan = Arc::new(bind_again(statement, &plan, &executor)?);
                 *cached.lock() = plan.clone();
             }
         };
-        client.attend(running).await
+        client.run_interruptibly(running).await
     }
 
     /// Sends up to `limit` rows, and returns how many there were.
-    async fn give(&mut self, results: &mut Results, portal: &Portal, limit: u64) -> Result<u64> {
+    async fn send_rows(
+        &mut self,
+        results: &mut ResultRows,
+        portal: &Portal,
+        limit: u64,
+    ) -> Result<u64> {
         let fields = portal.prepared.fields.as_deref().unwrap_or_default();
         let zone = &self.block.settings.now().zone;
         let mut batch = BytesMut::with_capacity(256);
@@ -232,31 +244,33 @@ impl<'a> Session<'a> {
                 }
                 Ok(())
             };
-            self.client.attend(filling).await?;
+            self.client.run_interruptibly(filling).await?;
             if batch.len() < BATCH_BYTES {
                 self.client.connection.append(&batch);
                 return Ok(count);
             }
             // One row may make a batch of any size, and the client may never read it.
-            let _unsent = Memory::of(batch.len())?;
+            let _unsent = MemoryCharge::of(batch.len())?;
             self.client.connection.append(&std::mem::take(&mut batch));
             self.client.flush().await?;
         }
     }
 
-    async fn copy_in(&mut self, mut loader: Box<Loader>) -> Result<u64> {
-        let (mut execution, client) = self.execution()?;
+    async fn copy_in(&mut self, mut loader: Box<CopyLoader>) -> Result<u64> {
+        let (mut executor, client) = self.executor()?;
         let width = loader.width();
         client.connection.send(CopyInResponse::new(0, width as i16, vec![0; width]));
         client.flush().await?;
         loop {
-            let _unparsed = Memory::of(loader.unparsed_bytes())?;
-            let Received { message, memory: _memory, .. } = client.receive(None).await?;
+            let _unparsed = MemoryCharge::of(loader.unparsed_bytes())?;
+            let ReceivedMessage { message, memory: _memory, .. } = client.receive(None).await?;
             match message? {
                 Message::CopyData(data) => {
-                    client.attend(loader.load(&mut execution, &data.data)).await?;
+                    client.run_interruptibly(loader.load(&mut executor, &data.data)).await?;
                 }
-                Message::CopyDone(_) => return client.attend(loader.finish(&mut execution)).await,
+                Message::CopyDone(_) => {
+                    return client.run_interruptibly(loader.finish(&mut executor)).await;
+                }
                 Message::CopyFail(fail) => {
                     let message = format!("COPY from stdin failed: {}", fail.message);
                     return Err(SqlState::QUERY_CANCELED.because(message));
@@ -273,9 +287,10 @@ impl<'a> Session<'a> {
 }
 
 /// The client has been told the statement's parameters and columns, so those must not change.
-fn bind_again(statement: &Statement, stale: &Plan, execution: &Execution) -> Result<Plan> {
-    let parameters = Parameters::Declared(&stale.parameters);
-    let plan = bind(statement, parameters, &execution.work.transaction, &execution.settings.zone)?;
+fn bind_again(statement: &Statement, stale: &Plan, executor: &StatementExecutor) -> Result<Plan> {
+    let parameters = ParameterTypes::Declared(&stale.parameters);
+    let plan =
+        bind(statement, parameters, &executor.session_txn.transaction, &executor.settings.zone)?;
     if plan.fields() != stale.fields() {
         return Err(
             SqlState::FEATURE_NOT_SUPPORTED.because("cached plan must not change result type")

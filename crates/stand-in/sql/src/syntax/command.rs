@@ -2,17 +2,17 @@
 
 use sqlparser::tokenizer::Token;
 
-use super::words::{Words, unexpected};
+use super::token_cursor::{TokenCursor, unexpected};
 use crate::error::{self, Result};
 
 /// A setting's name and its new value, or `None` for its default. A transaction's modes are
 /// settings too, as they are in PostgreSQL.
-pub(crate) type Assignment = (String, Option<String>);
+pub(crate) type SettingAssignment = (String, Option<String>);
 
-pub(crate) enum Command {
+pub(crate) enum SessionCommand {
     Begin {
         tag: &'static str,
-        modes: Vec<Assignment>,
+        modes: Vec<SettingAssignment>,
     },
     Commit,
     Rollback,
@@ -21,7 +21,7 @@ pub(crate) enum Command {
     Release(String),
     Set {
         tag: &'static str,
-        assignments: Vec<Assignment>,
+        assignments: Vec<SettingAssignment>,
         is_local: bool,
     },
     SetSnapshot(String),
@@ -31,7 +31,7 @@ pub(crate) enum Command {
     Deallocate(Option<String>),
     DiscardAll,
     /// Has nothing to do here but answer with this tag.
-    Needless(&'static str),
+    NoOp(&'static str),
 }
 
 const MODES: [(&str, &str, &str); 8] = [
@@ -45,49 +45,53 @@ const MODES: [(&str, &str, &str); 8] = [
     ("not deferrable", "transaction_deferrable", "off"),
 ];
 
-impl Command {
+impl SessionCommand {
     /// Reads a command, if the statement is one.
-    pub(super) fn read(words: &mut Words) -> Result<Option<Command>> {
-        let Ok(first) = words.name() else { return Ok(None) };
+    pub(super) fn read(cursor: &mut TokenCursor) -> Result<Option<SessionCommand>> {
+        let Ok(first) = cursor.name() else { return Ok(None) };
         if matches!(&*first, "begin" | "commit" | "end" | "rollback" | "abort") {
-            let _ = words.eat("work") || words.eat("transaction");
-            let _ = words.eat("and no chain");
+            let _ = cursor.eat("work") || cursor.eat("transaction");
+            let _ = cursor.eat("and no chain");
             error::refuse([
-                (words.eat("and chain"), "AND CHAIN"),
-                (words.eat("prepared"), "two-phase commit"),
+                (cursor.eat("and chain"), "AND CHAIN"),
+                (cursor.eat("prepared"), "two-phase commit"),
             ])?;
         }
         Ok(Some(match &*first {
-            "begin" => Command::Begin { tag: "BEGIN", modes: modes(words, "") },
-            "start" if words.eat("transaction") => {
-                Command::Begin { tag: "START TRANSACTION", modes: modes(words, "") }
+            "begin" => SessionCommand::Begin { tag: "BEGIN", modes: modes(cursor, "") },
+            "start" if cursor.eat("transaction") => {
+                SessionCommand::Begin { tag: "START TRANSACTION", modes: modes(cursor, "") }
             }
-            "commit" | "end" => Command::Commit,
-            "rollback" if words.eat("to") => Command::RollbackTo(savepoint(words)?),
-            "rollback" | "abort" => Command::Rollback,
-            "savepoint" => Command::Savepoint(words.name()?),
-            "release" => Command::Release(savepoint(words)?),
-            "set" => set(words)?,
-            "reset" if words.eat("all") => Command::ResetAll,
+            "commit" | "end" => SessionCommand::Commit,
+            "rollback" if cursor.eat("to") => SessionCommand::RollbackTo(savepoint(cursor)?),
+            "rollback" | "abort" => SessionCommand::Rollback,
+            "savepoint" => SessionCommand::Savepoint(cursor.name()?),
+            "release" => SessionCommand::Release(savepoint(cursor)?),
+            "set" => set(cursor)?,
+            "reset" if cursor.eat("all") => SessionCommand::ResetAll,
             "reset" => {
-                let assignments = vec![(setting(words)?, None)];
-                Command::Set { tag: "RESET", assignments, is_local: false }
+                let assignments = vec![(setting(cursor)?, None)];
+                SessionCommand::Set { tag: "RESET", assignments, is_local: false }
             }
-            "show" if words.eat("all") => return Err(error::unsupported("SHOW ALL")),
-            "show" => Command::Show(setting(words)?),
+            "show" if cursor.eat("all") => return Err(error::unsupported("SHOW ALL")),
+            "show" => SessionCommand::Show(setting(cursor)?),
             "deallocate" => {
-                let _ = words.eat("prepare");
-                Command::Deallocate(if words.eat("all") { None } else { Some(words.name()?) })
+                let _ = cursor.eat("prepare");
+                SessionCommand::Deallocate(if cursor.eat("all") {
+                    None
+                } else {
+                    Some(cursor.name()?)
+                })
             }
-            "discard" if words.eat("all") => Command::DiscardAll,
-            "discard" if words.eat("plans") => Command::Needless("DISCARD PLANS"),
-            "discard" if words.eat("sequences") => Command::Needless("DISCARD SEQUENCES"),
-            "discard" if words.eat("temp") || words.eat("temporary") => {
-                Command::Needless("DISCARD TEMP")
+            "discard" if cursor.eat("all") => SessionCommand::DiscardAll,
+            "discard" if cursor.eat("plans") => SessionCommand::NoOp("DISCARD PLANS"),
+            "discard" if cursor.eat("sequences") => SessionCommand::NoOp("DISCARD SEQUENCES"),
+            "discard" if cursor.eat("temp") || cursor.eat("temporary") => {
+                SessionCommand::NoOp("DISCARD TEMP")
             }
             "vacuum" | "analyze" | "analyse" => {
-                words.skip_rest();
-                Command::Needless(if first == "vacuum" { "VACUUM" } else { "ANALYZE" })
+                cursor.skip_rest();
+                SessionCommand::NoOp(if first == "vacuum" { "VACUUM" } else { "ANALYZE" })
             }
             _ => return Ok(None),
         }))
@@ -95,54 +99,57 @@ impl Command {
 
     /// Whether it may run in a transaction that has failed.
     pub fn ends_failure(&self) -> bool {
-        matches!(self, Command::Commit | Command::Rollback | Command::RollbackTo(_))
+        matches!(
+            self,
+            SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)
+        )
     }
 }
 
-fn savepoint(words: &mut Words) -> Result<String> {
-    let _ = words.eat("savepoint");
-    words.name()
+fn savepoint(cursor: &mut TokenCursor) -> Result<String> {
+    let _ = cursor.eat("savepoint");
+    cursor.name()
 }
 
-fn modes(words: &mut Words, prefix: &str) -> Vec<Assignment> {
+fn modes(cursor: &mut TokenCursor, prefix: &str) -> Vec<SettingAssignment> {
     let mut modes = Vec::new();
-    while let Some((_, name, value)) = MODES.iter().find(|(phrase, ..)| words.eat(phrase)) {
+    while let Some((_, name, value)) = MODES.iter().find(|(phrase, ..)| cursor.eat(phrase)) {
         modes.push((format!("{prefix}{name}"), Some(value.to_string())));
-        words.eat_token(&Token::Comma);
+        cursor.eat_token(&Token::Comma);
     }
     modes
 }
 
-fn setting(words: &mut Words) -> Result<String> {
-    if words.eat("time zone") {
+fn setting(cursor: &mut TokenCursor) -> Result<String> {
+    if cursor.eat("time zone") {
         Ok("timezone".into())
-    } else if words.eat("transaction isolation level") {
+    } else if cursor.eat("transaction isolation level") {
         Ok("transaction_isolation".into())
     } else {
-        Ok(words.list(&Token::Period, Words::name)?.join(".").to_ascii_lowercase())
+        Ok(cursor.list(&Token::Period, TokenCursor::name)?.join(".").to_ascii_lowercase())
     }
 }
 
-fn set(words: &mut Words) -> Result<Command> {
-    let set = |assignments, is_local| Ok(Command::Set { tag: "SET", assignments, is_local });
-    if words.eat("session characteristics as transaction") {
-        return set(modes(words, "default_"), false);
+fn set(cursor: &mut TokenCursor) -> Result<SessionCommand> {
+    let set = |assignments, is_local| Ok(SessionCommand::Set { tag: "SET", assignments, is_local });
+    if cursor.eat("session characteristics as transaction") {
+        return set(modes(cursor, "default_"), false);
     }
-    let is_local = !words.eat("session") && words.eat("local");
-    if words.eat("transaction snapshot") {
-        return Ok(Command::SetSnapshot(words.value()?));
+    let is_local = !cursor.eat("session") && cursor.eat("local");
+    if cursor.eat("transaction snapshot") {
+        return Ok(SessionCommand::SetSnapshot(cursor.value()?));
     }
-    if words.eat("transaction") {
-        return set(modes(words, ""), true);
+    if cursor.eat("transaction") {
+        return set(modes(cursor, ""), true);
     }
-    let name = if words.eat("names") { "client_encoding".into() } else { setting(words)? };
-    let has_operator = words.eat("to") || words.eat_token(&Token::Eq);
+    let name = if cursor.eat("names") { "client_encoding".into() } else { setting(cursor)? };
+    let has_operator = cursor.eat("to") || cursor.eat_token(&Token::Eq);
     if !has_operator && !matches!(&*name, "timezone" | "client_encoding") {
-        return Err(unexpected(words.peek()));
+        return Err(unexpected(cursor.peek()));
     }
-    let value = match words.eat("default") || (!has_operator && words.eat("local")) {
+    let value = match cursor.eat("default") || (!has_operator && cursor.eat("local")) {
         true => None,
-        false => Some(words.list(&Token::Comma, Words::value)?.join(", ")),
+        false => Some(cursor.list(&Token::Comma, TokenCursor::value)?.join(", ")),
     };
     set(vec![(name, value)], is_local)
 }

@@ -2,7 +2,7 @@
 
 use sqlparser::tokenizer::Token;
 
-use super::words::{Words, unexpected};
+use super::token_cursor::{TokenCursor, unexpected};
 use crate::error::{self, Result, SqlState};
 use crate::value::parse_bool;
 
@@ -20,11 +20,11 @@ pub(crate) struct CopyFormat {
     pub null: String,
     pub has_header: bool,
     /// Without this, the format is PostgreSQL's text.
-    pub csv: Option<Csv>,
+    pub csv: Option<CsvOptions>,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Csv {
+pub(crate) struct CsvOptions {
     pub quote: u8,
     pub escape: u8,
 }
@@ -33,56 +33,59 @@ const OPTIONS: [&str; 8] =
     ["format", "delimiter", "null", "header", "quote", "escape", "encoding", "freeze"];
 
 /// Options as they were given.
-struct Options(Vec<(String, String)>);
+struct CopyOptions(Vec<(String, String)>);
 
 impl CopyIn {
     /// Reads what follows the word COPY.
-    pub(super) fn read(words: &mut Words) -> Result<CopyIn> {
-        error::refuse([(words.peek() == &Token::LParen, "COPY TO")])?;
-        let table = words.list(&Token::Period, Words::name)?;
+    pub(super) fn read(cursor: &mut TokenCursor) -> Result<CopyIn> {
+        error::refuse([(cursor.peek() == &Token::LParen, "COPY TO")])?;
+        let table = cursor.list(&Token::Period, TokenCursor::name)?;
         let mut columns = Vec::new();
-        if words.eat_token(&Token::LParen) {
-            columns = words.list(&Token::Comma, Words::name)?;
-            words.expect(&Token::RParen)?;
+        if cursor.eat_token(&Token::LParen) {
+            columns = cursor.list(&Token::Comma, TokenCursor::name)?;
+            cursor.expect(&Token::RParen)?;
         }
-        if !words.eat("from stdin") {
-            error::refuse([(words.eat("to"), "COPY TO"), (words.eat("from"), "COPY from a file")])?;
-            return Err(unexpected(words.peek()));
+        if !cursor.eat("from stdin") {
+            error::refuse([
+                (cursor.eat("to"), "COPY TO"),
+                (cursor.eat("from"), "COPY from a file"),
+            ])?;
+            return Err(unexpected(cursor.peek()));
         }
-        let _ = words.eat("with");
-        let options = Options::read(words)?;
-        error::refuse([(words.eat("where"), "COPY with WHERE")])?;
+        let _ = cursor.eat("with");
+        let options = CopyOptions::read(cursor)?;
+        error::refuse([(cursor.eat("where"), "COPY with WHERE")])?;
         Ok(CopyIn { table, columns, format: options.format()? })
     }
 }
 
-impl Options {
-    fn read(words: &mut Words) -> Result<Options> {
+impl CopyOptions {
+    fn read(cursor: &mut TokenCursor) -> Result<CopyOptions> {
         let mut options = Vec::new();
-        if words.eat_token(&Token::LParen) {
-            options = words.list(&Token::Comma, |words| {
-                let name = Self::name(words)?;
-                let is_bare = matches!(words.peek(), Token::Comma | Token::RParen);
-                Ok((name, if is_bare { "true".into() } else { words.value()? }))
+        if cursor.eat_token(&Token::LParen) {
+            options = cursor.list(&Token::Comma, |cursor| {
+                let name = Self::name(cursor)?;
+                let is_bare = matches!(cursor.peek(), Token::Comma | Token::RParen);
+                Ok((name, if is_bare { "true".into() } else { cursor.value()? }))
             })?;
-            words.expect(&Token::RParen)?;
-            return Ok(Options(options));
+            cursor.expect(&Token::RParen)?;
+            return Ok(CopyOptions(options));
         }
-        while words.peek() != &Token::EOF {
-            if let Some(format) = ["csv", "binary"].into_iter().find(|format| words.eat(format)) {
+        while cursor.peek() != &Token::EOF {
+            if let Some(format) = ["csv", "binary"].into_iter().find(|format| cursor.eat(format)) {
                 options.push(("format".into(), format.into()));
                 continue;
             }
-            let name = Self::name(words)?;
-            let _ = words.eat("as");
+            let name = Self::name(cursor)?;
+            let _ = cursor.eat("as");
             let is_bare = matches!(&*name, "header" | "freeze");
-            options.push((name, if is_bare { "true".into() } else { words.value()? }));
+            options.push((name, if is_bare { "true".into() } else { cursor.value()? }));
         }
-        Ok(Options(options))
+        Ok(CopyOptions(options))
     }
 
-    fn name(words: &mut Words) -> Result<String> {
-        match words.name()? {
+    fn name(cursor: &mut TokenCursor) -> Result<String> {
+        match cursor.name()? {
             name if OPTIONS.contains(&&*name) => Ok(name),
             name if name.starts_with("force") || name == "where" => {
                 Err(error::unsupported(format!("COPY with {}", name.to_uppercase())))
@@ -117,7 +120,7 @@ impl Options {
         let csv = match self.get("format")?.unwrap_or("text") {
             "csv" => {
                 let quote = quote.unwrap_or(b'"');
-                Some(Csv { quote, escape: escape.unwrap_or(quote) })
+                Some(CsvOptions { quote, escape: escape.unwrap_or(quote) })
             }
             "text" if quote.or(escape).is_none() => None,
             "text" => return Err(error::unsupported("a quote or escape outside CSV mode")),

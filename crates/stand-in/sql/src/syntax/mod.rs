@@ -6,8 +6,8 @@
 
 mod command;
 mod copy;
-mod depth;
-mod words;
+mod depth_limit;
+mod token_cursor;
 
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
@@ -15,13 +15,13 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
-pub(crate) use command::{Assignment, Command};
-pub(crate) use copy::{CopyFormat, CopyIn, Csv};
-pub(crate) use depth::Tree;
-pub(crate) use words::{name, qualified_name};
+pub(crate) use command::{SessionCommand, SettingAssignment};
+pub(crate) use copy::{CopyFormat, CopyIn, CsvOptions};
+pub(crate) use depth_limit::SyntaxTree;
+pub(crate) use token_cursor::{name, qualified_name};
 
 use crate::error::{self, Result, SqlState};
-use words::Words;
+use token_cursor::TokenCursor;
 
 /// Tokens and trees take up to a few hundred times the space of their text.
 pub(crate) const MAX_TEXT_BYTES: usize = 16 << 20;
@@ -32,9 +32,9 @@ const UNSUPPORTED: &str = "alter call close cluster comment declare do execute e
     listen load lock merge move notify prepare refresh reindex revoke table truncate unlisten";
 
 pub(crate) enum Statement {
-    Command(Command),
+    Command(SessionCommand),
     CopyIn(CopyIn),
-    Tree(Box<Tree<ast::Statement>>),
+    Tree(Box<SyntaxTree<ast::Statement>>),
 }
 
 /// Reads any number of statements. If one is malformed, none is returned.
@@ -51,23 +51,23 @@ pub(crate) fn parse(text: &str) -> Result<Vec<Statement>> {
 }
 
 /// Reads one expression, such as a column's default.
-pub(crate) fn parse_expression(text: &str) -> Result<Tree<ast::Expr>> {
-    Tree::parse(tokenize(text)?, Parser::parse_expr)
+pub(crate) fn parse_expression(text: &str) -> Result<SyntaxTree<ast::Expr>> {
+    SyntaxTree::parse(tokenize(text)?, Parser::parse_expr)
 }
 
 fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let mut words = Words::new(&tokens);
-    if let Some(first) = UNSUPPORTED.split(' ').find(|first| words.eat(first)) {
+    let mut cursor = TokenCursor::new(&tokens);
+    if let Some(first) = UNSUPPORTED.split(' ').find(|first| cursor.eat(first)) {
         return Err(error::unsupported(first.to_uppercase()));
     }
-    let statement = if words.eat("copy") {
-        Statement::CopyIn(CopyIn::read(&mut words)?)
-    } else if let Some(command) = Command::read(&mut words)? {
+    let statement = if cursor.eat("copy") {
+        Statement::CopyIn(CopyIn::read(&mut cursor)?)
+    } else if let Some(command) = SessionCommand::read(&mut cursor)? {
         Statement::Command(command)
     } else {
-        return Ok(Statement::Tree(Box::new(Tree::parse(tokens, Parser::parse_statement)?)));
+        return Ok(Statement::Tree(Box::new(SyntaxTree::parse(tokens, Parser::parse_statement)?)));
     };
-    words.expect_end().map(|()| statement)
+    cursor.expect_end().map(|()| statement)
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
@@ -81,21 +81,21 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         return Err(too_long());
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| depth::malformed(error.into()))?;
+    let mut tokens = tokens.map_err(|error| depth_limit::malformed(error.into()))?;
     // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql would.
     let is_blank = |token: &Token| match token {
         Token::CopyData { data, .. } => data.trim().is_empty(),
         token => matches!(token, Token::Whitespace(_)),
     };
     tokens.retain(|token| !is_blank(&token.token));
-    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(respell(tokens)) }
+    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(normalise_tokens(tokens)) }
 }
 
 /// Mends the tokens that the parser would not read as PostgreSQL does.
-fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut respelt = Vec::with_capacity(tokens.len());
+fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut normalised = Vec::with_capacity(tokens.len());
     for TokenWithSpan { token, span } in tokens {
-        let mut push = |token| respelt.push(TokenWithSpan { token, span });
+        let mut push = |token| normalised.push(TokenWithSpan { token, span });
         match &token {
             Token::Word(Word { keyword: Keyword::TOP | Keyword::DIRECTORY, value, .. }) => {
                 let value = value.clone();
@@ -114,7 +114,7 @@ fn respell(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             _ => push(token),
         }
     }
-    respelt
+    normalised
 }
 
 fn split_signs(operator: &str) -> Option<impl Iterator<Item = Token>> {

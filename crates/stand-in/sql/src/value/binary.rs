@@ -13,21 +13,26 @@ const JSONB_VERSION: u8 = 1;
 
 /// How a parameter or a result's column travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Format {
+pub(crate) enum WireFormat {
     Text = 0,
     Binary = 1,
 }
 
-impl Format {
+impl WireFormat {
     /// A client gives a format for each value, or one for all, or none to mean text.
-    pub fn at(formats: &[Format], place: usize) -> Format {
-        formats.get(place).or(formats.first()).copied().unwrap_or(Format::Text)
+    pub fn at(formats: &[WireFormat], ordinal: usize) -> WireFormat {
+        formats.get(ordinal).or(formats.first()).copied().unwrap_or(WireFormat::Text)
     }
 }
 
 impl Value {
-    pub fn decode(mut bytes: &[u8], kind: Type, format: Format, zone: &TimeZone) -> Result<Value> {
-        if format == Format::Text {
+    pub fn decode(
+        mut bytes: &[u8],
+        kind: Type,
+        format: WireFormat,
+        zone: &TimeZone,
+    ) -> Result<Value> {
+        if format == WireFormat::Text {
             return Value::parse(utf8(bytes)?, kind, zone);
         }
         let value = read_binary(&mut bytes, kind, zone)?;
@@ -35,13 +40,13 @@ impl Value {
     }
 
     /// Writes the value's length, or -1 for NULL, and then the value.
-    pub fn encode(&self, kind: Type, format: Format, zone: &TimeZone, out: &mut BytesMut) {
+    pub fn encode(&self, kind: Type, format: WireFormat, zone: &TimeZone, out: &mut BytesMut) {
         out.put_i32(-1);
         let start = out.len();
         match format {
             _ if self.is_null() => return,
-            Format::Text => drop(self.write_text(kind, zone, out)),
-            Format::Binary => self.write_binary(kind, zone, out),
+            WireFormat::Text => drop(self.write_text(kind, zone, out)),
+            WireFormat::Binary => self.write_binary(kind, zone, out),
         }
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
@@ -118,7 +123,7 @@ fn read_array(bytes: &mut &[u8], element: Type, zone: &TimeZone) -> Result<Vec<V
     let mut item = || match usize::try_from(i32::from_be_bytes(take(bytes)?)) {
         Ok(length) => {
             let item = bytes.split_off(..length).ok_or_else(|| malformed(element))?;
-            Value::decode(item, element, Format::Binary, zone)
+            Value::decode(item, element, WireFormat::Binary, zone)
         }
         Err(_) => Ok(Value::Null),
     };
@@ -133,7 +138,7 @@ fn write_array(items: &[Value], element: Type, zone: &TimeZone, out: &mut BytesM
         out.put_u32(items.len() as u32);
         out.put_u32(1);
     }
-    items.iter().for_each(|item| item.encode(element, Format::Binary, zone, out));
+    items.iter().for_each(|item| item.encode(element, WireFormat::Binary, zone, out));
 }
 
 fn malformed(kind: Type) -> Error {

@@ -5,7 +5,7 @@ use jiff::tz::TimeZone;
 use snapdex_rows::bigdecimal::BigDecimal;
 
 use super::time::{self, DAY};
-use super::{Modifier, Type, Value, numeric};
+use super::{Type, TypeModifier, Value, numeric};
 use crate::error::{self, Result};
 
 impl Type {
@@ -59,12 +59,12 @@ impl Value {
     }
 
     /// Rounds or cuts the value as a cast to a type with `modifier` does.
-    pub fn fit(self, modifier: Modifier) -> Result<Value> {
+    pub fn fit(self, modifier: TypeModifier) -> Result<Value> {
         Ok(match (&self, modifier) {
-            (Value::Numeric(number), Modifier::Digits { precision, scale }) => {
+            (Value::Numeric(number), TypeModifier::Digits { precision, scale }) => {
                 numeric::fit(number, precision, scale)?.into()
             }
-            (Value::Text(text), Modifier::Length(chars)) => {
+            (Value::Text(text), TypeModifier::Length(chars)) => {
                 text.chars().take(chars as usize).collect::<String>().into()
             }
             _ => self,

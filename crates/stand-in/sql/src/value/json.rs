@@ -38,10 +38,10 @@ fn normal_form(json: &Json) -> String {
 /// An object's member or an array's element, as JSON. Negative places count from the end.
 pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
     let child = match step {
-        Value::Int(place) => {
+        Value::Int(ordinal) => {
             let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-            let place = if *place < 0 { place + items.len() as i64 } else { *place };
-            *items.get(usize::try_from(place).ok()?)?
+            let ordinal = if *ordinal < 0 { ordinal + items.len() as i64 } else { *ordinal };
+            *items.get(usize::try_from(ordinal).ok()?)?
         }
         _ => *serde_json::from_str::<HashMap<String, &RawValue>>(json).ok()?.get(step.text())?,
     };
@@ -51,7 +51,7 @@ pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
 /// Follows a path of text, in which a number is a place wherever it meets an array.
 pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
     path.iter().try_fold(json, |json, step| match step.text().parse() {
-        Ok(place) if json.trim_start().starts_with('[') => child(json, &Value::Int(place)),
+        Ok(ordinal) if json.trim_start().starts_with('[') => child(json, &Value::Int(ordinal)),
         _ => child(json, step),
     })
 }

@@ -6,10 +6,10 @@
 
 mod binary;
 mod cast;
+mod datum_conversion;
 mod interval;
 pub(crate) mod json;
 pub(crate) mod numeric;
-mod stored;
 mod text;
 pub(crate) mod time;
 mod types;
@@ -21,10 +21,10 @@ use std::sync::{Arc, LazyLock};
 use smol_str::SmolStr;
 use snapdex_rows::bigdecimal::BigDecimal;
 
-pub(crate) use binary::Format;
+pub(crate) use binary::WireFormat;
 pub(crate) use interval::Interval;
 pub(crate) use text::{parse_bool, utf8};
-pub(crate) use types::{Coercion, Modifier, Type};
+pub(crate) use types::{CoercionContext, Type, TypeModifier};
 
 use crate::error::{Result, SqlState};
 

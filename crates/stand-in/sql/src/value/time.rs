@@ -88,15 +88,15 @@ fn parse_offset(text: &str) -> Option<i32> {
 }
 
 /// The numbers in a timestamp's text, not yet known to be in range, and the zone after them.
-struct Fields<'a> {
+struct TimestampFields<'a> {
     date: [i32; 3],
     clock: [i32; 3],
     micros: i64,
     zone: &'a str,
 }
 
-impl Fields<'_> {
-    fn read(mut rest: &str) -> Option<Fields<'_>> {
+impl TimestampFields<'_> {
+    fn read(mut rest: &str) -> Option<TimestampFields<'_>> {
         let text = &mut rest;
         let date = match take_digits(text) {
             packed if packed.len() == 8 => [&packed[..4], &packed[4..6], &packed[6..]],
@@ -113,7 +113,7 @@ impl Fields<'_> {
             micros = after(&mut timed, &['.']).map_or(Some(0), fraction_micros)?;
             rest = timed;
         }
-        Some(Fields { date, clock, micros, zone: rest.trim_ascii() })
+        Some(TimestampFields { date, clock, micros, zone: rest.trim_ascii() })
     }
 
     fn day(&self) -> Option<i64> {
@@ -153,7 +153,7 @@ pub(crate) fn parse(text: &str, kind: Type, session_zone: &TimeZone) -> Result<i
         let message = format!("invalid input syntax for type {kind}: \"{text}\"");
         SqlState::INVALID_DATETIME_FORMAT.because(message)
     };
-    let Some(fields) = Fields::read(text.trim_ascii()) else {
+    let Some(fields) = TimestampFields::read(text.trim_ascii()) else {
         return match text.trim_ascii().to_ascii_lowercase().as_str() {
             "epoch" => Ok(0),
             "now" if kind == Type::Timestamptz => Ok(now()),

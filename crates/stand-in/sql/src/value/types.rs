@@ -32,7 +32,7 @@ pub(crate) enum Type {
 
 /// What may follow a type's name in parentheses.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) enum Modifier {
+pub(crate) enum TypeModifier {
     #[default]
     None,
     Digits {
@@ -44,7 +44,7 @@ pub(crate) enum Modifier {
 
 /// How plainly a statement must ask for a conversion to get it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Coercion {
+pub(crate) enum CoercionContext {
     /// Anywhere.
     Implicit,
     /// When the value is stored in a column.
@@ -152,28 +152,30 @@ impl Type {
     }
 
     /// The least that it takes to convert this type to `target`, if anything does.
-    pub fn coercion_to(self, target: Type) -> Option<Coercion> {
+    pub fn coercion_to(self, target: Type) -> Option<CoercionContext> {
         let rank = |family: &[Type], kind| family.iter().position(|member| *member == kind);
         let widens = FAMILIES.iter().find_map(|f| Some(rank(f, self)? < rank(f, target)?));
         match (self, target) {
-            _ if self == target || self == Type::Unknown => Some(Coercion::Implicit),
-            (Type::Text, Type::Varchar) => Some(Coercion::Implicit),
-            _ if widens == Some(true) => Some(Coercion::Implicit),
-            _ if widens == Some(false) => Some(Coercion::Assignment),
+            _ if self == target || self == Type::Unknown => Some(CoercionContext::Implicit),
+            (Type::Text, Type::Varchar) => Some(CoercionContext::Implicit),
+            _ if widens == Some(true) => Some(CoercionContext::Implicit),
+            _ if widens == Some(false) => Some(CoercionContext::Assignment),
             (Type::Array(from), Type::Array(to)) => from.coercion_to(*to),
-            (Type::Json, Type::Jsonb) | (Type::Jsonb, Type::Json) => Some(Coercion::Assignment),
-            (_, Type::Text | Type::Varchar) => Some(Coercion::Assignment),
-            (Type::Text | Type::Varchar, _) => Some(Coercion::Explicit),
-            (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
+            (Type::Json, Type::Jsonb) | (Type::Jsonb, Type::Json) => {
+                Some(CoercionContext::Assignment)
+            }
+            (_, Type::Text | Type::Varchar) => Some(CoercionContext::Assignment),
+            (Type::Text | Type::Varchar, _) => Some(CoercionContext::Explicit),
+            (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(CoercionContext::Explicit),
             (Type::Jsonb, _) if target.is_number() || target == Type::Bool => {
-                Some(Coercion::Explicit)
+                Some(CoercionContext::Explicit)
             }
             _ => None,
         }
     }
 
     pub fn widens_to(self, target: Type) -> bool {
-        self.coercion_to(target) == Some(Coercion::Implicit)
+        self.coercion_to(target) == Some(CoercionContext::Implicit)
     }
 
     /// The type that both convert to implicitly.
@@ -192,15 +194,15 @@ impl fmt::Display for Type {
     }
 }
 
-impl Modifier {
+impl TypeModifier {
     /// The modifier as a row description gives it.
     pub fn encode(self) -> i32 {
         match self {
-            Modifier::None => -1,
-            Modifier::Digits { precision, scale } => {
+            TypeModifier::None => -1,
+            TypeModifier::Digits { precision, scale } => {
                 (i32::from(precision) << 16 | i32::from(scale)) + 4
             }
-            Modifier::Length(chars) => chars as i32 + 4,
+            TypeModifier::Length(chars) => chars as i32 + 4,
         }
     }
 }

@@ -13,10 +13,10 @@ use futures::future::BoxFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::connection::Received;
+use super::connection::ReceivedMessage;
 use super::{Connection, Severity};
 use crate::error::{Error, Result, SqlState};
-use crate::{Notices, Tenure, scheduling};
+use crate::{Leadership, NoticeSender, scheduling};
 
 const MAX_WAITING_NOTICES: usize = 64;
 /// The work that the smallest message counts as, so that a long pipeline takes many turns.
@@ -28,7 +28,7 @@ const CLOSE_GRACE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Client<'a> {
     pub connection: &'a mut Connection,
-    tenure_ended: BoxFuture<'static, Error>,
+    leadership_ended: BoxFuture<'static, Error>,
     cancellations: watch::Receiver<()>,
     notices: mpsc::Receiver<Error>,
     deadline: Option<Instant>,
@@ -42,13 +42,13 @@ pub(crate) struct Client<'a> {
 impl<'a> Client<'a> {
     pub fn new(
         connection: &'a mut Connection,
-        tenure: Arc<dyn Tenure>,
+        leadership: Arc<dyn Leadership>,
         cancellations: watch::Receiver<()>,
-    ) -> (Client<'a>, Notices) {
+    ) -> (Client<'a>, NoticeSender) {
         let (sender, notices) = mpsc::channel(MAX_WAITING_NOTICES);
         let client = Client {
             connection,
-            tenure_ended: Box::pin(async move { tenure.ended().await }),
+            leadership_ended: Box::pin(async move { leadership.ended().await }),
             cancellations,
             notices,
             deadline: None,
@@ -56,7 +56,7 @@ impl<'a> Client<'a> {
             fatal: None,
             has_deferred_replies: false,
         };
-        (client, Notices(sender))
+        (client, NoticeSender(sender))
     }
 
     /// Fails if the session must end.
@@ -69,7 +69,7 @@ impl<'a> Client<'a> {
     }
 
     /// Waits for the next message. Any error ends the session.
-    pub async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<Received> {
+    pub async fn receive(&mut self, idle_timeout: Option<Duration>) -> Result<ReceivedMessage> {
         self.check()?;
         loop {
             if let Some(size) = self.connection.next_message_bytes() {
@@ -83,7 +83,7 @@ impl<'a> Client<'a> {
             }
             let read = tokio::select! {
                 biased;
-                error = &mut self.tenure_ended => Err(error),
+                error = &mut self.leadership_ended => Err(error),
                 read = scheduling::idle(self.connection.read()) => read,
                 () = until(idle_timeout.map(|timeout| Instant::now() + timeout)) => {
                     Err(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
@@ -100,7 +100,7 @@ impl<'a> Client<'a> {
         let flushed = tokio::select! {
             biased;
             flushed = self.connection.flush() => flushed,
-            error = &mut self.tenure_ended => Err(error),
+            error = &mut self.leadership_ended => Err(error),
         };
         flushed.map_err(|error| self.end(error))
     }
@@ -124,7 +124,10 @@ impl<'a> Client<'a> {
     }
 
     /// Runs part of a statement, unless something interrupts it, and passes on its notices.
-    pub async fn attend<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn run_interruptibly<T>(
+        &mut self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         self.check()?;
         let cancelled =
             |cause| SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"));
@@ -142,7 +145,7 @@ impl<'a> Client<'a> {
                     self.pass_on_notices(None);
                     return result;
                 }
-                error = &mut self.tenure_ended => return Err(self.end(error)),
+                error = &mut self.leadership_ended => return Err(self.end(error)),
                 Ok(()) = self.cancellations.changed() => self.cancellations.mark_changed(),
                 () = until(self.deadline) => {}
                 // Notices wait in their bounded channel while the client does not read.
@@ -155,7 +158,7 @@ impl<'a> Client<'a> {
                     if self.has_deferred_replies {
                         self.connection.flush().await
                     } else {
-                        Err(death(self.connection, &mut self.closed_at).await)
+                        Err(disconnection(self.connection, &mut self.closed_at).await)
                     }
                 } => {
                     sent.map_err(|error| self.end(error))?;
@@ -179,7 +182,7 @@ async fn until(deadline: Option<Instant>) {
     }
 }
 
-async fn death(connection: &mut Connection, closed_at: &mut Option<Instant>) -> Error {
+async fn disconnection(connection: &mut Connection, closed_at: &mut Option<Instant>) -> Error {
     let error = connection.closed().await;
     tokio::time::sleep_until(*closed_at.get_or_insert_with(Instant::now) + CLOSE_GRACE).await;
     error
@@ -202,7 +205,7 @@ mod tests {
         let (sender, notices) = mpsc::channel(1);
         let mut client = Client {
             connection: &mut connection,
-            tenure_ended: Box::pin(std::future::pending()),
+            leadership_ended: Box::pin(std::future::pending()),
             cancellations,
             notices,
             deadline: None,
@@ -211,13 +214,14 @@ mod tests {
             has_deferred_replies: true,
         };
         let statement = async {
-            Notices(sender.clone()).send("working");
+            NoticeSender(sender.clone()).send("working");
             for _ in 0..10 {
                 tokio::task::yield_now().await;
             }
             Ok(())
         };
-        let attending = tokio::time::timeout(Duration::from_secs(120), client.attend(statement));
+        let attending =
+            tokio::time::timeout(Duration::from_secs(120), client.run_interruptibly(statement));
         attending.await.expect("the statement was suspended").unwrap();
     }
 }

@@ -8,8 +8,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::accounting::Memory;
 use crate::error::{Error, Result, SqlState};
+use crate::memory_accounting::MemoryCharge;
 use crate::value::utf8;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -33,17 +33,17 @@ pub(crate) struct Connection {
     /// What is still to be discarded of a message that was too long.
     excess_bytes: usize,
     /// The charge for a large message that is arriving.
-    incoming: Option<Memory>,
+    incoming: Option<MemoryCharge>,
     /// Whether the latest exchange has tried to commit changes.
     pub has_committed: bool,
 }
 
 /// A message with its type. One that is framed soundly but cannot be used fails only itself.
-pub(crate) struct Received {
+pub(crate) struct ReceivedMessage {
     pub kind: u8,
     pub message: Result<PgWireFrontendMessage>,
     /// The charge for the message, if it is large.
-    pub memory: Option<Memory>,
+    pub memory: Option<MemoryCharge>,
 }
 
 impl Connection {
@@ -68,7 +68,7 @@ impl Connection {
     }
 
     /// The next message, if all of it has arrived. An error means that the framing is lost.
-    pub(super) fn take(&mut self) -> Result<Option<Received>> {
+    pub(super) fn take(&mut self) -> Result<Option<ReceivedMessage>> {
         let discarded = self.excess_bytes.min(self.input.len());
         self.input.advance(discarded);
         self.excess_bytes -= discarded;
@@ -78,9 +78,9 @@ impl Connection {
             return Err(SqlState::PROTOCOL_VIOLATION
                 .because(format!("invalid message of type {kind} and length {}", size - 1)));
         }
-        if let Err(refusal) = self.admit(size) {
+        if let Err(error) = self.admit(size) {
             self.excess_bytes = size;
-            return Ok(Some(Received { kind, message: Err(refusal), memory: None }));
+            return Ok(Some(ReceivedMessage { kind, message: Err(error), memory: None }));
         }
         if self.input.len() < size {
             return Ok(None);
@@ -90,7 +90,7 @@ impl Connection {
             // What follows the message must not keep its buffer alive.
             self.input = BytesMut::from(&self.input[..]);
         }
-        Ok(Some(Received { kind, message, memory: self.incoming.take() }))
+        Ok(Some(ReceivedMessage { kind, message, memory: self.incoming.take() }))
     }
 
     fn admit(&mut self, size: usize) -> Result<()> {
@@ -99,7 +99,7 @@ impl Connection {
                 .because(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
         }
         if size > READ_AHEAD_BYTES && self.incoming.is_none() {
-            self.incoming = Some(Memory::of(size)?);
+            self.incoming = Some(MemoryCharge::of(size)?);
             self.input.reserve((size + BUFFER_BYTES).saturating_sub(self.input.len()));
         }
         Ok(())

@@ -3,10 +3,10 @@
 
 mod client;
 mod connection;
-mod greeting;
 mod reply;
+mod startup;
 
 pub(crate) use client::Client;
-pub(crate) use connection::{Connection, Received};
-pub(crate) use greeting::Greeting;
+pub(crate) use connection::{Connection, ReceivedMessage};
 pub(crate) use reply::{Severity, data_row};
+pub(crate) use startup::StartupRequest;

@@ -10,11 +10,11 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use super::Connection;
 use crate::error::Error;
 use crate::plan::Field;
-use crate::value::{Format, Value};
+use crate::value::{Value, WireFormat};
 
 /// Errors quote their input, which may be huge.
 const MAX_MESSAGE_BYTES: usize = 4096;
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Severity {
@@ -49,18 +49,18 @@ impl Connection {
     /// place, and its caller would take the commit to have failed. So there it is only a warning.
     pub async fn close_with(&mut self, error: &Error) {
         self.report(if self.has_committed { Severity::Warning } else { Severity::Fatal }, error);
-        let farewell = async {
+        let closing = async {
             if self.flush().await.is_ok() {
                 self.drain().await;
             }
         };
-        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, farewell).await;
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, closing).await;
     }
 
     /// Describes a result's columns, or says that there is no result.
-    pub fn describe(&mut self, fields: Option<&[Field]>, formats: &[Format]) {
-        let describe = |(place, Field { name, kind, modifier }): (usize, &Field)| {
-            let format = Format::at(formats, place) as i16;
+    pub fn describe(&mut self, fields: Option<&[Field]>, formats: &[WireFormat]) {
+        let describe = |(ordinal, Field { name, kind, modifier }): (usize, &Field)| {
+            let format = WireFormat::at(formats, ordinal) as i16;
             let oid = kind.oid();
             let size = kind.size_bytes();
             FieldDescription::new(name.clone(), 0, 0, oid, size, modifier.encode(), format)
@@ -83,7 +83,7 @@ impl Connection {
 pub(crate) fn data_row(
     row: &[Value],
     fields: &[Field],
-    formats: &[Format],
+    formats: &[WireFormat],
     zone: &TimeZone,
     out: &mut BytesMut,
 ) {
@@ -91,8 +91,8 @@ pub(crate) fn data_row(
     let start = out.len();
     out.put_u32(0);
     out.put_u16(row.len() as u16);
-    for (place, (value, field)) in row.iter().zip(fields).enumerate() {
-        value.encode(field.kind, Format::at(formats, place), zone, out);
+    for (ordinal, (value, field)) in row.iter().zip(fields).enumerate() {
+        value.encode(field.kind, WireFormat::at(formats, ordinal), zone, out);
     }
     let length = (out.len() - start) as u32;
     out[start..start + 4].copy_from_slice(&length.to_be_bytes());

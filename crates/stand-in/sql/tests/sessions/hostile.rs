@@ -4,12 +4,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use snapdex_runtime::memory::MemoryBudget;
-use snapdex_sql::Resources;
+use snapdex_sql::ServerResources;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::server::{PATIENCE, Server, until};
+use crate::server::{Server, TIMEOUT, until};
 
 const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
 
@@ -54,7 +54,7 @@ async fn a_commit_is_acknowledged_without_waiting_for_the_next_one_in_its_pipeli
             assert_ne!(stream.read_buf(&mut replies).await.unwrap(), 0);
         }
     };
-    timeout(PATIENCE, reading).await.expect("the first commit was never acknowledged");
+    timeout(TIMEOUT, reading).await.expect("the first commit was never acknowledged");
 }
 
 #[tokio::test]
@@ -143,8 +143,11 @@ async fn one_row_cannot_keep_a_thread_for_long() {
 #[tokio::test]
 async fn all_sessions_share_one_budget_which_spares_small_statements() {
     let memory = MemoryBudget::new(64 << 20);
-    let server =
-        Server::start_with(Resources { memory: memory.clone(), ..Resources::default() }).await;
+    let server = Server::start_with(ServerResources {
+        memory: memory.clone(),
+        ..ServerResources::default()
+    })
+    .await;
     let session = server.session().await;
     let numbered = "repeat('a', 1000000) || g FROM generate_series(1, 40) g";
     for too_large in [

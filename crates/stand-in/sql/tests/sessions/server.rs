@@ -7,14 +7,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, SqlState, Transaction};
-use snapdex_sql::{Call, Escort, Host, Notices, Purpose, Resources, Tenure, serve};
+use snapdex_sql::{
+    Host, Leadership, NoticeSender, ServerResources, SnapdexFunctionCall, SnapshotPurpose,
+    TransactionHooks, serve,
+};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// How long a test waits for something that must happen.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub struct Server {
@@ -30,7 +33,7 @@ pub struct Server {
     events: Arc<Mutex<Vec<String>>>,
 }
 
-struct Recorder(Server);
+struct RecordingHooks(Server);
 
 /// A client, and the task that holds its socket.
 pub struct Session(pub Client, pub JoinHandle<()>);
@@ -38,10 +41,10 @@ pub struct Session(pub Client, pub JoinHandle<()>);
 impl Server {
     /// Starts with a table `t` of the keys 1 and 2.
     pub async fn start() -> Server {
-        Server::start_with(Resources::default()).await
+        Server::start_with(ServerResources::default()).await
     }
 
-    pub async fn start_with(resources: Resources) -> Server {
+    pub async fn start_with(resources: ServerResources) -> Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Server {
             address: listener.local_addr().unwrap(),
@@ -108,12 +111,12 @@ pub async fn until(condition: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, polling).await.expect("it never happened");
+    tokio::time::timeout(TIMEOUT, polling).await.expect("it never happened");
 }
 
 #[async_trait]
 impl Host for Server {
-    async fn admit(&self) -> Result<Arc<dyn Tenure>> {
+    async fn admit(&self) -> Result<Arc<dyn Leadership>> {
         match *self.is_leader.borrow() {
             true => Ok(Arc::new(self.clone())),
             false => Err(SqlState::CANNOT_CONNECT_NOW.because("not the leader")),
@@ -122,7 +125,7 @@ impl Host for Server {
 }
 
 #[async_trait]
-impl Tenure for Server {
+impl Leadership for Server {
     fn database(&self) -> &Database {
         &self.database
     }
@@ -132,14 +135,14 @@ impl Tenure for Server {
         SqlState("57P01").because("no longer the leader")
     }
 
-    fn escort(&self) -> Box<dyn Escort> {
-        Box::new(Recorder(self.clone()))
+    fn hooks(&self) -> Box<dyn TransactionHooks> {
+        Box::new(RecordingHooks(self.clone()))
     }
 }
 
 #[async_trait]
-impl Escort for Recorder {
-    async fn confirm(&mut self, purpose: Purpose) -> Result<()> {
+impl TransactionHooks for RecordingHooks {
+    async fn confirm(&mut self, purpose: SnapshotPurpose) -> Result<()> {
         self.0.note(format!("confirm {purpose:?}"));
         Ok(())
     }
@@ -161,7 +164,12 @@ impl Escort for Recorder {
     }
 
     /// Every function returns its statement's position and command.
-    async fn call(&mut self, at: &mut Transaction, call: Call<'_>, to: &Notices) -> Result<String> {
+    async fn call(
+        &mut self,
+        at: &mut Transaction,
+        call: SnapdexFunctionCall<'_>,
+        to: &NoticeSender,
+    ) -> Result<String> {
         self.0.note(format!("{call:?}"));
         to.send("working");
         self.0.flow().await;
@@ -181,7 +189,7 @@ impl Escort for Recorder {
     }
 }
 
-impl Drop for Recorder {
+impl Drop for RecordingHooks {
     fn drop(&mut self) {
         self.0.note("end");
     }

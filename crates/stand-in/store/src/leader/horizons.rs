@@ -16,16 +16,16 @@ use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
 use snapdex_protocol::to_database::{HorizonLease, LeaseReply};
-use snapdex_rows::{self as rows, Kept};
+use snapdex_rows::{self as rows, RetainedPositions};
 use tokio::time::sleep;
 
-use super::queue::{Deposed, Queue};
-use crate::replica::{CleanupState, Operation, State};
+use super::proposal_queue::{LeadershipLost, ProposalQueue};
+use crate::replica::{CleanupState, LogOperation, ReplicatedState};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the leader knows of the horizon, beyond the log.
-pub struct Holders {
+pub struct HorizonHolders {
     network: Network,
     leases: HorizonLeases,
     /// The oldest that held back the last horizon.
@@ -35,38 +35,38 @@ pub struct Holders {
 }
 
 /// The horizon, as the leader moves it.
-pub struct Horizons<'a> {
-    pub holders: &'a Holders,
-    pub state: &'a State,
-    pub queue: &'a Queue,
+pub struct HorizonManager<'a> {
+    pub holders: &'a HorizonHolders,
+    pub state: &'a ReplicatedState,
+    pub queue: &'a ProposalQueue,
 }
 
-impl Holders {
-    pub fn inherit(network: &Network, state: &State) -> Holders {
+impl HorizonHolders {
+    pub fn inherit(network: &Network, state: &ReplicatedState) -> HorizonHolders {
         let leases = HorizonLeases::inherit(
             &network.nodes(),
             state.cleanup().horizon.position(),
             Instant::now(),
         );
         let (oldest, advancing) = Default::default();
-        Holders { network: network.clone(), leases, oldest, advancing }
+        HorizonHolders { network: network.clone(), leases, oldest, advancing }
     }
 }
 
-impl Horizons<'_> {
+impl HorizonManager<'_> {
     /// Logs a horizon whenever there is a new one.
-    pub async fn run(&self) -> Deposed {
+    pub async fn run(&self) -> LeadershipLost {
         loop {
             sleep(INTERVAL).await;
             if self.advance().await.is_err() {
-                return Deposed;
+                return LeadershipLost;
             }
         }
     }
 
     /// Gives the leases time to catch up with the present, and returns a position by which the feed
     /// has the horizon that results.
-    pub async fn settle(&self) -> Result<Position, Deposed> {
+    pub async fn settle(&self) -> Result<Position, LeadershipLost> {
         let last_change = self.state.cleanup().last_change;
         self.holders.leases.reach(last_change).await;
         self.advance().await?;
@@ -85,13 +85,14 @@ impl Horizons<'_> {
         CleanupStatus { automatic: !is_off, horizon: horizon.position(), held_by, feed_records }
     }
 
-    async fn advance(&self) -> Result<(), Deposed> {
+    async fn advance(&self) -> Result<(), LeadershipLost> {
         let _advancing = self.holders.advancing.lock().await;
         let last = self.state.cleanup();
         let lease = self.holders.leases.oldest(Instant::now());
-        let horizon = next(&last, &self.state.database().kept(), lease.map(|lease| lease.oldest));
+        let horizon =
+            next(&last, &self.state.database().retained(), lease.map(|lease| lease.oldest));
         if horizon != *last.horizon {
-            self.queue.push(Operation::Horizon(horizon.into())).await?;
+            self.queue.push(LogOperation::Horizon(horizon.into())).await?;
         }
         *self.holders.oldest.lock() =
             self.oldest_holder().filter(|holder| holder.position < last.last_change);
@@ -117,27 +118,27 @@ pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
 
 /// The horizon to follow the `last`. It takes nothing back: a lease that ran out may be renewed too
 /// late, and a checkpoint may have begun while this store followed, unknown to its leader.
-fn next(last: &CleanupState, kept: &Kept, leased: Option<Position>) -> Horizon {
-    let present = Position(kept.present.0).min(last.last_change);
+fn next(last: &CleanupState, retained: &RetainedPositions, leased: Option<Position>) -> Horizon {
+    let present = Position(retained.present.0).min(last.last_change);
     let position = leased.map_or(present, |leased| leased.min(present));
-    let open = kept.open.iter().map(|open| Position(open.0));
+    let open = retained.open.iter().map(|open| Position(open.0));
     let open = open.filter(|open| last.horizon.keeps(&Snapshot::at(*open)));
     Horizon::new(position.max(last.horizon.position()), open.map(|open| open..=open))
 }
 
 #[cfg(test)]
 mod tests {
-    use snapdex_rows::{Database, Record};
+    use snapdex_rows::{CommitRecord, Database};
 
     use super::*;
 
     #[test]
     fn a_horizon_keeps_what_is_held_takes_nothing_back_and_comes_to_rest() {
         let database = Database::new();
-        let commit = |count| (0..count).for_each(|_| _ = database.apply(&Record::default()));
+        let commit = |count| (0..count).for_each(|_| _ = database.apply(&CommitRecord::default()));
         let mut last = CleanupState { last_change: Position(9), ..CleanupState::default() };
         let mut advance = |leased: Option<u64>| {
-            last.horizon = next(&last, &database.kept(), leased.map(Position)).into();
+            last.horizon = next(&last, &database.retained(), leased.map(Position)).into();
             let keeps = |at: &u64| last.horizon.keeps(&Snapshot::at(Position(*at)));
             (0..=10).filter(keeps).collect::<Vec<_>>()
         };

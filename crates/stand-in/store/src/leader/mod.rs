@@ -8,10 +8,10 @@
 //! Nobody hears of a commit before it has been applied here. So the present of a leader that still
 //! leads holds all that anyone has seen, and [`Leader::confirm`] need not wait for the log.
 
-mod captures;
+mod change_capture;
 mod horizons;
 mod pins;
-mod queue;
+mod proposal_queue;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -30,35 +30,35 @@ use snapdex_protocol::to_database::{CatalogueEntry, DatabaseError, SearchSnapsho
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
-pub use self::captures::{Capture, Captures, Keeper};
+pub use self::change_capture::{CaptureOwner, ChangeCapture, ChangeCaptureRegistry};
 pub use self::horizons::describe;
-use self::horizons::{Holders, Horizons};
-use self::pins::Pins;
-use self::queue::Queue;
-pub use self::queue::{Deposed, Receipt};
-use crate::descriptor::{Descriptor, Projection, catalogue_entry};
-use crate::replica::{Operation, Replica};
+use self::horizons::{HorizonHolders, HorizonManager};
+use self::pins::PinManager;
+use self::proposal_queue::ProposalQueue;
+pub use self::proposal_queue::{ApplyNotifier, LeadershipLost};
+use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry};
+use crate::replica::{LogOperation, StoreReplica};
 
 /// The leading store, for one incarnation.
 pub struct Leader {
     pub database: Database,
     pub link: Link,
-    pub queue: Queue,
-    pub captures: Captures,
+    pub queue: ProposalQueue,
+    pub captures: ChangeCaptureRegistry,
     /// The tokens of open transactions.
-    pub exports: Mutex<HashMap<Token, Export>>,
-    replica: Replica,
+    pub exports: Mutex<HashMap<Token, ExportedSnapshot>>,
+    replica: StoreReplica,
     term: u64,
     nonce: IncarnationNonce,
     deadlines: PinDeadlines,
-    holders: Holders,
+    holders: HorizonHolders,
     last_writer: AtomicU64,
     ended: CancellationToken,
 }
 
 /// What a transaction's token stands for.
 #[derive(Clone)]
-pub struct Export {
+pub struct ExportedSnapshot {
     pub snapshot: Snapshot,
     pub own: Option<OwnChanges>,
     /// The indexes that the transaction has made, and nobody else knows of yet.
@@ -69,26 +69,32 @@ pub struct Export {
 
 impl Leader {
     /// Begins an incarnation in `term`. Nothing is logged until [`Leader::run`].
-    pub async fn take_office(
-        replica: Replica,
+    pub async fn begin_incarnation(
+        replica: StoreReplica,
         term: u64,
         network: Network,
         for_nodes: Arc<dyn snapdex_link::Database>,
-    ) -> Result<Leader, Deposed> {
-        queue::log(&replica, term, &[Operation::Incarnation { random: rand::random() }]).await?;
+    ) -> Result<Leader, LeadershipLost> {
+        proposal_queue::log(
+            &replica,
+            term,
+            &[LogOperation::Incarnation { random: rand::random() }],
+        )
+        .await?;
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
         // Had we been deposed since our entry, what we have just read might be another's.
         confirm(&replica, term).await?;
-        let indexed = || tables.iter().filter_map(|table| Some((table, Descriptor::of(table)?)));
+        let indexed =
+            || tables.iter().filter_map(|table| Some((table, IndexDescriptor::of(table)?)));
         let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
         let leader = Leader {
             database,
-            holders: Holders::inherit(&network, &replica.state),
+            holders: HorizonHolders::inherit(&network, &replica.state),
             link: Link::start(incarnation, for_nodes, network, indexes),
-            queue: Queue::new(),
-            captures: Captures::default(),
+            queue: ProposalQueue::new(),
+            captures: ChangeCaptureRegistry::default(),
             exports: Mutex::default(),
             deadlines: pins::restart_clocks(&replica.state),
             replica,
@@ -97,12 +103,12 @@ impl Leader {
             last_writer: AtomicU64::new(0),
             ended: CancellationToken::new(),
         };
-        for (table, Descriptor { generation, definition, .. }) in indexed() {
+        for (table, IndexDescriptor { generation, definition, .. }) in indexed() {
             let index = leader.link.index(generation).expect("the link was started with it");
             let projection = Projection::new(table.schema(), &definition);
             let projection = projection.expect("it was checked when the index was created");
-            let capture = Capture { table: table.id(), index, projection };
-            leader.captures.start(Arc::new(capture), Keeper::Table);
+            let capture = ChangeCapture { table: table.id(), index, projection };
+            leader.captures.start(Arc::new(capture), CaptureOwner::Table);
         }
         tracing::info!("leading, as incarnation {incarnation}");
         Ok(leader)
@@ -113,19 +119,19 @@ impl Leader {
         let pins = self.pins();
         let horizons = self.horizons();
         tokio::select! {
-            Deposed = self.queue.drain(&self.replica, self.term) => {}
-            Deposed = pins.expire() => {}
-            Deposed = horizons.run() => {}
+            LeadershipLost = self.queue.drain(&self.replica, self.term) => {}
+            LeadershipLost = pins.expire() => {}
+            LeadershipLost = horizons.run() => {}
             () = self.ended() => {}
         }
     }
 
     /// Ends the incarnation.
-    pub fn end(&self) -> Deposed {
+    pub fn end(&self) -> LeadershipLost {
         self.ended.cancel();
         self.queue.close();
         self.link.stop();
-        Deposed
+        LeadershipLost
     }
 
     pub async fn ended(&self) {
@@ -138,7 +144,7 @@ impl Leader {
     }
 
     /// Proves, by a round begun after this call, that no later incarnation had committed anything.
-    pub async fn confirm(&self) -> Result<(), Deposed> {
+    pub async fn confirm(&self) -> Result<(), LeadershipLost> {
         match confirm(&self.replica, self.term).await {
             Ok(()) if !self.has_ended() => Ok(()),
             _ => Err(self.end()),
@@ -146,15 +152,15 @@ impl Leader {
     }
 
     /// Makes the large commit of `writer` take effect, once this store has written its rows.
-    pub async fn publish(&self, writer: u64) -> Result<(), Deposed> {
+    pub async fn publish(&self, writer: u64) -> Result<(), LeadershipLost> {
         let position = self.replica.state.has_written(writer).await;
         // Even if it was published meanwhile, this waits until that has been applied.
-        self.queue.push(Operation::Publish(position)).await
+        self.queue.push(LogOperation::Publish(position)).await
     }
 
     /// Whether the stores are so short of room that no row may be added.
-    pub fn is_cramped(&self) -> bool {
-        self.replica.is_cramped.load(Ordering::Relaxed)
+    pub fn is_low_on_disk(&self) -> bool {
+        self.replica.is_low_on_disk.load(Ordering::Relaxed)
     }
 
     /// An id that no other writer of this incarnation has.
@@ -170,12 +176,12 @@ impl Leader {
         }
     }
 
-    pub fn pins(&self) -> Pins<'_> {
-        Pins { deadlines: &self.deadlines, state: &self.replica.state, queue: &self.queue }
+    pub fn pins(&self) -> PinManager<'_> {
+        PinManager { deadlines: &self.deadlines, state: &self.replica.state, queue: &self.queue }
     }
 
-    pub fn horizons(&self) -> Horizons<'_> {
-        Horizons { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
+    pub fn horizons(&self) -> HorizonManager<'_> {
+        HorizonManager { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
     }
 
     /// The snapshot at `position`, as the nodes hear of it.
@@ -185,7 +191,7 @@ impl Leader {
     }
 
     /// Leave to search at the present.
-    pub async fn fresh(&self) -> Result<SearchSnapshot, Deposed> {
+    pub async fn fresh(&self) -> Result<SearchSnapshot, LeadershipLost> {
         // As in Raft's ReadIndex, the position is read first. It is recent enough, and during the
         // round the feed has time to bring it to the nodes.
         let present = self.present();
@@ -213,15 +219,17 @@ impl Leader {
         self.confirm().await?;
         let token = Token::parse(token).ok_or_else(Token::not_open_error)?;
         let export = self.exports.lock().get(&token).cloned();
-        let (Export { snapshot, own, own_indexes, own_drops }, pinned_index) = match export {
-            Some(export) => (export, None),
-            None => {
-                let pin = self.pins().find(token, keep_alive).await?;
-                let (own, own_indexes, own_drops) = Default::default();
-                let export = Export { snapshot: pin.snapshot, own, own_indexes, own_drops };
-                (export, Some(pin.details.index))
-            }
-        };
+        let (ExportedSnapshot { snapshot, own, own_indexes, own_drops }, pinned_index) =
+            match export {
+                Some(export) => (export, None),
+                None => {
+                    let pin = self.pins().find(token, keep_alive).await?;
+                    let (own, own_indexes, own_drops) = Default::default();
+                    let export =
+                        ExportedSnapshot { snapshot: pin.snapshot, own, own_indexes, own_drops };
+                    (export, Some(pin.details.index))
+                }
+            };
         let committed = self.indexes().filter(|index| !own_drops.contains(&index.generation));
         let indexes = Arc::new(own_indexes.into_iter().chain(committed).collect());
         let at = self.sign(snapshot.position(), own);
@@ -234,10 +242,10 @@ impl Leader {
     }
 }
 
-async fn confirm(replica: &Replica, term: u64) -> Result<(), Deposed> {
+async fn confirm(replica: &StoreReplica, term: u64) -> Result<(), LeadershipLost> {
     match CommitStage::Confirm.time(replica.group.read_index()).await {
         Ok(confirmed) if confirmed.term == term => Ok(()),
-        _ => Err(Deposed),
+        _ => Err(LeadershipLost),
     }
 }
 
@@ -247,14 +255,14 @@ impl Drop for Leader {
     }
 }
 
-impl From<Deposed> for DatabaseError {
-    fn from(Deposed: Deposed) -> DatabaseError {
+impl From<LeadershipLost> for DatabaseError {
+    fn from(LeadershipLost: LeadershipLost) -> DatabaseError {
         DatabaseError::NotLeading
     }
 }
 
-impl From<Deposed> for rows::Error {
-    fn from(Deposed: Deposed) -> rows::Error {
+impl From<LeadershipLost> for rows::Error {
+    fn from(LeadershipLost: LeadershipLost) -> rows::Error {
         SqlState("57P01").because("this store no longer leads the database; connect again")
     }
 }

@@ -12,21 +12,21 @@ use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::DatabaseError;
 
-use super::queue::{Deposed, Queue};
-use crate::replica::{Operation, Pin, State};
+use super::proposal_queue::{LeadershipLost, ProposalQueue};
+use crate::replica::{LogOperation, PinnedSnapshot, ReplicatedState};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The pins, as the leader changes them.
-pub struct Pins<'a> {
+pub struct PinManager<'a> {
     pub deadlines: &'a PinDeadlines,
-    pub state: &'a State,
-    pub queue: &'a Queue,
+    pub state: &'a ReplicatedState,
+    pub queue: &'a ProposalQueue,
 }
 
 /// Starts every logged pin's clock afresh. From then on, a pin that is in the state and has no
 /// deadline is on its way out.
-pub fn restart_clocks(state: &State) -> PinDeadlines {
+pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
     let deadlines = PinDeadlines::default();
     state
         .pins
@@ -36,27 +36,31 @@ pub fn restart_clocks(state: &State) -> PinDeadlines {
     deadlines
 }
 
-impl Pins<'_> {
+impl PinManager<'_> {
     /// Pins the present.
     pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, DatabaseError> {
         let token = self.deadlines.reserve(keep_alive)?;
         let index = index.into();
         let created = SystemTime::now();
-        self.queue.push(Operation::Pin { token, index, keep_alive, created }).await?;
+        self.queue.push(LogOperation::Pin { token, index, keep_alive, created }).await?;
         self.deadlines.start(token, keep_alive);
         Ok(token)
     }
 
     /// The pin, if it is open. It is then kept for at least `keep_alive` longer.
-    pub async fn find(&self, token: Token, keep_alive: Duration) -> Result<Pin, DatabaseError> {
+    pub async fn find(
+        &self,
+        token: Token,
+        keep_alive: Duration,
+    ) -> Result<PinnedSnapshot, DatabaseError> {
         let is_open = self.deadlines.extend(token, keep_alive)?;
         let pin = self.state.pins.lock().get(&token).cloned().ok_or_else(Token::not_open_error)?;
         if !is_open {
-            self.queue.push(Operation::Unpin(vec![token])).await?;
+            self.queue.push(LogOperation::Unpin(vec![token])).await?;
             return Err(Token::not_open_error().into());
         }
         if keep_alive > pin.details.keep_alive {
-            self.queue.push(Operation::Prolong { token, keep_alive }).await?;
+            self.queue.push(LogOperation::ExtendPin { token, keep_alive }).await?;
         }
         Ok(pin)
     }
@@ -67,40 +71,42 @@ impl Pins<'_> {
         let logged: BTreeSet<_> =
             tokens.iter().filter_map(|text| Token::parse(text)).filter(is_logged).collect();
         logged.iter().for_each(|token| self.deadlines.release(*token));
-        Ok(self.queue.push(Operation::Unpin(logged.into_iter().collect())).await?)
+        Ok(self.queue.push(LogOperation::Unpin(logged.into_iter().collect())).await?)
     }
 
     /// Releases the pin with this id, if it is open.
     pub async fn release(&self, id: u64) -> Result<(), DatabaseError> {
-        let named =
-            |(token, pin): (&Token, &Pin)| (pin.details.id == id).then(|| token.to_string());
+        let named = |(token, pin): (&Token, &PinnedSnapshot)| {
+            (pin.details.id == id).then(|| token.to_string())
+        };
         let token = self.state.pins.lock().iter().find_map(named);
         self.unpin(token.as_slice()).await
     }
 
     /// The open pins, oldest first.
     pub fn list(&self) -> Vec<PinStatus> {
-        let describe = |(token, Pin { snapshot, details }): (&Token, &Pin)| {
-            Some(PinStatus {
-                id: details.id,
-                index: details.index.clone(),
-                position: Position(snapshot.position().0),
-                age_seconds: details.age().as_secs(),
-                expires_in_seconds: self.deadlines.remaining(*token)?.as_secs(),
-            })
-        };
+        let describe =
+            |(token, PinnedSnapshot { snapshot, details }): (&Token, &PinnedSnapshot)| {
+                Some(PinStatus {
+                    id: details.id,
+                    index: details.index.clone(),
+                    position: Position(snapshot.position().0),
+                    age_seconds: details.age().as_secs(),
+                    expires_in_seconds: self.deadlines.remaining(*token)?.as_secs(),
+                })
+            };
         let mut pins: Vec<_> = self.state.pins.lock().iter().filter_map(describe).collect();
         pins.sort_by_key(|pin| pin.id);
         pins
     }
 
     /// Releases pins as they expire.
-    pub async fn expire(&self) -> Deposed {
+    pub async fn expire(&self) -> LeadershipLost {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             let expired = self.deadlines.take_expired();
-            if !expired.is_empty() && self.queue.push(Operation::Unpin(expired)).await.is_err() {
-                return Deposed;
+            if !expired.is_empty() && self.queue.push(LogOperation::Unpin(expired)).await.is_err() {
+                return LeadershipLost;
             }
         }
     }

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use snapdex_disk::DiskMonitor;
 
-use super::paced::PacedFile;
-use super::state::{Frozen, Thawed};
+use super::state::{CheckpointInput, LoadedCheckpoint};
+use super::throttled_file::ThrottledFile;
 
 const FILE: &str = "checkpoint";
 const DRAFT: &str = "checkpoint.draft";
@@ -27,7 +27,7 @@ const DRAFT: &str = "checkpoint.draft";
 const MIN_LOG_BYTES: u64 = 16 << 20;
 
 /// At rest, a checkpoint is worth writing if it frees one part in this many, and at least so much.
-const WASTE_SHARE: u64 = 16;
+const WASTE_DIVISOR: u64 = 16;
 const MIN_WASTE_BYTES: u64 = 64 << 10;
 
 /// An attempt that ran out of room is followed by a pause this many times as long.
@@ -35,7 +35,7 @@ const PAUSE_PER_ATTEMPT: u32 = 10;
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 
 /// The durable checkpoint in a store's folder.
-pub struct Checkpoints {
+pub struct CheckpointManager {
     dir: PathBuf,
     disk: DiskMonitor,
     log_index: u64,
@@ -43,46 +43,46 @@ pub struct Checkpoints {
     logged_since_bytes: u64,
     /// About how many versions and records of the feed it holds.
     items: u64,
-    put_off_until: Option<Instant>,
+    postponed_until: Option<Instant>,
 }
 
 /// A whole checkpoint file that is not yet the folder's.
-pub struct Draft {
+pub struct CheckpointDraft {
     path: PathBuf,
     log_index: u64,
 }
 
 /// How an attempt to write one ended.
-pub enum Written {
-    Whole(Draft),
+pub enum CheckpointOutcome {
+    Complete(CheckpointDraft),
     /// The counts are those that the attempt replaced.
-    NoRoom {
+    NoSpace {
         logged_bytes: u64,
         items: u64,
         took: Duration,
     },
 }
 
-impl Checkpoints {
+impl CheckpointManager {
     /// Reads the checkpoint in `dir`. If there is none it writes `empty`, so that there is always
     /// one to give a peer. So it does if that is damaged, and a peer can make up for it.
     pub fn open(
         dir: &Path,
         disk: &DiskMonitor,
-        empty: Frozen,
+        empty: CheckpointInput,
         has_peers: bool,
-    ) -> Result<(Checkpoints, Thawed)> {
-        let mut checkpoints = Checkpoints {
+    ) -> Result<(CheckpointManager, LoadedCheckpoint)> {
+        let mut checkpoints = CheckpointManager {
             dir: dir.into(),
             disk: disk.clone(),
             log_index: 0,
             size_bytes: 0,
             logged_since_bytes: 0,
             items: 0,
-            put_off_until: None,
+            postponed_until: None,
         };
         let _ = fs::remove_file(dir.join(DRAFT));
-        let found = checkpoints.path().try_exists()?.then(|| Draft::read(dir));
+        let found = checkpoints.path().try_exists()?.then(|| CheckpointDraft::read(dir));
         if let Some(Err(damage)) = &found {
             if !has_peers {
                 bail!("{damage:#}. There is no other copy: restore this folder from a backup");
@@ -90,18 +90,18 @@ impl Checkpoints {
             disk.note_damage(&format!("{FILE} is damaged: {damage:#}"));
             disk.set_aside(&checkpoints.path())?;
         }
-        let (current, thawed) = match found {
+        let (current, loaded) = match found {
             Some(Ok(found)) => found,
             _ => {
-                let Written::Whole(draft) = checkpoints.writer(empty, 0)()? else {
+                let CheckpointOutcome::Complete(draft) = checkpoints.writer(empty, 0)()? else {
                     return Err(io::Error::from(nix::Error::ENOSPC).into());
                 };
                 checkpoints.adopt(draft)?;
-                Draft::read(dir)?
+                CheckpointDraft::read(dir)?
             }
         };
         checkpoints.adopt(current)?;
-        Ok((checkpoints, thawed))
+        Ok((checkpoints, loaded))
     }
 
     pub fn path(&self) -> PathBuf {
@@ -131,38 +131,38 @@ impl Checkpoints {
         let removed_bytes =
             self.items.saturating_sub(items) * (self.size_bytes / self.items.max(1));
         self.logged_since_bytes + removed_bytes
-            >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_SHARE)
+            >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_DIVISOR)
     }
 
     /// Whether the last attempt ran out of room too lately for another.
-    pub fn is_put_off(&self) -> bool {
-        self.put_off_until.is_some_and(|until| Instant::now() < until)
+    pub fn is_postponed(&self) -> bool {
+        self.postponed_until.is_some_and(|until| Instant::now() < until)
     }
 
     /// The work of writing `frozen`, of so many `items`, for another thread. One runs at a time.
     pub fn writer(
         &mut self,
-        frozen: Frozen,
+        input: CheckpointInput,
         items: u64,
-    ) -> impl FnOnce() -> Result<Written> + use<> {
+    ) -> impl FnOnce() -> Result<CheckpointOutcome> + use<> {
         let logged_bytes = std::mem::take(&mut self.logged_since_bytes);
         let items = std::mem::replace(&mut self.items, items);
-        let draft = Draft { path: self.dir.join(DRAFT), log_index: frozen.log_index() };
+        let draft = CheckpointDraft { path: self.dir.join(DRAFT), log_index: input.log_index() };
         let disk = self.disk.clone();
         let expected_bytes = self.size_bytes;
-        let applied = frozen.applied();
+        let applied = input.applied();
         move || {
             let began = Instant::now();
             let write = || {
                 let mut out =
-                    PacedFile::new(File::create(&draft.path)?, disk, expected_bytes, applied);
-                frozen.write(&mut out)?;
+                    ThrottledFile::new(File::create(&draft.path)?, disk, expected_bytes, applied);
+                input.write(&mut out)?;
                 out.finish()
             };
             match write().inspect_err(|_| drop(fs::remove_file(&draft.path))) {
-                Ok(()) => Ok(Written::Whole(draft)),
+                Ok(()) => Ok(CheckpointOutcome::Complete(draft)),
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    Ok(Written::NoRoom { logged_bytes, items, took: began.elapsed() })
+                    Ok(CheckpointOutcome::NoSpace { logged_bytes, items, took: began.elapsed() })
                 }
                 Err(error) => Err(error).context(format!("cannot write {}", draft.path.display())),
             }
@@ -170,14 +170,14 @@ impl Checkpoints {
     }
 
     /// Takes in what a writer did.
-    pub fn finish(&mut self, written: Written) -> Result<()> {
+    pub fn finish(&mut self, written: CheckpointOutcome) -> Result<()> {
         match written {
-            Written::Whole(draft) => return self.adopt(draft),
-            Written::NoRoom { logged_bytes, items, took } => {
+            CheckpointOutcome::Complete(draft) => return self.adopt(draft),
+            CheckpointOutcome::NoSpace { logged_bytes, items, took } => {
                 tracing::warn!("there is no room for a checkpoint, so the log cannot be cut");
                 self.logged_since_bytes += logged_bytes;
                 self.items = items;
-                self.put_off_until = Some(Instant::now() + MIN_PAUSE + took * PAUSE_PER_ATTEMPT);
+                self.postponed_until = Some(Instant::now() + MIN_PAUSE + took * PAUSE_PER_ATTEMPT);
                 self.disk.keep_free(self.size_bytes);
             }
         }
@@ -185,7 +185,7 @@ impl Checkpoints {
     }
 
     /// Makes `draft` the checkpoint, unless a later one has come from a peer meanwhile.
-    pub fn adopt(&mut self, draft: Draft) -> Result<()> {
+    pub fn adopt(&mut self, draft: CheckpointDraft) -> Result<()> {
         if draft.log_index < self.log_index {
             return Ok(fs::remove_file(draft.path)?);
         }
@@ -203,12 +203,12 @@ impl Checkpoints {
     }
 }
 
-impl Draft {
+impl CheckpointDraft {
     /// Reads, and so verifies, the checkpoint in `dir`.
-    pub fn read(dir: &Path) -> Result<(Draft, Thawed)> {
+    pub fn read(dir: &Path) -> Result<(CheckpointDraft, LoadedCheckpoint)> {
         let path = dir.join(FILE);
-        let read = || Thawed::read(&mut BufReader::new(File::open(&path)?));
-        let thawed = read().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok((Draft { path, log_index: thawed.log_index() }, thawed))
+        let read = || LoadedCheckpoint::read(&mut BufReader::new(File::open(&path)?));
+        let loaded = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok((CheckpointDraft { path, log_index: loaded.log_index() }, loaded))
     }
 }

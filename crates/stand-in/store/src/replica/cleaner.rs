@@ -14,22 +14,22 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 
-use super::State;
+use super::ReplicatedState;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 
 /// A step that took longer than this was waiting, not working.
-const MAX_REST: Duration = Duration::from_millis(1);
+const MAX_PAUSE: Duration = Duration::from_millis(1);
 
 /// Runs the cleanups of one store, one at a time.
-pub struct Cleaner {
-    state: Arc<State>,
-    turn: Arc<Mutex<()>>,
+pub struct RowCleaner {
+    state: Arc<ReplicatedState>,
+    running: Arc<Mutex<()>>,
 }
 
-impl Cleaner {
-    pub fn new(state: Arc<State>) -> Cleaner {
-        Cleaner { state, turn: Arc::default() }
+impl RowCleaner {
+    pub fn new(state: Arc<ReplicatedState>) -> RowCleaner {
+        RowCleaner { state, running: Arc::default() }
     }
 
     /// Cleans now and then, unless cleanup is off. It never ends.
@@ -53,17 +53,20 @@ impl Cleaner {
         let done = timeout_at(until, cleaning).await.is_ok();
         // Under writes there is always another checkpoint to wait for, so this is not insisted on.
         let _ = timeout_at(until, shrinking).await;
-        CleanupProgress { done, removable_versions: self.state.database().census().removable }
+        CleanupProgress {
+            done,
+            removable_versions: self.state.database().version_counts().removable,
+        }
     }
 
     /// It rests for as long as it works, which leaves the tables' locks free half of the time.
     async fn clean(&self) {
-        let turn = self.turn.clone().lock_owned().await;
+        let running = self.running.clone().lock_owned().await;
         let database = self.state.database();
         let _ = spawn_blocking(move || {
-            let (_turn, mut working_since) = (turn, Instant::now());
+            let (_running, mut working_since) = (running, Instant::now());
             database.clean(|| {
-                std::thread::sleep(working_since.elapsed().min(MAX_REST));
+                std::thread::sleep(working_since.elapsed().min(MAX_PAUSE));
                 working_since = Instant::now();
             });
             // Cleanups take turns on the threads that other work has left, which keeps them alive.

@@ -5,9 +5,9 @@
 
 mod checkpoints;
 mod cleaner;
-mod paced;
-mod reserved;
+mod large_commits;
 mod state;
+mod throttled_file;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -26,9 +26,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::sleep;
 
-use self::checkpoints::{Checkpoints, Draft, Written};
-pub use self::cleaner::Cleaner;
-pub use self::state::{CleanupState, Operation, Pin, State};
+use self::checkpoints::{CheckpointDraft, CheckpointManager, CheckpointOutcome};
+pub use self::cleaner::RowCleaner;
+pub use self::state::{CleanupState, LogOperation, PinnedSnapshot, ReplicatedState};
 
 const GROUP: GroupId = GroupId(0);
 
@@ -39,32 +39,32 @@ const ENTRY_OVERHEAD_BYTES: usize = 64;
 const ROWS_BETWEEN_ENTRIES: usize = 64;
 
 /// A store is at rest if it has logged less than this in such a period.
-const REST_BYTES: usize = 16 << 10;
-const REST_PERIOD: Duration = Duration::from_secs(5);
+const MAX_IDLE_BYTES: usize = 16 << 10;
+const IDLE_PERIOD: Duration = Duration::from_secs(5);
 
 /// This store's part in the database's Raft group.
 #[derive(Clone)]
-pub struct Replica {
+pub struct StoreReplica {
     pub group: Group,
-    pub state: Arc<State>,
+    pub state: Arc<ReplicatedState>,
     /// Whether the stores are so short of room that no row may be added.
-    pub is_cramped: Arc<AtomicBool>,
+    pub is_low_on_disk: Arc<AtomicBool>,
     consensus: Consensus,
     /// Asks the applier for a checkpoint, if one would free space. It answers by hanging up.
     shrinking: mpsc::Sender<oneshot::Sender<()>>,
 }
 
-struct Applier {
-    replica: Replica,
+struct LogApplier {
+    replica: StoreReplica,
     disk: DiskMonitor,
-    checkpoints: Checkpoints,
-    writing: JoinSet<Result<Written>>,
+    checkpoints: CheckpointManager,
+    writing: JoinSet<Result<CheckpointOutcome>>,
     /// Whoever asked for the checkpoint that is being written.
-    asker: Option<oneshot::Sender<()>>,
+    requester: Option<oneshot::Sender<()>>,
     logged_lately_bytes: usize,
 }
 
-impl Replica {
+impl StoreReplica {
     /// Loads the checkpoint and joins the group. The log is applied for as long as the future
     /// lives, which resolves only if that fails.
     pub async fn join(
@@ -72,11 +72,13 @@ impl Replica {
         disk: &DiskMonitor,
         consensus: &Consensus,
         cluster: &Cluster,
-    ) -> Result<(Replica, impl Future<Output = Error> + use<>)> {
-        let state = Arc::new(State::default());
-        let open = || Checkpoints::open(dir, disk, state.freeze(), cluster.stores.len() > 1);
-        let (mut checkpoints, thawed) = block_in_place(open)?;
-        state.restore(thawed);
+    ) -> Result<(StoreReplica, impl Future<Output = Error> + use<>)> {
+        let state = Arc::new(ReplicatedState::default());
+        let open = || {
+            CheckpointManager::open(dir, disk, state.checkpoint_input(), cluster.stores.len() > 1)
+        };
+        let (mut checkpoints, loaded) = block_in_place(open)?;
+        state.restore(loaded);
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
         // An empty folder may be one that was lost, so we never claim to be new.
@@ -84,16 +86,16 @@ impl Replica {
             consensus.join(GROUP, &members, state.log_index(), StartMode::Unknown)?;
         group.checkpointed(state.log_index());
 
-        let (shrinking, askers) = mpsc::channel(1);
+        let (shrinking, requests) = mpsc::channel(1);
         let consensus = consensus.clone();
-        let is_cramped = Arc::default();
-        let replica = Replica { group, state, is_cramped, consensus, shrinking };
-        let applier = Applier {
+        let is_low_on_disk = Arc::default();
+        let replica = StoreReplica { group, state, is_low_on_disk, consensus, shrinking };
+        let applier = LogApplier {
             replica: replica.clone(),
             disk: disk.clone(),
             checkpoints,
             writing: JoinSet::new(),
-            asker: None,
+            requester: None,
             logged_lately_bytes: 0,
         };
         let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
@@ -101,7 +103,7 @@ impl Replica {
             Priority::Urgent.adopt();
             let result = runtime.block_on(async {
                 tokio::select! {
-                    result = applier.run(events, askers) => result,
+                    result = applier.run(events, requests) => result,
                     () = report.closed() => Ok(()),
                 }
             });
@@ -113,45 +115,45 @@ impl Replica {
 
     /// Gives back the space that the checkpoint and the log waste, without waiting for a rest.
     pub async fn shrink(&self) {
-        let (asker, answered) = oneshot::channel();
-        let _ = self.shrinking.send(asker).await;
+        let (requester, answered) = oneshot::channel();
+        let _ = self.shrinking.send(requester).await;
         let _ = answered.await;
         self.consensus.shrink_log().await;
     }
 }
 
-impl Applier {
+impl LogApplier {
     async fn run(
         mut self,
         mut events: Events,
-        mut askers: mpsc::Receiver<oneshot::Sender<()>>,
+        mut requests: mpsc::Receiver<oneshot::Sender<()>>,
     ) -> Result<()> {
-        let mut period_end = std::pin::pin!(sleep(REST_PERIOD));
+        let mut period_end = std::pin::pin!(sleep(IDLE_PERIOD));
         let disk = self.disk.clone();
         let path = self.checkpoints.path();
         let mut scrubbing = std::pin::pin!(disk.scrub(vec![path.clone()]));
         loop {
             tokio::select! {
                 found = &mut scrubbing => {
-                    found.iter().for_each(|damage| self.mend(damage));
+                    found.iter().for_each(|damage| self.repair(damage));
                     scrubbing.set(disk.scrub(vec![path.clone()]));
                 }
                 Some(written) = self.writing.join_next() => {
                     self.checkpoints.finish(written??).context("cannot replace the checkpoint")?;
                     self.replica.group.checkpointed(self.checkpoints.log_index());
-                    self.asker = None;
+                    self.requester = None;
                 }
-                Some(asker) = askers.recv(), if self.writing.is_empty() => {
+                Some(requester) = requests.recv(), if self.writing.is_empty() => {
                     if self.checkpoints.is_wasteful(self.replica.state.items()) {
                         self.start_checkpoint();
-                        self.asker = (!self.writing.is_empty()).then_some(asker);
+                        self.requester = (!self.writing.is_empty()).then_some(requester);
                     }
                 }
                 () = &mut period_end => {
-                    period_end.set(sleep(REST_PERIOD));
+                    period_end.set(sleep(IDLE_PERIOD));
                     snapdex_runtime::memory::flush_thread_cache();
-                    let is_at_rest = std::mem::take(&mut self.logged_lately_bytes) < REST_BYTES;
-                    if is_at_rest && self.checkpoints.is_wasteful(self.replica.state.items()) {
+                    let is_idle = std::mem::take(&mut self.logged_lately_bytes) < MAX_IDLE_BYTES;
+                    if is_idle && self.checkpoints.is_wasteful(self.replica.state.items()) {
                         self.start_checkpoint();
                     }
                 }
@@ -180,7 +182,7 @@ impl Applier {
     }
 
     /// What is in memory was read when the file was sound, so no peer is needed.
-    fn mend(&mut self, damage: &DamagedFile) {
+    fn repair(&mut self, damage: &DamagedFile) {
         self.disk.note_damage(&damage.description);
         // It may be that there is nothing left to keep.
         let _ = self.disk.set_aside(&damage.path);
@@ -188,9 +190,10 @@ impl Applier {
     }
 
     fn start_checkpoint(&mut self) {
-        if self.writing.is_empty() && !self.checkpoints.is_put_off() {
+        if self.writing.is_empty() && !self.checkpoints.is_postponed() {
             let state = &self.replica.state;
-            self.writing.spawn_blocking(self.checkpoints.writer(state.freeze(), state.items()));
+            self.writing
+                .spawn_blocking(self.checkpoints.writer(state.checkpoint_input(), state.items()));
         }
     }
 
@@ -206,12 +209,12 @@ impl Applier {
 
     fn install(&mut self, import: CheckpointImport) -> Result<()> {
         if import.index > self.replica.state.log_index() {
-            let read = Draft::read(&import.dir);
+            let read = CheckpointDraft::read(&import.dir);
             let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));
-            let Ok((draft, thawed)) = read else { return Ok(()) };
+            let Ok((draft, loaded)) = read else { return Ok(()) };
             self.checkpoints.adopt(draft).context("cannot replace the checkpoint")?;
             self.replica.group.checkpointed(self.checkpoints.log_index());
-            self.replica.state.restore(thawed);
+            self.replica.state.restore(loaded);
             self.checkpoints.count_items(self.replica.state.items());
             tracing::info!("installed a peer's checkpoint, up to entry {}", import.index);
         }

@@ -1,8 +1,8 @@
 //! What the log says, and the state that every store builds from it.
 //!
-//! An entry of the log is a list of [`Operation`]s. Each commit, incarnation and horizon takes the
+//! An entry of the log is a list of [`LogOperation`]s. Each commit, incarnation and horizon takes the
 //! next position, which is the same number in the tables and in the feed. A large commit takes a
-//! [later one](super::reserved).
+//! [later one](super::large_commits).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
@@ -18,14 +18,16 @@ use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationNonce, IncarnationStart,
     Position,
 };
-use snapdex_rows::{self as rows, Census, Checkpoint, Database, PendingCommit, Record, Snapshot};
+use snapdex_rows::{
+    self as rows, Checkpoint, CommitRecord, Database, PendingCommit, Snapshot, VersionCounts,
+};
 use tokio::sync::watch;
 
-use super::reserved::{Reservation, Reservations};
+use super::large_commits::{ReservedPosition, ReservedPositions};
 
 /// One change to the replicated state. Writers are named by their ids within the incarnation.
 #[derive(Serialize, Deserialize)]
-pub enum Operation {
+pub enum LogOperation {
     /// A leader takes over, which ends every writer that has not committed.
     Incarnation {
         random: u64,
@@ -62,7 +64,7 @@ pub enum Operation {
         created: SystemTime,
     },
     /// Raises a pin's `keep_alive`.
-    Prolong {
+    ExtendPin {
         token: Token,
         keep_alive: Duration,
     },
@@ -76,8 +78,8 @@ pub enum Operation {
 }
 
 /// What is left to do for an entry, once its positions have been given out and the feed extended.
-enum Action {
-    Perform(Operation),
+enum ApplyAction {
+    Perform(LogOperation),
     Commit { writer: u64, last_piece: Bytes },
     BeginLargeCommit { writer: u64, last_piece: Bytes, position: Position },
     PublishLargeCommit { writer: u64 },
@@ -85,7 +87,7 @@ enum Action {
 
 /// A snapshot that is held open on every store.
 #[derive(Clone)]
-pub struct Pin {
+pub struct PinnedSnapshot {
     pub snapshot: Snapshot,
     pub details: PinDetails,
 }
@@ -114,16 +116,16 @@ pub struct CleanupState {
 
 /// The replicated state. One thread changes it, and any may read it.
 #[derive(Default)]
-pub struct State {
+pub struct ReplicatedState {
     /// Replaced whole when a peer's checkpoint is installed.
     database: RwLock<Database>,
     pub feed: Feed,
-    pub pins: Mutex<BTreeMap<Token, Pin>>,
+    pub pins: Mutex<BTreeMap<Token, PinnedSnapshot>>,
     last_pin: Mutex<u64>,
     cleanup: Mutex<CleanupState>,
     incarnation_start: Mutex<IncarnationStart>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
-    reservations: Mutex<Reservations>,
+    reservations: Mutex<ReservedPositions>,
     /// The rows of each reserved commit, in the same order, as far as this store has written them.
     pending: Mutex<VecDeque<PendingCommit>>,
     /// Changes whenever a large commit may have had its last row written.
@@ -132,25 +134,25 @@ pub struct State {
 }
 
 /// The state after one entry, ready to be written while later ones are applied.
-pub struct Frozen {
+pub struct CheckpointInput {
     tables: Checkpoint,
     /// A pin that is released meanwhile is still in this checkpoint, so its versions must be too.
     _pinned: Vec<Snapshot>,
-    rest: Rest,
+    metadata: CheckpointMetadata,
     pieces: Vec<Bytes>,
     applied: watch::Receiver<u64>,
 }
 
 /// The state as a checkpoint held it.
-pub struct Thawed {
+pub struct LoadedCheckpoint {
     database: Database,
-    rest: Rest,
+    metadata: CheckpointMetadata,
     pieces: Vec<Bytes>,
 }
 
 /// A checkpoint's first note. The staged pieces follow it, a note each.
 #[derive(Serialize, Deserialize)]
-struct Rest {
+struct CheckpointMetadata {
     log_index: u64,
     incarnation_start: IncarnationStart,
     feed: FeedImage,
@@ -158,25 +160,24 @@ struct Rest {
     last_pin: u64,
     cleanup: CleanupState,
     writers_of_pieces: Vec<u64>,
-    reservations: Reservations,
+    reservations: ReservedPositions,
 }
 
-impl Operation {
+impl LogOperation {
     /// About how much room it takes in an entry.
     pub fn size_bytes(&self) -> usize {
         64 + match self {
-            Operation::Stage { piece, .. } => piece.len(),
-            Operation::Commit { last_piece, .. } | Operation::CommitLater { last_piece, .. } => {
-                last_piece.len()
-            }
-            Operation::Unpin(tokens) => size_of_val(&tokens[..]),
-            Operation::Horizon(horizon) => size_of_val(horizon.open()),
+            LogOperation::Stage { piece, .. } => piece.len(),
+            LogOperation::Commit { last_piece, .. }
+            | LogOperation::CommitLater { last_piece, .. } => last_piece.len(),
+            LogOperation::Unpin(tokens) => size_of_val(&tokens[..]),
+            LogOperation::Horizon(horizon) => size_of_val(horizon.open()),
             _ => 0,
         }
     }
 }
 
-impl State {
+impl ReplicatedState {
     pub fn database(&self) -> Database {
         self.database.read().clone()
     }
@@ -192,7 +193,7 @@ impl State {
 
     /// How many versions and records of the feed a checkpoint would hold.
     pub fn items(&self) -> u64 {
-        let Census { live, pinned, removable } = self.database().census();
+        let VersionCounts { live, pinned, removable } = self.database().version_counts();
         live + pinned + removable + self.feed.records_after(Position(0)) as u64
     }
 
@@ -214,7 +215,7 @@ impl State {
 
     /// Applies the next entry of the committed log. Raft's own entries are empty.
     pub fn apply(&self, log_index: u64, entry: &[u8]) -> Result<()> {
-        let operations: Vec<Operation> = match entry {
+        let operations: Vec<LogOperation> = match entry {
             [] => Vec::new(),
             _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
         };
@@ -224,14 +225,14 @@ impl State {
         // Consecutive commits are written together. Any other action must find them published.
         let mut commits: Option<PendingCommit> = None;
         for action in actions {
-            if !matches!(action, Action::Commit { .. }) {
+            if !matches!(action, ApplyAction::Commit { .. }) {
                 commits.take().map(PendingCommit::publish).transpose()?;
             }
             match action {
-                Action::Commit { writer, last_piece } => {
+                ApplyAction::Commit { writer, last_piece } => {
                     let mut pieces = self.staged.lock().remove(&writer).unwrap_or_default();
                     pieces.push(last_piece);
-                    let record = Record { pieces };
+                    let record = CommitRecord { pieces };
                     if let Some(earlier) = &mut commits {
                         earlier.append(record)?;
                     } else {
@@ -239,17 +240,17 @@ impl State {
                         commits = Some(PendingCommit::begin(&database, record, next));
                     }
                 }
-                Action::Perform(operation) => self.perform(&database, operation)?,
-                Action::BeginLargeCommit { writer, last_piece, position } => {
+                ApplyAction::Perform(operation) => self.perform(&database, operation)?,
+                ApplyAction::BeginLargeCommit { writer, last_piece, position } => {
                     let mut staged = self.staged.lock();
                     let pieces = staged.entry(writer).or_default();
                     pieces.push(last_piece);
-                    let record = Record { pieces: pieces.clone() };
+                    let record = CommitRecord { pieces: pieces.clone() };
                     let commit =
                         PendingCommit::begin(&database, record, rows::Position(position.0));
                     self.pending.lock().push_back(commit);
                 }
-                Action::PublishLargeCommit { writer } => {
+                ApplyAction::PublishLargeCommit { writer } => {
                     let commit = self.pending.lock().pop_front();
                     commit.expect("each reservation has its commit").publish()?;
                     self.staged.lock().remove(&writer);
@@ -295,7 +296,7 @@ impl State {
     }
 
     /// Gives out the positions of an entry, and adds its records to the feed.
-    fn extend_feed(&self, operations: Vec<Operation>) -> Vec<Action> {
+    fn extend_feed(&self, operations: Vec<LogOperation>) -> Vec<ApplyAction> {
         let mut reservations = self.reservations.lock();
         let mut head = self.feed.head();
         let mut records = Vec::with_capacity(operations.len());
@@ -303,15 +304,15 @@ impl State {
         for operation in operations {
             // First the large commits that must take effect before this operation does.
             let due_through = |head: Position| match &operation {
-                Operation::Publish(position) => *position,
-                Operation::Incarnation { .. } => Position(u64::MAX),
+                LogOperation::Publish(position) => *position,
+                LogOperation::Incarnation { .. } => Position(u64::MAX),
                 _ => Position(head.0 + 1),
             };
             while let Some(reserved) = reservations.pop_through(due_through(head)) {
                 head = reserved.position;
                 let event = reserved.for_feed.map(FeedEvent::Commit);
                 records.extend(event.map(|event| FeedRecord { position: head, event }));
-                actions.push(Action::PublishLargeCommit { writer: reserved.writer });
+                actions.push(ApplyAction::PublishLargeCommit { writer: reserved.writer });
             }
 
             let next = Position(head.0 + 1);
@@ -320,26 +321,27 @@ impl State {
                 records.extend(event.map(|event| FeedRecord { position: next, event }));
             };
             actions.push(match operation {
-                Operation::Commit { writer, last_piece, for_feed } => {
+                LogOperation::Commit { writer, last_piece, for_feed } => {
                     take_position(for_feed.map(FeedEvent::Commit));
-                    Action::Commit { writer, last_piece }
+                    ApplyAction::Commit { writer, last_piece }
                 }
-                Operation::Incarnation { random } => {
-                    let incarnation_start = self.succeed(IncarnationNonce { since: next, random });
+                LogOperation::Incarnation { random } => {
+                    let incarnation_start =
+                        self.start_incarnation(IncarnationNonce { since: next, random });
                     take_position(Some(FeedEvent::Incarnation(incarnation_start)));
-                    Action::Perform(operation)
+                    ApplyAction::Perform(operation)
                 }
-                Operation::Horizon(ref horizon) => {
+                LogOperation::Horizon(ref horizon) => {
                     self.cleanup.lock().horizon = horizon.clone();
                     take_position(Some(FeedEvent::Horizon(Horizon::clone(horizon))));
-                    Action::Perform(operation)
+                    ApplyAction::Perform(operation)
                 }
-                Operation::CommitLater { writer, last_piece, for_feed, gap } => {
+                LogOperation::CommitLater { writer, last_piece, for_feed, gap } => {
                     let position = reservations.reserve(head, gap, writer, for_feed);
-                    Action::BeginLargeCommit { writer, last_piece, position }
+                    ApplyAction::BeginLargeCommit { writer, last_piece, position }
                 }
-                Operation::Publish(_) => continue,
-                _ => Action::Perform(operation),
+                LogOperation::Publish(_) => continue,
+                _ => ApplyAction::Perform(operation),
             });
         }
         if let Some(last) =
@@ -351,57 +353,62 @@ impl State {
         actions
     }
 
-    fn succeed(&self, nonce: IncarnationNonce) -> IncarnationStart {
+    fn start_incarnation(&self, nonce: IncarnationNonce) -> IncarnationStart {
         let mut last = self.incarnation_start.lock();
         let incarnation = Incarnation(last.incarnation.0 + 1);
         *last = IncarnationStart { incarnation, nonce, follows: last.nonce };
         *last
     }
 
-    fn perform(&self, database: &Database, operation: Operation) -> Result<()> {
+    fn perform(&self, database: &Database, operation: LogOperation) -> Result<()> {
         match operation {
-            Operation::Incarnation { .. } => {
+            LogOperation::Incarnation { .. } => {
                 self.staged.lock().clear();
-                database.apply(&Record::default())?;
+                database.apply(&CommitRecord::default())?;
             }
-            Operation::Stage { writer, piece } => {
+            LogOperation::Stage { writer, piece } => {
                 self.staged.lock().entry(writer).or_default().push(piece);
             }
-            Operation::Discard { writer } => _ = self.staged.lock().remove(&writer),
-            Operation::Commit { .. } | Operation::CommitLater { .. } | Operation::Publish(_) => {
+            LogOperation::Discard { writer } => _ = self.staged.lock().remove(&writer),
+            LogOperation::Commit { .. }
+            | LogOperation::CommitLater { .. }
+            | LogOperation::Publish(_) => {
                 unreachable!("these have actions of their own")
             }
-            Operation::Pin { token, index, keep_alive, created } => {
+            LogOperation::Pin { token, index, keep_alive, created } => {
                 *self.last_pin.lock() += 1;
                 let details = PinDetails { id: *self.last_pin.lock(), index, keep_alive, created };
-                self.pins.lock().insert(token, Pin::new(database, database.position(), details));
+                self.pins
+                    .lock()
+                    .insert(token, PinnedSnapshot::new(database, database.position(), details));
             }
-            Operation::Prolong { token, keep_alive } => {
-                if let Some(Pin { details, .. }) = self.pins.lock().get_mut(&token) {
+            LogOperation::ExtendPin { token, keep_alive } => {
+                if let Some(PinnedSnapshot { details, .. }) = self.pins.lock().get_mut(&token) {
                     details.keep_alive = details.keep_alive.max(keep_alive);
                 }
             }
-            Operation::Unpin(tokens) => {
+            LogOperation::Unpin(tokens) => {
                 let mut pins = self.pins.lock();
                 tokens.iter().for_each(|token| _ = pins.remove(token));
             }
-            Operation::TrimFeed(trim) => self.feed.trim(trim),
-            Operation::Horizon(_) => _ = database.apply(&Record::default())?,
-            Operation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
+            LogOperation::TrimFeed(trim) => self.feed.trim(trim),
+            LogOperation::Horizon(_) => _ = database.apply(&CommitRecord::default())?,
+            LogOperation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
         }
         Ok(())
     }
 
     /// Fixes the present for a checkpoint. Only the thread that applies entries may call it.
-    pub fn freeze(&self) -> Frozen {
+    pub fn checkpoint_input(&self) -> CheckpointInput {
         let staged = self.staged.lock();
         let pins = self.pins.lock();
         let pieces =
             staged.iter().flat_map(|(writer, all)| all.iter().map(|p| (*writer, p.clone())));
         let (writers_of_pieces, pieces) = pieces.unzip();
-        let save =
-            |(token, pin): (&Token, &Pin)| (*token, pin.snapshot.position(), pin.details.clone());
-        let rest = Rest {
+        let save = |(token, pin): (&Token, &PinnedSnapshot)| {
+            (*token, pin.snapshot.position(), pin.details.clone())
+        };
+        let metadata = CheckpointMetadata {
             log_index: self.log_index(),
             incarnation_start: self.incarnation_start(),
             feed: self.feed.image(),
@@ -413,48 +420,52 @@ impl State {
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
-        let hold = |pin: &Pin| database.snapshot_at(pin.snapshot.position(), owner.clone());
+        let hold =
+            |pin: &PinnedSnapshot| database.snapshot_at(pin.snapshot.position(), owner.clone());
         let _pinned = pins.values().map(hold).collect();
         let applied = self.applied.subscribe();
-        Frozen { tables: Checkpoint::begin(&database), _pinned, rest, pieces, applied }
+        CheckpointInput { tables: Checkpoint::begin(&database), _pinned, metadata, pieces, applied }
     }
 
     /// Replaces everything with a checkpoint's contents.
-    pub fn restore(&self, Thawed { database, rest, pieces }: Thawed) {
+    pub fn restore(&self, LoadedCheckpoint { database, metadata, pieces }: LoadedCheckpoint) {
         let mut staged = BTreeMap::<_, Vec<_>>::new();
-        for (writer, piece) in rest.writers_of_pieces.into_iter().zip(pieces) {
+        for (writer, piece) in metadata.writers_of_pieces.into_iter().zip(pieces) {
             staged.entry(writer).or_default().push(piece);
         }
-        let pins = rest
-            .pins
-            .into_iter()
-            .map(|(token, position, details)| (token, Pin::new(&database, position, details)));
+        let pins = metadata.pins.into_iter().map(|(token, position, details)| {
+            (token, PinnedSnapshot::new(&database, position, details))
+        });
         *self.pins.lock() = pins.collect();
         // A checkpoint has no version from after its position, so large commits start again.
-        let begin = |reserved: &Reservation| {
+        let begin = |reserved: &ReservedPosition| {
             let pieces = staged.get(&reserved.writer).cloned().unwrap_or_default();
-            PendingCommit::begin(&database, Record { pieces }, rows::Position(reserved.position.0))
+            PendingCommit::begin(
+                &database,
+                CommitRecord { pieces },
+                rows::Position(reserved.position.0),
+            )
         };
-        *self.pending.lock() = rest.reservations.iter().map(begin).collect();
-        *self.reservations.lock() = rest.reservations;
+        *self.pending.lock() = metadata.reservations.iter().map(begin).collect();
+        *self.reservations.lock() = metadata.reservations;
         self.rows_written.send_replace(());
-        *self.last_pin.lock() = rest.last_pin;
-        *self.cleanup.lock() = rest.cleanup;
+        *self.last_pin.lock() = metadata.last_pin;
+        *self.cleanup.lock() = metadata.cleanup;
         *self.staged.lock() = staged;
-        *self.incarnation_start.lock() = rest.incarnation_start;
-        self.feed.restore(rest.feed);
+        *self.incarnation_start.lock() = metadata.incarnation_start;
+        self.feed.restore(metadata.feed);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
-        self.applied.send_replace(rest.log_index);
+        self.applied.send_replace(metadata.log_index);
         drop(replaced);
     }
 }
 
-impl Pin {
-    fn new(database: &Database, at: rows::Position, details: PinDetails) -> Pin {
+impl PinnedSnapshot {
+    fn new(database: &Database, at: rows::Position, details: PinDetails) -> PinnedSnapshot {
         let owner = format!("a pin on [{}], with id {}", details.index, details.id);
         let snapshot = database.snapshot_at(at, owner);
         snapshot.backdate(details.age());
-        Pin { snapshot, details }
+        PinnedSnapshot { snapshot, details }
     }
 }
 
@@ -464,9 +475,9 @@ impl PinDetails {
     }
 }
 
-impl Frozen {
+impl CheckpointInput {
     pub fn log_index(&self) -> u64 {
-        self.rest.log_index
+        self.metadata.log_index
     }
 
     /// The last entry that the state has applied, as it moves on from here.
@@ -475,21 +486,25 @@ impl Frozen {
     }
 
     pub fn write(mut self, out: &mut impl Write) -> io::Result<()> {
-        let rest = postcard::to_stdvec(&self.rest).map_err(io::Error::other)?;
-        self.pieces.insert(0, rest.into());
+        let metadata = postcard::to_stdvec(&self.metadata).map_err(io::Error::other)?;
+        self.pieces.insert(0, metadata.into());
         self.tables.write(&self.pieces, out)
     }
 }
 
-impl Thawed {
+impl LoadedCheckpoint {
     pub fn log_index(&self) -> u64 {
-        self.rest.log_index
+        self.metadata.log_index
     }
 
-    pub fn read(input: &mut impl Read) -> Result<Thawed> {
-        let (database, notes) = Checkpoint::read(input)?;
-        let (rest, pieces) = notes.split_first().context("it has tables, and nothing else")?;
-        Ok(Thawed { database, rest: postcard::from_bytes(rest)?, pieces: pieces.to_vec() })
+    pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
+        let (database, blobs) = Checkpoint::read(input)?;
+        let (metadata, pieces) = blobs.split_first().context("it has tables, and nothing else")?;
+        Ok(LoadedCheckpoint {
+            database,
+            metadata: postcard::from_bytes(metadata)?,
+            pieces: pieces.to_vec(),
+        })
     }
 }
 

@@ -8,7 +8,7 @@ const SEARCH: &str = "SELECT snapdex.search('t', '{}')";
 
 #[tokio::test]
 async fn a_build_waits_for_no_writer_and_misses_none() {
-    let (rig, builder) = Rig::with_rows().await;
+    let (rig, builder) = TestCluster::with_rows().await;
     let searching = rig.connect().await;
     let silent = rig.connect().await;
     searching.run("BEGIN; UPDATE t SET n = 11 WHERE id = 1; SAVEPOINT s").await;
@@ -26,7 +26,7 @@ async fn a_build_waits_for_no_writer_and_misses_none() {
 
 #[tokio::test]
 async fn an_index_is_its_builders_alone_until_the_commit() {
-    let (rig, builder) = Rig::with_rows().await;
+    let (rig, builder) = TestCluster::with_rows().await;
     let other = rig.connect().await;
     let early = rig.connect().await;
     early.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
@@ -48,7 +48,7 @@ async fn an_index_is_its_builders_alone_until_the_commit() {
 
 #[tokio::test]
 async fn a_dropped_index_holds_up_no_writer_and_a_drop_can_be_undone() {
-    let (rig, session) = Rig::with_rows().await;
+    let (rig, session) = TestCluster::with_rows().await;
     let writer = rig.connect().await;
     session.run(INDEX).await;
     session
@@ -67,7 +67,7 @@ async fn a_dropped_index_holds_up_no_writer_and_a_drop_can_be_undone() {
 
 #[tokio::test]
 async fn builds_that_race_with_commits_lose_none() {
-    let (rig, builder) = Rig::with_rows().await;
+    let (rig, builder) = TestCluster::with_rows().await;
     // Writing to a second index keeps commits waiting in `prepare`, where a build can overtake them.
     builder.run(&TABLE.replace(" t ", " u ")).await;
     builder.run(&INDEX.replace("'t'", "'u'")).await;

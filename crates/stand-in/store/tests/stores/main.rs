@@ -17,7 +17,7 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 const STORES: usize = 3;
 
 /// How long anything may take before the test gives up.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 const TABLE: &str = "CREATE TABLE t (id bigint PRIMARY KEY, n bigint, note text)";
 const INDEX: &str = r#"SELECT snapdex.create_index('t', '{
@@ -25,11 +25,11 @@ const INDEX: &str = r#"SELECT snapdex.create_index('t', '{
     "mappings": {"properties": {"n": {"type": "long"}}}}')"#;
 
 /// Something that runs in a folder until it is dropped.
-struct Process(Option<Runtime>, PathBuf);
+struct SimulatedProcess(Option<Runtime>, PathBuf);
 
-struct Rig {
-    stores: [Option<Process>; STORES],
-    _node: Process,
+struct TestCluster {
+    stores: [Option<SimulatedProcess>; STORES],
+    _node: SimulatedProcess,
     cluster: Cluster,
     sql: [String; STORES],
     dir: TempDir,
@@ -37,18 +37,18 @@ struct Rig {
 
 struct Session(Client);
 
-impl Process {
+impl SimulatedProcess {
     fn start(
         dir: PathBuf,
         run: impl Future<Output = anyhow::Result<()>> + Send + 'static,
-    ) -> Process {
+    ) -> SimulatedProcess {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         runtime.spawn(async { eprintln!("a process has ended: {:?}", run.await) });
-        Process(Some(runtime), dir)
+        SimulatedProcess(Some(runtime), dir)
     }
 }
 
-impl Drop for Process {
+impl Drop for SimulatedProcess {
     fn drop(&mut self) {
         let runtime = self.0.take();
         let _ = std::thread::spawn(|| drop(runtime)).join();
@@ -78,16 +78,16 @@ async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) 
             }
         }
     };
-    tokio::time::timeout(PATIENCE, attempts).await.unwrap_or_else(|_| panic!("{what}: not in time"))
+    tokio::time::timeout(TIMEOUT, attempts).await.unwrap_or_else(|_| panic!("{what}: not in time"))
 }
 
-impl Rig {
-    fn start() -> Rig {
+impl TestCluster {
+    fn start() -> TestCluster {
         let member = |name: String| Member { name, address: address() };
         let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
         let cluster = Cluster { name: "test".into(), nodes: vec![member("node".into())], stores };
         let dir = TempDir::new().unwrap();
-        let _node = Process::start(
+        let _node = SimulatedProcess::start(
             dir.path().join("node"),
             snapdex_node::run(snapdex_node::Config {
                 cores: 4,
@@ -104,14 +104,14 @@ impl Rig {
             }),
         );
         let sql = [(); STORES].map(|()| address());
-        let mut rig = Rig { stores: Default::default(), _node, cluster, sql, dir };
+        let mut rig = TestCluster { stores: Default::default(), _node, cluster, sql, dir };
         (0..STORES).for_each(|at| rig.start_store(at));
         rig
     }
 
     /// A rig whose table `t` has the rows (1, 10) and (2, 20), and a session on it.
-    async fn with_rows() -> (Rig, Session) {
-        let rig = Rig::start();
+    async fn with_rows() -> (TestCluster, Session) {
+        let rig = TestCluster::start();
         rig.whole().await;
         let session = rig.connect().await;
         session.run(&format!("{TABLE}; INSERT INTO t VALUES (1, 10), (2, 20)")).await;
@@ -123,7 +123,7 @@ impl Rig {
     }
 
     fn start_store(&mut self, at: usize) {
-        self.stores[at] = Some(Process::start(
+        self.stores[at] = Some(SimulatedProcess::start(
             self.store_dir(at),
             snapdex_store::run(snapdex_store::Config {
                 cluster: self.cluster.clone(),
@@ -162,7 +162,7 @@ impl Rig {
         let network = Network::new(&self.cluster);
         let describe = snapdex_protocol::to_database::GetStoreReport;
         eventually("all stores voting", async || {
-            let reports = network.call_all(&self.cluster.stores, &describe, PATIENCE).await;
+            let reports = network.call_all(&self.cluster.stores, &describe, TIMEOUT).await;
             let voters = reports.values().filter(|report| report.group.voting).count();
             (voters == STORES && reports.values().any(|report| report.group.all_in_sync))
                 .then_some(())

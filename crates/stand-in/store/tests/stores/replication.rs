@@ -12,7 +12,7 @@ fn import(token: &str) -> String {
 
 #[tokio::test]
 async fn a_new_leader_has_every_commit_and_no_open_transaction() {
-    let (mut rig, session) = Rig::with_rows().await;
+    let (mut rig, session) = TestCluster::with_rows().await;
     session.run(INDEX).await;
     let leader = rig.leader().await.0;
     let refused = rig.connect_to((leader + 1) % STORES).await.err().unwrap();
@@ -33,7 +33,7 @@ async fn a_new_leader_has_every_commit_and_no_open_transaction() {
 
 #[tokio::test]
 async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
-    let (mut rig, reader) = Rig::with_rows().await;
+    let (mut rig, reader) = TestCluster::with_rows().await;
     let (leader, writer) = rig.leader().await;
     let empty = rig.connect().await;
     let clashing = rig.connect().await;
@@ -53,7 +53,7 @@ async fn a_leader_without_a_majority_neither_reads_nor_acknowledges() {
 
 #[tokio::test]
 async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
-    let (mut rig, session) = Rig::with_rows().await;
+    let (mut rig, session) = TestCluster::with_rows().await;
     session.run(INDEX).await;
     let pin = PinSnapshot { index: "t".into(), keep_alive: Duration::from_secs(3600) };
     let token = rig.ask(pin).await.unwrap();
@@ -90,7 +90,7 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
 
 #[tokio::test]
 async fn a_leader_without_a_majority_commits_no_block_and_never_says_that_a_row_is_missing() {
-    let (mut rig, empty) = Rig::with_rows().await;
+    let (mut rig, empty) = TestCluster::with_rows().await;
     let (leader, writer) = rig.leader().await;
     writer.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1").await;
     empty.run("BEGIN").await;
@@ -110,7 +110,7 @@ async fn a_leader_without_a_majority_commits_no_block_and_never_says_that_a_row_
 async fn large_commits_are_whole_among_small_ones_builds_and_a_change_of_leader() {
     const LARGE_ROWS: usize = 3000;
     const LARGE_UPDATE: &str = "UPDATE t SET n = n + 1 WHERE id > 2";
-    let (mut rig, large) = Rig::with_rows().await;
+    let (mut rig, large) = TestCluster::with_rows().await;
     let rows = Vec::from_iter((3..).take(LARGE_ROWS).map(|id| format!("({id}, 0)")));
     large.run(&format!("INSERT INTO t VALUES {}", rows.join(", "))).await;
     large.run(INDEX).await;

@@ -6,13 +6,13 @@ use super::*;
 
 const SNAPSHOT: &str = "SELECT snapdex.snapshot()";
 
-async fn is_open(rig: &Rig, token: &str) -> bool {
+async fn is_open(rig: &TestCluster, token: &str) -> bool {
     rig.ask(ResolveToken { token: token.into(), keep_alive: None }).await.is_ok()
 }
 
 #[tokio::test]
 async fn a_token_closes_with_a_change_that_it_includes_or_with_its_transaction() {
-    let (rig, session) = Rig::with_rows().await;
+    let (rig, session) = TestCluster::with_rows().await;
     session.run("BEGIN; DELETE FROM t WHERE id = 1; SAVEPOINT s; SELECT * FROM t").await;
     let before = session.run(SNAPSHOT).await;
     assert_eq!(session.run(SNAPSHOT).await, before);
@@ -29,7 +29,7 @@ async fn a_token_closes_with_a_change_that_it_includes_or_with_its_transaction()
 
 #[tokio::test]
 async fn an_importer_gets_the_snapshot_without_its_makers_writes() {
-    let (rig, maker) = Rig::with_rows().await;
+    let (rig, maker) = TestCluster::with_rows().await;
     let importer = rig.connect().await;
     maker.run(INDEX).await;
     let token = maker.run(&format!("BEGIN; DELETE FROM t WHERE id = 1; {SNAPSHOT}")).await;
@@ -42,7 +42,7 @@ async fn an_importer_gets_the_snapshot_without_its_makers_writes() {
 
 #[tokio::test]
 async fn a_pin_needs_an_index_and_expires() {
-    let (rig, session) = Rig::with_rows().await;
+    let (rig, session) = TestCluster::with_rows().await;
     let pin = || PinSnapshot { index: "t".into(), keep_alive: Duration::from_millis(100) };
     assert_eq!(rig.ask(pin()).await, Err("42P01"));
     session.run(INDEX).await;

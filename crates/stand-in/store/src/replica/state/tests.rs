@@ -1,24 +1,26 @@
 use futures::FutureExt;
-use snapdex_rows::{Column, ColumnType, Datum, OnConflict, Schema, Selection, Transaction, View};
+use snapdex_rows::{
+    Column, ColumnType, Datum, OnConflict, RowSelection, Schema, TableView, Transaction,
+};
 
 use super::*;
 
 const ROWS: usize = 2000;
 
-fn apply(state: &State, operations: Vec<Operation>) {
+fn apply(state: &ReplicatedState, operations: Vec<LogOperation>) {
     state.apply(state.log_index() + 1, &postcard::to_stdvec(&operations).unwrap()).unwrap();
 }
 
-fn restarted(state: &State) -> State {
+fn restarted(state: &ReplicatedState) -> ReplicatedState {
     let mut file = Vec::new();
-    let restored = State::default();
-    state.freeze().write(&mut file).unwrap();
-    restored.restore(Thawed::read(&mut &file[..]).unwrap());
+    let restored = ReplicatedState::default();
+    state.checkpoint_input().write(&mut file).unwrap();
+    restored.restore(LoadedCheckpoint::read(&mut &file[..]).unwrap());
     restored
 }
 
 /// What stages, and what then commits, a table of a few megabytes.
-fn large_commit(writer: u64) -> (Vec<Operation>, Operation) {
+fn large_commit(writer: u64) -> (Vec<LogOperation>, LogOperation) {
     let columns = vec![Column::new("id", ColumnType::Text)];
     let mut transaction = Transaction::begin(&Database::new(), "a test");
     let fill = async {
@@ -34,27 +36,27 @@ fn large_commit(writer: u64) -> (Vec<Operation>, Operation) {
     let mut pieces = transaction.record().pieces;
     assert!(pieces.len() > 2);
     let last_piece = pieces.pop().unwrap();
-    let stages = pieces.into_iter().map(|piece| Operation::Stage { writer, piece }).collect();
-    (stages, Operation::Commit { writer, last_piece, for_feed: None })
+    let stages = pieces.into_iter().map(|piece| LogOperation::Stage { writer, piece }).collect();
+    (stages, LogOperation::Commit { writer, last_piece, for_feed: None })
 }
 
-fn pin(token: Token) -> Operation {
+fn pin(token: Token) -> LogOperation {
     let keep_alive = Duration::ZERO;
     let created = SystemTime::now();
-    Operation::Pin { token, index: "t".into(), keep_alive, created }
+    LogOperation::Pin { token, index: "t".into(), keep_alive, created }
 }
 
-fn count(state: &State, snapshot: &Snapshot) -> usize {
+fn count(state: &ReplicatedState, snapshot: &Snapshot) -> usize {
     let table = state.database().table("t").unwrap();
-    View::committed(&table, snapshot).rows(Selection::All).count()
+    TableView::committed(&table, snapshot).rows(RowSelection::All).count()
 }
 
 #[test]
 fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
-    let state = State::default();
+    let state = ReplicatedState::default();
     let token = Token::random().unwrap();
     let (stages, commit) = large_commit(1);
-    apply(&state, vec![Operation::Incarnation { random: 0 }, pin(token)]);
+    apply(&state, vec![LogOperation::Incarnation { random: 0 }, pin(token)]);
     apply(&state, stages);
     let state = restarted(&state);
     assert!(state.database().table("t").is_none());
@@ -69,25 +71,25 @@ fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
 
 #[test]
 fn a_checkpoint_keeps_the_rows_of_a_pin_that_is_released_while_it_is_written() {
-    let state = State::default();
+    let state = ReplicatedState::default();
     let token = Token::random().unwrap();
     let (stages, commit) = large_commit(1);
     apply(&state, stages);
     apply(&state, vec![commit, pin(token)]);
     let mut transaction = Transaction::begin(&state.database(), "a test");
     let table = transaction.table("t").unwrap();
-    let version = transaction.view(&table).rows(Selection::All).next().unwrap();
+    let version = transaction.view(&table).rows(RowSelection::All).next().unwrap();
     transaction.delete(&table, &version).now_or_never().unwrap().unwrap();
     let last_piece = transaction.record().pieces.remove(0);
-    apply(&state, vec![Operation::Commit { writer: 2, last_piece, for_feed: None }]);
+    apply(&state, vec![LogOperation::Commit { writer: 2, last_piece, for_feed: None }]);
 
-    let frozen = state.freeze();
+    let input = state.checkpoint_input();
     let mut file = Vec::new();
-    let restored = State::default();
-    apply(&state, vec![Operation::Unpin(vec![token])]);
+    let restored = ReplicatedState::default();
+    apply(&state, vec![LogOperation::Unpin(vec![token])]);
     state.database().clean(|| {});
-    frozen.write(&mut file).unwrap();
-    restored.restore(Thawed::read(&mut &file[..]).unwrap());
+    input.write(&mut file).unwrap();
+    restored.restore(LoadedCheckpoint::read(&mut &file[..]).unwrap());
     restored.database().clean(|| {});
     assert_eq!(count(&restored, &restored.pins.lock()[&token].snapshot), ROWS);
     assert_eq!(count(&restored, &restored.database().snapshot("a test")), ROWS - 1);
@@ -95,27 +97,27 @@ fn a_checkpoint_keeps_the_rows_of_a_pin_that_is_released_while_it_is_written() {
 
 #[test]
 fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() {
-    let state = State::default();
+    let state = ReplicatedState::default();
     apply(&state, large_commit(1).0);
-    let commit = Operation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
-    apply(&state, vec![Operation::Incarnation { random: 0 }, commit]);
+    let commit = LogOperation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
+    apply(&state, vec![LogOperation::Incarnation { random: 0 }, commit]);
     assert!(state.database().table("t").is_none());
 }
 
 /// A state with a table `t` of one text column, and no rows.
-fn with_table() -> State {
-    let state = State::default();
+fn with_table() -> ReplicatedState {
+    let state = ReplicatedState::default();
     let columns = vec![Column::new("id", ColumnType::Text)];
     let mut transaction = Transaction::begin(&state.database(), "a test");
     let schema = Schema { name: "t".into(), columns, key: 0 };
     transaction.create_table(schema).now_or_never().unwrap().unwrap();
     let last_piece = transaction.record().pieces.remove(0);
-    apply(&state, vec![Operation::Commit { writer: 0, last_piece, for_feed: None }]);
+    apply(&state, vec![LogOperation::Commit { writer: 0, last_piece, for_feed: None }]);
     state
 }
 
 /// Commits `rows` new rows, at once or with a `gap`.
-fn insert(state: &State, writer: u64, rows: usize, gap: Option<u32>) -> Operation {
+fn insert(state: &ReplicatedState, writer: u64, rows: usize, gap: Option<u32>) -> LogOperation {
     let mut transaction = Transaction::begin(&state.database(), "a test");
     let table = transaction.table("t").unwrap();
     for id in 0..rows {
@@ -129,13 +131,13 @@ fn insert(state: &State, writer: u64, rows: usize, gap: Option<u32>) -> Operatio
         marks: Default::default(),
     });
     match gap {
-        Some(gap) => Operation::CommitLater { writer, last_piece, for_feed, gap },
-        None => Operation::Commit { writer, last_piece, for_feed },
+        Some(gap) => LogOperation::CommitLater { writer, last_piece, for_feed, gap },
+        None => LogOperation::Commit { writer, last_piece, for_feed },
     }
 }
 
 /// The position, how many rows it sees, and how many records the feed has.
-fn present(state: &State) -> (u64, usize, usize) {
+fn present(state: &ReplicatedState) -> (u64, usize, usize) {
     let snapshot = state.database().snapshot("a test");
     (snapshot.position().0, count(state, &snapshot), state.feed.records_after(Position(0)))
 }
@@ -155,7 +157,7 @@ fn small_commits_go_ahead_of_a_large_one_which_then_appears_all_at_once() {
     assert_eq!(present(&state), (2, 1, 1));
 
     let before = state.database().snapshot("a test");
-    apply(&state, vec![Operation::Publish(Position(11)), insert(&state, 3, 1, None)]);
+    apply(&state, vec![LogOperation::Publish(Position(11)), insert(&state, 3, 1, None)]);
     assert_eq!(present(&state), (12, 102, 3));
     assert_eq!(count(&state, &before), 1);
     assert!(state.staged.lock().is_empty());
@@ -167,10 +169,10 @@ fn a_large_commit_takes_effect_when_its_gap_is_used_up_or_its_leader_is_gone() {
     apply(&state, vec![insert(&state, 1, 100, Some(2)), insert(&state, 2, 200, Some(10))]);
     apply(&state, vec![insert(&state, 3, 1, None), insert(&state, 4, 1, None)]);
     assert_eq!(present(&state), (4, 102, 3));
-    apply(&state, vec![Operation::Publish(Position(3))]);
+    apply(&state, vec![LogOperation::Publish(Position(3))]);
     assert_eq!(present(&state), (4, 102, 3));
 
-    apply(&state, vec![Operation::Incarnation { random: 0 }]);
+    apply(&state, vec![LogOperation::Incarnation { random: 0 }]);
     assert_eq!(present(&state), (14, 302, 5));
     assert_eq!(state.cleanup().last_change, Position(13));
 }
@@ -184,8 +186,8 @@ fn a_checkpoint_keeps_a_large_commit_however_much_of_it_was_written() {
         state.database().clean(|| {});
         let state = restarted(&state);
         assert_eq!(present(&state), (2, 1, 1));
-        apply(&state, vec![Operation::Publish(Position(11))]);
+        apply(&state, vec![LogOperation::Publish(Position(11))]);
         assert_eq!(present(&state), (11, 101, 2));
-        assert_eq!(state.database().census().live, 101);
+        assert_eq!(state.database().version_counts().live, 101);
     }
 }

@@ -1,0 +1,114 @@
+//! Secondary indexes: twelve bytes an entry, whatever the column's type.
+//!
+//! An entry pairs a slot with a 64-bit *digest* of a value that some version in it has had. Digests
+//! of numbers and instants keep their order; those of text are hashes, and serve equality alone.
+//! An entry is thus only a hint, which holds for every snapshot. The reader checks it against the
+//! version that it sees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::ops::{Bound, RangeInclusive};
+
+use crate::row::RowSlot;
+use crate::{ColumnType, Datum, Row};
+
+/// A digest, in halves so that the entry needs no padding, and a slot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct IndexEntry([u32; 2], pub RowSlot);
+
+/// The index on one column.
+pub(crate) struct SecondaryIndex {
+    pub column: usize,
+    entries: BTreeSet<IndexEntry>,
+    /// How many more versions than one an entry stands for, where that is any.
+    repeats: BTreeMap<IndexEntry, u64>,
+}
+
+impl IndexEntry {
+    fn new(digest: u64, slot: RowSlot) -> IndexEntry {
+        IndexEntry([(digest >> 32) as u32, digest as u32], slot)
+    }
+
+    /// The entry for `row`. NULL has none.
+    pub fn of(row: &Row, column: usize, slot: RowSlot) -> Option<IndexEntry> {
+        digest(&row.get(column)).map(|digest| IndexEntry::new(digest, slot))
+    }
+
+    /// The entries of all values from `low` to `high`, if digests can tell which those are.
+    pub fn between(
+        kind: ColumnType,
+        low: Option<&Datum>,
+        high: Option<&Datum>,
+    ) -> Option<RangeInclusive<IndexEntry>> {
+        let ordered = !matches!(kind, ColumnType::Text | ColumnType::TextArray);
+        if !(ordered || low == high) || !low.into_iter().chain(high).all(|end| kind.holds(end)) {
+            return None;
+        }
+        let low = low.map_or(Some(0), digest)?;
+        let high = high.map_or(Some(u64::MAX), digest)?;
+        Some(IndexEntry::new(low, RowSlot(0))..=IndexEntry::new(high, RowSlot(u32::MAX)))
+    }
+}
+
+impl SecondaryIndex {
+    pub fn new<'a>(
+        column: usize,
+        rows: impl Iterator<Item = (RowSlot, &'a Row)>,
+    ) -> SecondaryIndex {
+        let mut all: Vec<_> =
+            rows.filter_map(|(slot, row)| IndexEntry::of(row, column, slot)).collect();
+        all.sort_unstable();
+        let runs = all.chunk_by(IndexEntry::eq).filter(|run| run.len() > 1);
+        let repeats = runs.map(|run| (run[0], run.len() as u64 - 1)).collect();
+        SecondaryIndex { column, entries: all.into_iter().collect(), repeats }
+    }
+
+    pub fn add(&mut self, slot: RowSlot, row: &Row) {
+        if let Some(entry) = IndexEntry::of(row, self.column, slot)
+            && !self.entries.insert(entry)
+        {
+            *self.repeats.entry(entry).or_default() += 1;
+        }
+    }
+
+    /// Undoes one [`SecondaryIndex::add`].
+    pub fn remove(&mut self, slot: RowSlot, row: &Row) {
+        let Some(entry) = IndexEntry::of(row, self.column, slot) else { return };
+        match self.repeats.get_mut(&entry) {
+            None => _ = self.entries.remove(&entry),
+            Some(1) => _ = self.repeats.remove(&entry),
+            Some(repeats) => *repeats -= 1,
+        }
+    }
+
+    pub fn range(
+        &self,
+        from: Bound<IndexEntry>,
+        to: IndexEntry,
+    ) -> impl Iterator<Item = IndexEntry> {
+        self.entries.range((from, Bound::Unbounded)).copied().take_while(move |entry| *entry <= to)
+    }
+}
+
+fn digest(value: &Datum) -> Option<u64> {
+    let hasher = foldhash::quality::FixedState::default();
+    Some(match value {
+        Datum::Null => return None,
+        Datum::Bool(value) => u64::from(*value),
+        Datum::Int(value) | Datum::Timestamp(value) => value.cast_unsigned() ^ (1 << 63),
+        Datum::Double(value) => double_digest(*value),
+        // Parsing rounds correctly, so it keeps both order and equality, whatever the scale.
+        Datum::Numeric(value) => double_digest(value.to_scientific_notation().parse().ok()?),
+        Datum::Text(text) => hasher.hash_one(text),
+        Datum::TextArray(texts) => hasher.hash_one(texts),
+    })
+}
+
+/// In PostgreSQL's order: the two zeros are equal, and NaN is above everything.
+fn double_digest(value: f64) -> u64 {
+    match (value + 0.0).to_bits() {
+        _ if value.is_nan() => u64::MAX,
+        bits if bits >> 63 == 1 => !bits,
+        bits => bits | (1 << 63),
+    }
+}

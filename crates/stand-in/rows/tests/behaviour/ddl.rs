@@ -1,0 +1,120 @@
+//! Tables, attachments, types and checkpoints.
+
+use bytes::Bytes;
+
+use super::*;
+
+#[test]
+fn dropping_waits_for_users_and_later_users_wait_for_it() {
+    let database = database(&[(1, 10)]);
+    let [mut user, mut dropper, mut late] = [(); 3].map(|()| begin(&database));
+    select(&mut user);
+    let dropping = blocked(dropper.drop_table("t"));
+    let waiting = blocked(statement(&mut late));
+    drop(user);
+    now(dropping).unwrap();
+    dropper.commit().unwrap();
+    assert_eq!(state(now(waiting)), "42P01");
+}
+
+#[test]
+fn a_circle_through_a_queue_is_no_deadlock() {
+    let database = database(&[]);
+    let [mut user, mut dropper] = [(); 2].map(|()| begin(&database));
+    select(&mut user);
+    let _dropping = blocked(dropper.drop_table("t"));
+    now(user.drop_table("t")).unwrap();
+}
+
+#[test]
+fn a_table_is_replaced_atomically_and_a_rollback_brings_it_back() {
+    let database = database(&[(1, 10)]);
+    let [mut writer, mut reader] = [(); 2].map(|()| begin(&database));
+    now(add(&mut writer, 1, 1)).unwrap();
+    let savepoint = writer.savepoint();
+    for round in 0..2 {
+        writer.roll_back_to(savepoint);
+        assert_eq!(select(&mut writer), [(1, 11)]);
+        now(writer.drop_table("t")).unwrap();
+        now(writer.create_table(schema())).unwrap();
+        now(insert(&mut writer, (2, round), OnConflict::Fail)).unwrap();
+    }
+    let waiting = blocked(statement(&mut reader));
+    writer.commit().unwrap();
+    let table = now(waiting).unwrap();
+    assert_eq!(sorted(reader.view(&table).rows(RowSelection::All)), [(2, 1)]);
+}
+
+#[test]
+fn of_two_creators_the_second_waits_and_then_fails() {
+    let database = Database::new();
+    let [mut first, mut second, mut reader] = [(); 3].map(|()| begin(&database));
+    now(first.create_table(schema())).unwrap();
+    assert_eq!(state(now(statement(&mut reader))), "42P01");
+    let waiting = blocked(second.create_table(schema()));
+    first.commit().unwrap();
+    assert_eq!(state(now(waiting)), "42P07");
+}
+
+#[test]
+fn attaching_waits_for_other_attachers_only() {
+    let database = database(&[(1, 10)]);
+    let [mut writer, mut first, mut second] = [(); 3].map(|()| begin(&database));
+    now(add(&mut writer, 1, 1)).unwrap();
+    let table = now(first.open_to_attach("t")).unwrap();
+    first.attach(&table, Some("index".into()));
+    assert_eq!(writer.table("t").unwrap().attachment(), None);
+    let waiting = blocked(second.open_to_attach("t"));
+    let since = first.commit().unwrap();
+    let attachment = AttachedSearchIndex { descriptor: "index".into(), since };
+    assert_eq!(now(waiting).unwrap().attachment(), Some(&attachment));
+}
+
+#[test]
+fn every_type_comes_back_as_its_column_stores_it() {
+    let money = ColumnType::Numeric(Some(PrecisionAndScale { precision: 4, scale: 2 }));
+    let number = |text: &str| Datum::Numeric(text.parse().unwrap());
+    let (kinds, mut values): (Vec<_>, Vec<_>) = [
+        (ColumnType::Text, Datum::Text("clé".into())),
+        (money, number("-12.345")),
+        (ColumnType::Integer, Datum::Null),
+        (ColumnType::Double, Datum::Double(f64::NEG_INFINITY)),
+        (ColumnType::Boolean, Datum::Bool(true)),
+        (ColumnType::Timestamptz, Datum::Timestamp(-1)),
+        (ColumnType::TextArray, Datum::TextArray(vec![None, Some(String::new())])),
+    ]
+    .into_iter()
+    .unzip();
+    let columns = kinds.into_iter().map(|kind| Column::new("c", kind)).collect();
+    let schema = Schema { name: "t".into(), columns, key: 0 };
+    let stored = schema.row(values.clone()).unwrap().values();
+    values[1] = number("-12.35");
+    assert_eq!(stored, values);
+    let refused = [(0, Datum::Null, "23502"), (1, number("99.995"), "22003")];
+    for (column, value, code) in refused.into_iter().chain([(2, Datum::Int(1 << 31), "22003")]) {
+        let mut values = values.clone();
+        values[column] = value;
+        assert_eq!(state(schema.row(values)), code);
+    }
+}
+
+#[test]
+fn a_checkpoint_holds_its_moment_and_no_damage_goes_unnoticed() {
+    let database = database(&[(1, 10)]);
+    let checkpoint = Checkpoint::begin(&database);
+    let mut later = begin(&database);
+    now(add(&mut later, 1, 1)).unwrap();
+    later.commit().unwrap();
+    let mut file = Vec::new();
+    checkpoint.write(&["note".into()], &mut file).unwrap();
+
+    let (restored, notes) = Checkpoint::read(&mut &file[..]).unwrap();
+    assert_eq!((restored.position(), notes), (Position(1), vec![Bytes::from("note")]));
+    assert_eq!(select(&mut begin(&restored)), [(1, 10)]);
+    for at in 0..file.len() {
+        let mut damaged = file.clone();
+        damaged[at] ^= 0x40;
+        assert!(Checkpoint::read(&mut &damaged[..]).is_err(), "byte {at} was changed");
+        assert!(Checkpoint::read(&mut &file[..at]).is_err(), "it was cut at {at}");
+    }
+}

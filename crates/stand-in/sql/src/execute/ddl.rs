@@ -1,0 +1,53 @@
+//! Creating and dropping tables and indexes.
+
+use snapdex_rows::{SecondaryIndexDefinition, Table};
+
+use super::StatementExecutor;
+use super::lock::within;
+use crate::error::{Result, SqlState};
+use crate::plan::DdlStatement;
+
+impl StatementExecutor<'_> {
+    pub(super) async fn define(
+        &mut self,
+        definition: &DdlStatement,
+        tables: &[Table],
+    ) -> Result<()> {
+        let transaction = &mut self.session_txn.transaction;
+        let timeout = self.settings.lock_timeout;
+        let ignore_if_optional =
+            |result: Result<()>, state: SqlState, is_optional: bool| match result {
+                Err(error) if is_optional && error.state == state => {
+                    let is_missing = state == SqlState::UNDEFINED_TABLE;
+                    let state = if is_missing { SqlState::SUCCESSFUL_COMPLETION } else { state };
+                    self.notices.send_as(state, format!("{error}, skipping"));
+                    Ok(())
+                }
+                result => result,
+            };
+        match definition {
+            DdlStatement::CreateTable { schema, is_optional } => {
+                let created = within(timeout, transaction.create_table(schema.clone())).await;
+                ignore_if_optional(created, SqlState::DUPLICATE_TABLE, *is_optional)
+            }
+            DdlStatement::DropTables { names, is_optional } => {
+                for name in names {
+                    let dropped = within(timeout, transaction.drop_table(name)).await;
+                    ignore_if_optional(dropped, SqlState::UNDEFINED_TABLE, *is_optional)?;
+                }
+                Ok(())
+            }
+            &DdlStatement::CreateIndex { table, column, ref name, is_optional } => {
+                let schema = tables[table].schema();
+                let stem = format!("{}_{}_idx", schema.name, schema.columns[column].name);
+                let mut names =
+                    std::iter::once(stem.clone()).chain((1..).map(|n| format!("{stem}{n}")));
+                let name = name.clone().or_else(|| names.find(|it| !transaction.name_is_taken(it)));
+                let index = SecondaryIndexDefinition { name: name.unwrap_or_default(), column };
+                let created =
+                    within(timeout, transaction.create_index(&tables[table], index)).await;
+                ignore_if_optional(created, SqlState::DUPLICATE_TABLE, is_optional)
+            }
+        }
+    }
+}

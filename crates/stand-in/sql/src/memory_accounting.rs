@@ -1,0 +1,116 @@
+//! The memory that sessions hold, within one budget for all of them.
+//!
+//! Whatever a client can make large, and keep while its session waits, owns a [`MemoryCharge`]: a message,
+//! a parsed statement, parameters, a sort's rows, and results that have not been read. A
+//! transaction's changes are limited by the host instead.
+//!
+//! The budget refuses large holders long before small ones, and a session's first mebibyte is not
+//! taken from it at all. So hostile sessions cannot get an ordinary statement refused.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
+
+use crate::error::{Result, SqlState};
+use crate::value::Value;
+
+const FREE_BYTES_PER_SESSION: usize = 1 << 20;
+
+tokio::task_local! {
+    static ACCOUNT: Arc<Mutex<SessionMemoryAccount>>;
+}
+
+/// All that one session holds.
+struct SessionMemoryAccount {
+    held_bytes: usize,
+    reservation: Reservation,
+}
+
+/// Memory that is charged to the current session until this is dropped.
+#[derive(Default)]
+pub(crate) struct MemoryCharge {
+    account: Option<Arc<Mutex<SessionMemoryAccount>>>,
+    bytes: usize,
+}
+
+/// Items that stay charged until the iterator is dropped.
+pub(crate) struct ChargedIterator<I> {
+    items: I,
+    _memory: MemoryCharge,
+}
+
+/// Runs a session, and charges what it holds to `budget`.
+pub(crate) fn charge_to<F: Future>(
+    budget: &MemoryBudget,
+    session: F,
+) -> impl Future<Output = F::Output> + use<F> {
+    let account = SessionMemoryAccount { held_bytes: 0, reservation: budget.empty_reservation() };
+    ACCOUNT.scope(Arc::new(Mutex::new(account)), session)
+}
+
+/// What the current session holds.
+pub(crate) fn held_bytes() -> usize {
+    ACCOUNT.with(|account| account.lock().held_bytes)
+}
+
+impl SessionMemoryAccount {
+    fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.reservation.resize(bytes.saturating_sub(FREE_BYTES_PER_SESSION)).map_err(|error| {
+            SqlState::OUT_OF_MEMORY
+                .because(format!("{error}; ask for less at a time, or raise --session-memory"))
+        })?;
+        self.held_bytes = bytes;
+        Ok(())
+    }
+}
+
+impl MemoryCharge {
+    pub fn of(bytes: usize) -> Result<MemoryCharge> {
+        let mut memory = MemoryCharge::default();
+        memory.hold_bytes(bytes).map(|()| memory)
+    }
+
+    pub fn hold(&mut self, row: &[Value]) -> Result<()> {
+        self.hold_bytes(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
+    }
+
+    pub fn hold_bytes(&mut self, bytes: usize) -> Result<()> {
+        let account = self.account.get_or_insert_with(|| ACCOUNT.with(Arc::clone));
+        let mut account = account.lock();
+        let total = account.held_bytes + bytes;
+        account.resize(total)?;
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// Charges for what `make` allocates and does not free.
+    pub fn hold_result<T>(&mut self, make: impl FnOnce() -> Result<T>) -> Result<T> {
+        let meter = AllocationMeter::start();
+        let made = make()?;
+        self.hold_bytes(meter.net_bytes().max(0) as usize).map(|()| made)
+    }
+
+    /// Keeps the charge for as long as the items that it was made for.
+    pub fn keep_with<I: IntoIterator>(self, items: I) -> ChargedIterator<I::IntoIter> {
+        ChargedIterator { items: items.into_iter(), _memory: self }
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        if let Some(account) = &self.account {
+            let mut account = account.lock();
+            let rest = account.held_bytes - self.bytes;
+            account.resize(rest).expect("a budget always allows shrinking");
+        }
+    }
+}
+
+impl<I: Iterator> Iterator for ChargedIterator<I> {
+    type Item = I::Item;
+
+    fn next(&mut self) -> Option<I::Item> {
+        self.items.next()
+    }
+}

@@ -1,0 +1,125 @@
+//! Syntax trees that cannot overflow the stack.
+//!
+//! The parser limits its own recursion, but it reads `1+1+…` in a loop, and builds a tree as deep
+//! as the chain is long. Merely dropping such a tree recurses. So the tokens are measured first: a
+//! statement that could be very deep is refused, and one that could be fairly deep is parsed and
+//! dropped on a stack of its own.
+
+use std::ops::Deref;
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::token_cursor::unexpected;
+use crate::error::{self, Error, Result};
+
+const MAX_DEPTH: usize = 50_000;
+const MAX_NESTING: usize = 200;
+/// A tree of this depth is safe on any thread's stack.
+const SHALLOW: usize = 100;
+/// Enough for the largest of the tree's recursive functions. Pages that go unused cost nothing.
+const STACK_BYTES_PER_LEVEL: usize = 16 << 10;
+
+/// A syntax tree. Whoever walks it must limit their own recursion.
+pub(crate) struct SyntaxTree<T> {
+    /// Empty only while it is dropped.
+    root: Option<T>,
+    depth: usize,
+}
+
+impl<T> SyntaxTree<T> {
+    pub(super) fn parse(
+        tokens: Vec<TokenWithSpan>,
+        rule: fn(&mut Parser<'static>) -> Result<T, ParserError>,
+    ) -> Result<SyntaxTree<T>> {
+        let depth = greatest_depth(&tokens).ok_or_else(error::too_complex)?;
+        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
+        let mut parser = parser.with_tokens_with_locations(tokens);
+        let root = with_stack_for(depth, || rule(&mut parser)).map_err(malformed)?;
+        let tree = SyntaxTree { root: Some(root), depth };
+        match &parser.peek_token_ref().token {
+            Token::EOF => Ok(tree),
+            token => Err(unexpected(token)),
+        }
+    }
+}
+
+impl<T> Deref for SyntaxTree<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.root.as_ref().expect("a tree has its root until it is dropped")
+    }
+}
+
+impl<T> Drop for SyntaxTree<T> {
+    fn drop(&mut self) {
+        with_stack_for(self.depth, || self.root = None);
+    }
+}
+
+pub(super) fn malformed(error: ParserError) -> Error {
+    match error {
+        ParserError::RecursionLimitExceeded => error::too_complex(),
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            error::syntax(format!("syntax error: {message}"))
+        }
+    }
+}
+
+fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
+    if depth <= SHALLOW { work() } else { stacker::grow(depth * STACK_BYTES_PER_LEVEL, work) }
+}
+
+/// What is known of the tokens between one pair of brackets.
+#[derive(Default)]
+struct BracketLevel {
+    /// The greatest depth of the items before the last comma.
+    earlier_items: usize,
+    /// The tokens of the present item, each of which could add a level.
+    tokens: usize,
+    /// The greatest depth of the brackets within the present item.
+    brackets: usize,
+    /// UNION and its kin, whose chains run across commas.
+    set_operators: usize,
+}
+
+impl BracketLevel {
+    fn end_item(&mut self) {
+        self.earlier_items = self.earlier_items.max(self.tokens + self.brackets);
+        (self.tokens, self.brackets) = (0, 0);
+    }
+
+    fn depth(&self) -> usize {
+        self.earlier_items.max(self.tokens + self.brackets) + self.set_operators
+    }
+}
+
+/// A bound on the depth of any tree of these tokens, if it is within the limits.
+fn greatest_depth(tokens: &[TokenWithSpan]) -> Option<usize> {
+    let mut level = BracketLevel::default();
+    let mut outer = Vec::new();
+    for token in tokens {
+        level.tokens += 1;
+        match &token.token {
+            Token::Comma => level.end_item(),
+            Token::LParen | Token::LBracket if outer.len() == MAX_NESTING => return None,
+            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut level)),
+            Token::RParen | Token::RBracket => {
+                let depth = level.depth();
+                level = outer.pop().unwrap_or_default();
+                level.brackets = level.brackets.max(depth);
+            }
+            Token::Word(word) => {
+                use Keyword::{EXCEPT, INTERSECT, MINUS, UNION};
+                level.set_operators +=
+                    usize::from(matches!(word.keyword, UNION | INTERSECT | EXCEPT | MINUS));
+            }
+            _ => {}
+        }
+    }
+    let depth = level.depth() + outer.iter().map(BracketLevel::depth).sum::<usize>();
+    (depth <= MAX_DEPTH).then_some(depth)
+}

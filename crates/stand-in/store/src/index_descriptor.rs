@@ -1,0 +1,119 @@
+//! A search index as the database keeps it, and a table's rows as that index takes them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use snapdex_link::{BackfillSender, MAX_ROW_BYTES};
+use snapdex_mvcc::{Generation, Position};
+use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_query as query;
+use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
+use snapdex_schema::{IndexDefinition, Key, Row, Value};
+
+/// One packed byte can stand for a whole [`Value`], and for no more than that.
+const MAX_UNCHECKED_ROW_BYTES: usize = MAX_ROW_BYTES / (2 * size_of::<Value>());
+
+/// What is attached to an indexed table.
+#[derive(Serialize, Deserialize)]
+pub struct IndexDescriptor {
+    pub generation: Generation,
+    /// If it took the place of one with the same mapping, the first snapshot that it can answer.
+    pub answers_since: Option<Position>,
+    pub definition: Arc<IndexDefinition>,
+}
+
+/// Where an index's key, routing value and fields are in its table's rows.
+pub struct Projection {
+    key: usize,
+    routing: usize,
+    fields: Vec<usize>,
+}
+
+impl IndexDescriptor {
+    pub fn of(table: &Table) -> Option<IndexDescriptor> {
+        postcard::from_bytes(&table.attachment()?.descriptor).ok()
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data always encodes").into()
+    }
+}
+
+/// The table's index, as nodes hear of it. This is asked often, so it reads only the first fields.
+pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
+    let attachment = table.attachment()?;
+    let ((generation, answers_since), _): ((_, Option<_>), _) =
+        postcard::take_from_bytes(&attachment.descriptor).ok()?;
+    let since = answers_since.unwrap_or(Position(attachment.since.0));
+    Some(CatalogueEntry { name: table.schema().name.clone(), generation, since, instead: None })
+}
+
+/// Reads the body of `create_index`.
+pub fn parse_definition(schema: &Schema, body: &str) -> Result<IndexDefinition> {
+    let describe = |column: &rows::Column| query::Column {
+        name: column.name.clone(),
+        kind: column_type(column.kind),
+    };
+    let columns: Vec<_> = schema.columns.iter().map(describe).collect();
+    Ok(query::parse_definition(&schema.name, &columns[schema.key].name, &columns, body)?)
+}
+
+fn column_type(kind: ColumnType) -> query::ColumnType {
+    match kind {
+        ColumnType::BigInt => query::ColumnType::BigInt,
+        ColumnType::Integer => query::ColumnType::Integer,
+        ColumnType::Double => query::ColumnType::Double,
+        ColumnType::Numeric(Some(digits)) if digits.precision.max(digits.scale) <= 255 => {
+            let precision = digits.precision as u8;
+            let scale = digits.scale as u8;
+            query::ColumnType::Numeric { precision, scale }
+        }
+        ColumnType::Numeric(_) => query::ColumnType::Other(kind.to_string()),
+        ColumnType::Text => query::ColumnType::Text,
+        ColumnType::Boolean => query::ColumnType::Boolean,
+        ColumnType::Timestamptz => query::ColumnType::Timestamptz,
+        ColumnType::TextArray => query::ColumnType::TextArray,
+    }
+}
+
+impl Projection {
+    pub fn new(schema: &Schema, definition: &IndexDefinition) -> Result<Projection> {
+        let find = |name: &str| {
+            let missing = || format!("index [{}] names no column \"{name}\"", definition.name);
+            schema.find(name).ok_or_else(|| SqlState::INTERNAL_ERROR.because(missing()))
+        };
+        let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
+        let fields = fields.collect::<Result<_>>()?;
+        Ok(Projection { key: schema.key, routing: find(&definition.routing_column)?, fields })
+    }
+
+    pub fn key(&self, row: &rows::Row) -> Key {
+        row.key(self.key)
+    }
+
+    pub fn routing(&self, row: &rows::Row) -> Value {
+        row.get(self.routing).into()
+    }
+
+    /// Adds a row to a build. A small one cannot be too large for an index, and has its column's
+    /// types, so it needs no checks and is copied without being unpacked.
+    pub fn add_to_backfill(&self, row: &rows::Row, sender: &mut BackfillSender) -> Result<()> {
+        if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
+            return Ok(sender.add(&self.routing(row), self.row(row))?);
+        }
+        sender.add_encoded(&self.routing(row), |out| {
+            row.encode_projection(self.key, &self.fields, out)
+        });
+        Ok(())
+    }
+
+    pub fn row(&self, row: &rows::Row) -> Row {
+        let mut data = row.values();
+        let mut take = |column: usize| {
+            data.get_mut(column).map_or(Datum::Null, |datum| std::mem::replace(datum, Datum::Null))
+        };
+        let values = self.fields.iter().map(|&column| take(column).into()).collect();
+        Row { key: self.key(row), values }
+    }
+}

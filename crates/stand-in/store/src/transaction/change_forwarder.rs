@@ -1,0 +1,106 @@
+//! Passing a transaction's changes to the link.
+//!
+//! The transaction keeps a list of its changes to each table, and the relay keeps a cursor into
+//! that list for each generation. A generation that it meets for the first time starts at zero.
+//! That is the whole of back-filling, and the reason that a build never waits for a writer.
+
+use std::collections::BTreeMap;
+
+use snapdex_link as link;
+use snapdex_mvcc::{Command, Generation, OwnChanges};
+use snapdex_rows::{Result, RowChange, RowChangeKind, Savepoint, TableId, Transaction};
+
+use crate::leader::{ChangeCapture, Leader};
+
+/// How many changes are copied out of the transaction at a time.
+const CHUNK: usize = 256;
+
+/// One transaction's dealings with the link. Dropping it tells the shards that it aborted.
+pub struct ChangeForwarder {
+    writer: u64,
+    link: link::Transaction,
+    /// How many of its table's changes each generation has been sent.
+    cursors: BTreeMap<Generation, (TableId, usize)>,
+}
+
+impl ChangeForwarder {
+    pub fn new(leader: &Leader) -> ChangeForwarder {
+        let writer = leader.new_writer();
+        ChangeForwarder { writer, link: leader.link.transaction(writer), cursors: BTreeMap::new() }
+    }
+
+    pub fn writer(&self) -> u64 {
+        self.writer
+    }
+
+    /// Whether `capture` has yet to hear of some change.
+    fn has_unsent(&self, transaction: &Transaction, capture: &ChangeCapture) -> bool {
+        self.sent(capture) < transaction.change_count(capture.table)
+    }
+
+    /// Sends every generation all that it is owed.
+    pub async fn catch_up(&mut self, leader: &Leader, transaction: &Transaction) -> Result<()> {
+        while let Some(capture) =
+            leader.captures.find(|capture| self.has_unsent(transaction, capture))
+        {
+            for change in transaction.changes(capture.table, self.sent(&capture), CHUNK) {
+                self.send(&capture, change).await?;
+                self.cursors.entry(capture.generation()).or_insert((capture.table, 0)).1 += 1;
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes a rollback. If it undid nothing that was sent, the shards need not hear of it.
+    pub fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
+        let undone = Command(savepoint.first_command().0)..Command(transaction.command().0 + 1);
+        for (table, sent) in self.cursors.values_mut() {
+            let left = transaction.change_count(*table);
+            if *sent > left {
+                *sent = left;
+                self.link.roll_back(undone.clone());
+            }
+        }
+    }
+
+    /// The transaction's view of itself, once it has caught up.
+    pub fn own(&self, transaction: &Transaction) -> Option<OwnChanges> {
+        self.link.own(Command(transaction.last_change()?.0 + 1))
+    }
+
+    /// All that was sent, to be made durable.
+    pub fn preparation(&self) -> link::PendingCommit {
+        self.link.preparation()
+    }
+
+    /// Waits until all that was sent is durable.
+    pub async fn durable(&self) -> Result<()> {
+        Ok(self.link.durable().await?)
+    }
+
+    /// Leaves the outcome to the feed.
+    pub fn hand_over(self) {
+        self.link.disarm_abort();
+    }
+
+    fn sent(&self, capture: &ChangeCapture) -> usize {
+        self.cursors.get(&capture.generation()).map_or(0, |(_, sent)| *sent)
+    }
+
+    async fn send(&mut self, capture: &ChangeCapture, change: RowChange) -> Result<()> {
+        let (ChangeCapture { index, projection, .. }, RowChange { command, kind, row }) =
+            (capture, change);
+        let command = Command(command.0);
+        let routing = projection.routing(&row);
+        match kind {
+            RowChangeKind::Created => {
+                self.link.version(index, command, &routing, projection.row(&row)).await?;
+            }
+            RowChangeKind::Ended => {
+                self.link.side_record(index, command, &routing, projection.key(&row)).await?;
+            }
+        }
+        Ok(())
+    }
+}

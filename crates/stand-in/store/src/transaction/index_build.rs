@@ -1,0 +1,181 @@
+//! Building an index while its table takes writes.
+//!
+//! ```text
+//!   create the generation ─► start capturing ─► barrier ─► snapshot B ─► send the base ─► attach
+//! ```
+//!
+//! A commit that was queued before the capture began is ahead of the barrier, and so in the base.
+//! Any other sends its changes first, however long ago it made them. The shards discard the changes
+//! of commits that B includes, and apply the rest on top of it.
+//!
+//! The barrier is an empty commit, and so has a position. Any snapshot from B on was therefore taken
+//! after the capture began, and a token for it has marks in the new generation too. So a generation
+//! that replaces another can answer for the searches that are under way when it takes over.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdex_link::BackfillSender;
+use snapdex_mvcc::Generation;
+use snapdex_rows::{
+    CommandId, Position, Result, RowIterator, Snapshot, SqlState, Table, TableView, Version,
+};
+use snapdex_schema::IndexDefinition;
+use snapdex_sql::NoticeSender;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
+
+use crate::index_descriptor::{IndexDescriptor, Projection};
+use crate::leader::{CaptureOwner, ChangeCapture, Leader};
+use crate::replica::LogOperation;
+use crate::session_threads::cores;
+
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// All builds together scan on one thread per core. These are not the sessions' threads, which are
+/// fewer, and which must stay free for statements.
+static SCAN_THREADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores()));
+
+/// A generation whose base an open transaction has sent.
+pub struct IndexBuild {
+    guard: GenerationGuard,
+    /// The command that created it.
+    pub command: CommandId,
+    /// The snapshot that was scanned. The builder searches at it, however long it goes on.
+    pub backfill_snapshot: Snapshot,
+    /// Snapshots from here to the base saw the same rows in the table.
+    pub same_since: Position,
+}
+
+/// A builder's hold on its generation. When this is dropped, so is the generation, unless a
+/// committed table has it by then.
+struct GenerationGuard {
+    leader: Arc<Leader>,
+    capture: Arc<ChangeCapture>,
+}
+
+impl IndexBuild {
+    /// Makes a generation that holds `table`'s committed rows, and hears of all changes to them.
+    pub async fn run(
+        leader: &Arc<Leader>,
+        table: &Table,
+        definition: IndexDefinition,
+        command: CommandId,
+        notices: &NoticeSender,
+    ) -> Result<IndexBuild> {
+        let projection = Projection::new(table.schema(), &definition)?;
+        let index = leader.link.create_generation(definition).await?;
+        let capture = Arc::new(ChangeCapture { table: table.id(), index, projection });
+        leader.captures.start(capture.clone(), CaptureOwner::Builder);
+        let guard = GenerationGuard { leader: leader.clone(), capture };
+
+        // A large commit that is logged and not yet visible has sent us nothing, so the base needs it.
+        leader.queue.push(LogOperation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
+        let writer = leader.new_writer();
+        let last_piece = Default::default();
+        leader.queue.push(LogOperation::Commit { writer, last_piece, for_feed: None }).await?;
+        let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
+        let same_since = table.last_written().min(base.position());
+        guard.send_backfill(TableView::committed(table, &base), table.live_rows(), notices).await?;
+        guard.capture.index.complete_backfill(&leader.sign(base.position(), None)).await?;
+        Ok(IndexBuild { guard, command, backfill_snapshot: base, same_since })
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.guard.capture.generation()
+    }
+
+    pub fn descriptor(&self) -> IndexDescriptor {
+        let definition = self.guard.capture.index.definition().clone();
+        IndexDescriptor { generation: self.generation(), answers_since: None, definition }
+    }
+}
+
+impl GenerationGuard {
+    async fn send_backfill(
+        &self,
+        view: TableView,
+        rows: u64,
+        notices: &NoticeSender,
+    ) -> Result<()> {
+        let pieces = Arc::new(Mutex::new(view.split().into_iter()));
+        let sent = Arc::new(AtomicUsize::new(0));
+        let mut senders = JoinSet::new();
+        for _ in 0..cores() {
+            let capture = self.capture.clone();
+            let pieces = pieces.clone();
+            let sent = sent.clone();
+            senders.spawn(async move {
+                let next_piece = || pieces.lock().next();
+                let mut sender = capture.index.backfill_sender();
+                while let Some(piece) = next_piece() {
+                    sender = send_piece(sender, &capture, piece, &sent).await?;
+                }
+                Ok(sender.finish().await?)
+            });
+        }
+        let all_sent = async {
+            while let Some(outcome) = senders.join_next().await {
+                outcome.unwrap_or_else(task_failed)?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = all_sent => outcome,
+            outcome = report_progress(&sent, rows, notices) => outcome,
+        }
+    }
+}
+
+impl Drop for GenerationGuard {
+    fn drop(&mut self) {
+        self.leader.sweep_generations(Some(self.capture.generation()));
+    }
+}
+
+/// Encodes the rows of `piece` on a scan thread, and queues them from here, a part at a time.
+async fn send_piece(
+    mut sender: BackfillSender,
+    capture: &Arc<ChangeCapture>,
+    piece: RowIterator,
+    sent: &AtomicUsize,
+) -> Result<BackfillSender> {
+    let mut rest = Some(piece);
+    while let Some(mut rows) = rest {
+        let permit = SCAN_THREADS.acquire().await;
+        let capture = capture.clone();
+        let encode = move || {
+            let _permit = permit;
+            let ChangeCapture { projection, .. } = &*capture;
+            let mut count = 0;
+            while let Some(Version { row, .. }) = rows.next() {
+                projection.add_to_backfill(&row, &mut sender)?;
+                count += 1;
+                if sender.is_full() {
+                    return Ok((sender, count, Some(rows)));
+                }
+            }
+            Ok((sender, count, None))
+        };
+        let count;
+        (sender, count, rest) = spawn_blocking(encode).await.unwrap_or_else(task_failed)?;
+        sender.flush().await?;
+        sent.fetch_add(count, Ordering::Relaxed);
+    }
+    Ok(sender)
+}
+
+/// Goes on until it is dropped. A short build says nothing.
+async fn report_progress(sent: &AtomicUsize, rows: u64, notices: &NoticeSender) -> Result<()> {
+    loop {
+        tokio::time::sleep(NOTICE_INTERVAL).await;
+        notices.send(format!("indexed {} of {rows} rows", sent.load(Ordering::Relaxed)));
+    }
+}
+
+/// The error for a task that did not finish.
+pub fn task_failed<T>(error: JoinError) -> Result<T> {
+    Err(SqlState::INTERNAL_ERROR.because(error.to_string()))
+}

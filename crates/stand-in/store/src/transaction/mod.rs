@@ -1,0 +1,128 @@
+//! What goes with each transaction, beyond its rows: its writer, its tokens and its builds.
+
+mod change_forwarder;
+mod commit;
+mod index_build;
+mod oracle_scan;
+mod snapdex_functions;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::to_database::DatabaseError;
+use snapdex_rows::{Result, Savepoint, Snapshot, Transaction};
+use snapdex_sql::{NoticeSender, SnapdexFunctionCall, SnapshotPurpose};
+
+use self::change_forwarder::ChangeForwarder;
+use self::index_build::IndexBuild;
+use self::tokens::TransactionTokens;
+use crate::leader::{Leader, LeadershipLost};
+use crate::write_budget::WriteMemoryReservation;
+
+/// One transaction's state. The order of the fields is that of an abort: tokens are closed before
+/// the shards hear of it, since a token that is still open promises that its writes are there.
+pub struct StoreTransaction {
+    exports: TransactionTokens,
+    forwarder: ChangeForwarder,
+    builds: Vec<IndexBuild>,
+    memory: WriteMemoryReservation,
+    leader: Arc<Leader>,
+    /// Whether it read at a snapshot that nothing has yet shown to be current.
+    is_unconfirmed: bool,
+}
+
+impl StoreTransaction {
+    pub fn new(leader: Arc<Leader>, memory: WriteMemoryReservation) -> StoreTransaction {
+        let exports = TransactionTokens::new(leader.clone());
+        let forwarder = ChangeForwarder::new(&leader);
+        StoreTransaction {
+            exports,
+            forwarder,
+            builds: Vec::new(),
+            memory,
+            leader,
+            is_unconfirmed: false,
+        }
+    }
+}
+
+#[async_trait]
+impl snapdex_sql::TransactionHooks for StoreTransaction {
+    async fn confirm(&mut self, purpose: SnapshotPurpose) -> Result<()> {
+        // A commit that reaches the log in our term proves as much as a round would.
+        self.is_unconfirmed = purpose == SnapshotPurpose::Write;
+        if !self.is_unconfirmed {
+            self.leader.confirm().await?;
+        }
+        Ok(())
+    }
+
+    async fn advance(&mut self, transaction: &Transaction) -> Result<()> {
+        self.memory.grow_to(transaction.size_bytes())?;
+        self.forwarder.catch_up(&self.leader, transaction).await
+    }
+
+    fn record_write(&self, took: Duration, lock_wait: Duration) {
+        CommitStage::Statement.record(took);
+        if !lock_wait.is_zero() {
+            CommitStage::LockWait.record(lock_wait);
+        }
+    }
+
+    fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
+        self.exports.close_from(Some(savepoint.first_command()));
+        self.forwarder.rolled_back(transaction, savepoint);
+        self.memory.shrink_to(transaction.size_bytes());
+        self.builds.retain(|build| build.command < savepoint.first_command());
+    }
+
+    async fn import(&mut self, token: &str) -> Result<Snapshot> {
+        match self.leader.resolve(token, Duration::ZERO).await {
+            Ok((snapshot, _)) => Ok(snapshot),
+            Err(DatabaseError::Failed(error)) => Err(error.into()),
+            Err(DatabaseError::NotLeading) => Err(LeadershipLost.into()),
+        }
+    }
+
+    async fn call(
+        &mut self,
+        transaction: &mut Transaction,
+        call: SnapdexFunctionCall<'_>,
+        notices: &NoticeSender,
+    ) -> Result<String> {
+        match call {
+            SnapdexFunctionCall::Search { table, body } => {
+                return self.search(transaction, table, body).await;
+            }
+            SnapdexFunctionCall::Scan { table, body } => {
+                return self.scan(transaction, table, body).await;
+            }
+            SnapdexFunctionCall::Snapshot => return self.snapshot(transaction).await,
+            SnapdexFunctionCall::CreateIndex { table, body } => {
+                self.create_index(transaction, table, body, notices).await?;
+            }
+            SnapdexFunctionCall::RebuildIndex { table, body } => {
+                self.rebuild_index(transaction, table, body, notices).await?;
+            }
+            SnapdexFunctionCall::DropIndex { table } => self.drop_index(transaction, table).await?,
+        }
+        Ok(String::new())
+    }
+
+    async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()> {
+        let StoreTransaction { exports, forwarder, builds, memory, leader, is_unconfirmed } = *self;
+        drop(exports);
+        let outcome = if transaction.has_changes() {
+            CommitStage::Commit.time(commit::commit(&leader, forwarder, transaction)).await
+        } else if is_unconfirmed {
+            leader.confirm().await.map_err(Into::into)
+        } else {
+            Ok(())
+        };
+        drop((builds, memory));
+        outcome
+    }
+}

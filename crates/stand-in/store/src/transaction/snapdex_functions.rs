@@ -1,0 +1,177 @@
+//! The `snapdex.*` functions.
+
+use snapdex_mvcc as mvcc;
+use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_query::limits::MAX_BODY_BYTES;
+use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
+use snapdex_schema::{ErrorKind, IndexDefinition};
+use snapdex_sql::NoticeSender;
+
+use super::index_build::IndexBuild;
+use super::{StoreTransaction, oracle_scan};
+use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, parse_definition};
+use crate::leader::ExportedSnapshot;
+
+impl StoreTransaction {
+    pub(super) async fn create_index(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+        notices: &NoticeSender,
+    ) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        let definition = parse_definition(table.schema(), body)?;
+        if table.attachment().is_some() {
+            return Err(SqlState::DUPLICATE_TABLE.because(format!(
+                "index [{name}] already exists; call snapdex.rebuild_index to replace it"
+            )));
+        }
+        let command = transaction.command();
+        let build = IndexBuild::run(&self.leader, &table, definition, command, notices).await?;
+        transaction.attach(&table, Some(build.descriptor().to_bytes()));
+        self.builds.push(build);
+        Ok(())
+    }
+
+    /// Builds a new generation beside the old, of which it needs nothing but the definition.
+    pub(super) async fn rebuild_index(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: Option<&str>,
+        notices: &NoticeSender,
+    ) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        let old = IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
+        let definition = match body {
+            Some(body) => parse_definition(table.schema(), body)?,
+            None => IndexDefinition::clone(&old.definition),
+        };
+        // One snapshot has one answer, so another mapping must wait for the commit.
+        let answers_alike = definition.mapping == old.definition.mapping
+            && self.own_build(old.generation).is_none();
+        let command = transaction.command();
+        let build = IndexBuild::run(&self.leader, &table, definition, command, notices).await?;
+        let answers_since =
+            answers_alike.then(|| mvcc::Position(build.backfill_snapshot.position().0));
+        let descriptor = IndexDescriptor { answers_since, ..build.descriptor() };
+        transaction.attach(&table, Some(descriptor.to_bytes()));
+        self.builds.push(build);
+        Ok(())
+    }
+
+    pub(super) async fn drop_index(&self, transaction: &mut Transaction, name: &str) -> Result<()> {
+        let table = transaction.open_to_attach(name).await?;
+        table.attachment().ok_or_else(|| no_index(name))?;
+        transaction.attach(&table, None);
+        Ok(())
+    }
+
+    pub(super) async fn search(
+        &mut self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+    ) -> Result<String> {
+        loop {
+            let table = transaction.open(name).await?;
+            let (generation, position) = self.locate(transaction, &table)?;
+            // A node would refuse it too, but only after it had been copied several times and sent.
+            if body.len() > MAX_BODY_BYTES {
+                let reason =
+                    format!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
+                return Err(ErrorKind::Invalid.because(reason).into());
+            }
+            self.forwarder.catch_up(&self.leader, transaction).await?;
+            let snapshot = self.leader.sign(position, self.forwarder.own(transaction));
+            let error = match self.leader.link.search(generation, snapshot, body).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.
+            self.leader.confirm().await?;
+            let now = transaction.table(name).as_ref().and_then(catalogue_entry);
+            let Some(now) = now.filter(|_| error.kind == ErrorKind::NoIndex) else {
+                return Err(error.into());
+            };
+            if now.generation == generation {
+                let reason = format!("the nodes have lost index [{name}]; run `snapdex rebuild`");
+                return Err(ErrorKind::Unavailable.because(reason).into());
+            }
+        }
+    }
+
+    pub(super) async fn scan(
+        &self,
+        transaction: &mut Transaction,
+        name: &str,
+        body: &str,
+    ) -> Result<String> {
+        let table = transaction.open(name).await?;
+        self.locate(transaction, &table)?;
+        let IndexDescriptor { definition, .. } =
+            IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
+        let projection = Projection::new(table.schema(), &definition)?;
+        oracle_scan::answer(transaction.view(&table), projection, definition, body).await
+    }
+
+    pub(super) async fn snapshot(&mut self, transaction: &Transaction) -> Result<String> {
+        // An index that starts capturing after this begins after the snapshot too, so the token
+        // has marks in every index that it can be used with.
+        let snapshot = transaction.snapshot();
+        self.forwarder.catch_up(&self.leader, transaction).await?;
+        let own_index = |table: &Table| {
+            let entry = catalogue_entry(table)?;
+            let build = self.own_build(entry.generation)?;
+            let position = snapshot.position().max(build.backfill_snapshot.position());
+            let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
+            Some(CatalogueEntry { since: mvcc::Position(build.same_since.0), instead, ..entry })
+        };
+        let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
+        let is_dropped = |index: &CatalogueEntry| {
+            let seen = transaction.table(&index.name).as_ref().and_then(catalogue_entry);
+            seen.is_none_or(|seen| seen.generation != index.generation)
+        };
+        let own_drops =
+            self.leader.indexes().filter(is_dropped).map(|index| index.generation).collect();
+        let export = ExportedSnapshot {
+            snapshot,
+            own: self.forwarder.own(transaction),
+            own_indexes,
+            own_drops,
+        };
+        Ok(self.exports.token(transaction.last_change(), export)?.to_string())
+    }
+
+    /// The generation, and the position in it, that show `table` as the statement sees it.
+    fn locate(
+        &self,
+        transaction: &Transaction,
+        table: &Table,
+    ) -> Result<(mvcc::Generation, Position)> {
+        let name = &table.schema().name;
+        let CatalogueEntry { generation, since, .. } =
+            catalogue_entry(table).ok_or_else(|| no_index(name))?;
+        // A builder's own snapshot precedes its base, which will do if the table has not changed.
+        let (since, base) = match self.own_build(generation) {
+            Some(build) => (build.same_since, build.backfill_snapshot.position()),
+            None => (Position(since.0), Position(since.0)),
+        };
+        match transaction.snapshot().position() {
+            position if position >= since => Ok((generation, position.max(base))),
+            _ => Err(ErrorKind::NoIndex
+                .because(format!("index [{name}] was created after this snapshot was taken"))
+                .into()),
+        }
+    }
+
+    fn own_build(&self, generation: mvcc::Generation) -> Option<&IndexBuild> {
+        self.builds.iter().find(|build| build.generation() == generation)
+    }
+}
+
+fn no_index(name: &str) -> Error {
+    let reason = format!("no such index [{name}]; create it with snapdex.create_index");
+    ErrorKind::NoIndex.because(reason).into()
+}

@@ -1,0 +1,60 @@
+//! The tokens that one transaction has given out.
+//!
+//! What a statement sees is fixed by its snapshot's position and by the last command that changed
+//! anything. Those two identify a token, and the second says which rollbacks close it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use snapdex_link::Token;
+use snapdex_rows::{CommandId, Position, Result};
+use snapdex_schema::ErrorKind;
+
+use crate::leader::{ExportedSnapshot, Leader};
+
+const MAX_TOKENS: usize = 100_000;
+
+/// One transaction's tokens. Dropping it closes them.
+pub struct TransactionTokens {
+    leader: Arc<Leader>,
+    tokens: BTreeMap<(Option<CommandId>, Position), Token>,
+}
+
+impl TransactionTokens {
+    pub fn new(leader: Arc<Leader>) -> TransactionTokens {
+        TransactionTokens { leader, tokens: BTreeMap::new() }
+    }
+
+    /// The token for `export`, which includes the commands up to `last_change`.
+    pub fn token(
+        &mut self,
+        last_change: Option<CommandId>,
+        export: ExportedSnapshot,
+    ) -> Result<Token> {
+        let view = (last_change, export.snapshot.position());
+        if let Some(token) = self.tokens.get(&view) {
+            return Ok(*token);
+        }
+        if self.tokens.len() >= MAX_TOKENS {
+            let reason = format!("a transaction may hold {MAX_TOKENS} snapshot tokens; end it");
+            return Err(ErrorKind::Overloaded.because(reason).into());
+        }
+        let token = Token::random()?;
+        self.tokens.insert(view, token);
+        self.leader.exports.lock().insert(token, export);
+        Ok(token)
+    }
+
+    /// Closes the tokens that include a change by `first` or a later command; with `None`, all.
+    pub fn close_from(&mut self, first: Option<CommandId>) {
+        for token in self.tokens.split_off(&(first, Position(0))).into_values() {
+            self.leader.exports.lock().remove(&token);
+        }
+    }
+}
+
+impl Drop for TransactionTokens {
+    fn drop(&mut self) {
+        self.close_from(None);
+    }
+}
