@@ -16,24 +16,26 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result, Row};
-use snapdex_search::{Answer, CacheLimits, Caches, Envelope, Gather, Share, Step};
+use snapdex_search::{
+    CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, SearchCaches, SearchResult,
+};
 use snapdex_segment::{Doc, Part, Tail, View};
 use snapdex_tests::random::{Random, next_page};
 
 const SEEDS: Range<u64> = 0..200;
-const SEARCHES_A_SEED: usize = 40;
+const SEARCHES_PER_SEED: usize = 40;
 
 #[test]
-fn search_gives_the_scans_response() {
+fn search_gives_the_oracles_response() {
     let seeds = std::env::var("SNAPDEX_SEEDS").map_or(SEEDS, |range| {
         let (start, end) = range.split_once("..").expect("a range such as 0..100");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let searches = seeds.clone().count() * SEARCHES_A_SEED;
-    let telling: usize = seeds.into_par_iter().map(try_seed).sum();
+    let searches = seeds.clone().count() * SEARCHES_PER_SEED;
+    let with_hits: usize = seeds.into_par_iter().map(try_seed).sum();
     assert!(
-        searches < 1000 || telling > searches / 2,
-        "only {telling} of {searches} found any row"
+        searches < 1000 || with_hits > searches / 2,
+        "only {with_hits} of {searches} found any row"
     );
 }
 
@@ -41,38 +43,38 @@ fn search_gives_the_scans_response() {
 fn try_seed(seed: u64) -> usize {
     let mut random = Random::new(seed);
     let folder = tempfile::tempdir().unwrap();
-    let index = Index::new(&mut random, folder.path());
-    let mut telling = 0;
-    for _ in 0..SEARCHES_A_SEED {
+    let index = RandomIndex::new(&mut random, folder.path());
+    let mut with_hits = 0;
+    for _ in 0..SEARCHES_PER_SEED {
         let body = random.search();
         let Some(response) = index.compare(&mut random, &body, seed) else { continue };
-        telling += usize::from(response["hits"]["total"]["value"] != 0);
+        with_hits += usize::from(response["hits"]["total"]["value"] != 0);
         if let Some(next) = next_page(&body, &response) {
             index.compare(&mut random, &next, seed);
         }
     }
-    telling
+    with_hits
 }
 
-struct Index {
+struct RandomIndex {
     mapping: Arc<Mapping>,
     views: Vec<View>,
     /// What the views show.
     rows: Vec<Row>,
-    caches: Caches,
+    caches: SearchCaches,
 }
 
-impl Index {
-    fn new(random: &mut Random, folder: &Path) -> Index {
-        let limits = CacheLimits { note_bytes: 1 << 24, least_matches: 1, ..Default::default() };
+impl RandomIndex {
+    fn new(random: &mut Random, folder: &Path) -> RandomIndex {
+        let limits = CacheLimits { entry_bytes: 1 << 24, min_matches: 1, ..Default::default() };
         let mapping = Arc::new(random.mapping());
-        let caches = Caches::new(limits);
-        let mut index = Index { mapping, views: vec![], rows: vec![], caches };
-        let most_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
+        let caches = SearchCaches::new(limits);
+        let mut index = RandomIndex { mapping, views: vec![], rows: vec![], caches };
+        let max_docs = random.pick(&[4, 40, 40, 300, 300, 300, 1500]);
         // Now and then, enough to fill the blocks that postings and columns are read in.
-        let most_docs = if random.chance(0.01) { 20_000 } else { most_docs };
+        let max_docs = if random.chance(0.01) { 20_000 } else { max_docs };
         for number in 0..1 + random.below(9) {
-            let docs = random.below(most_docs);
+            let docs = random.below(max_docs);
             index.add_part(random, docs, &folder.join(number.to_string()));
         }
         index
@@ -80,10 +82,10 @@ impl Index {
 
     fn add_part(&mut self, random: &mut Random, docs: usize, path: &Path) {
         let mut tail = Tail::new(self.mapping.clone());
-        let visible_share = random.pick(&[1.0, 0.9, 0.9, 0.5, 0.05]);
+        let visible_fraction = random.pick(&[1.0, 0.9, 0.9, 0.5, 0.05]);
         let mut visible = Vec::new();
         for _ in 0..docs {
-            if random.chance(visible_share) {
+            if random.chance(visible_fraction) {
                 self.rows.push(random.row(self.rows.len()));
                 visible.push(tail.push(&self.rows[self.rows.len() - 1]));
             } else {
@@ -116,28 +118,31 @@ impl Index {
             .unwrap_or_else(|error| panic!("seed {seed}: {error}: {body}"));
         let expected = snapdex_oracle::scan(&request, mapping, "t", &self.rows);
 
-        let mut shares = vec![Vec::new(); 1 + random.below(7)];
+        let mut leaves = vec![Vec::new(); 1 + random.below(7)];
         for view in &self.views {
-            let share = random.below(shares.len());
-            shares[share].push(view.clone());
+            let leaf = random.below(leaves.len());
+            leaves[leaf].push(view.clone());
         }
-        let whole = snapdex_search::answer(
+        let whole = snapdex_search::search_locally(
             &request,
             mapping,
             &self.views,
             self.caches.of_index(0, true),
-            distant(),
+            distant_deadline(),
         );
-        for (shares, answer) in [(1, whole), (shares.len(), self.gather(&request, &shares))] {
-            let envelope = Envelope { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
-            let found = answer.map(|answer| answer.to_json(&request, mapping, &envelope));
+        for (leaves, answer) in
+            [(1, whole), (leaves.len(), self.search_in_rounds(&request, &leaves))]
+        {
+            let metadata =
+                ResponseMetadata { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
+            let found = answer.map(|answer| answer.to_json(&request, mapping, &metadata));
             let [found, expected] = [&found, &expected].map(|outcome| match outcome {
                 Ok(json) => json.as_str(),
                 Err(error) => error.kind.name(),
             });
             assert!(
                 found == expected,
-                "seed {seed}, {shares} shares: {body}\nindex: {}\n scan: {}",
+                "seed {seed}, {leaves} shares: {body}\nindex: {}\n scan: {}",
                 around_difference(found, expected),
                 around_difference(expected, found),
             );
@@ -145,28 +150,29 @@ impl Index {
         expected.ok().map(|json| json.parse().unwrap())
     }
 
-    fn gather(&self, request: &Request, shares: &[Vec<View>]) -> Result<Answer> {
-        let (mut gather, mut round) = Gather::new(request, &self.mapping, shares.len());
+    fn search_in_rounds(&self, request: &Request, leaves: &[Vec<View>]) -> Result<SearchResult> {
+        let (mut root, mut round) = RootSearch::new(request, &self.mapping, leaves.len());
         loop {
-            let partials = gather.asked().iter().map(|&at| {
+            let responses = root.pending_leaves().iter().map(|&at| {
                 let cache = self.caches.of_index(0, true);
-                let mut share = Share::new(request, &self.mapping, &shares[at], cache, distant());
-                share.reply(&sent(&round)).map(|partial| sent(&partial))
+                let mut leaf =
+                    LeafSearch::new(request, &self.mapping, &leaves[at], cache, distant_deadline());
+                leaf.reply(&over_the_wire(&round)).map(|response| over_the_wire(&response))
             });
-            match gather.absorb(partials.collect::<Result<_>>()?)? {
-                Step::Again(next) => round = next,
-                Step::Done(answer) => return Ok(answer),
+            match root.absorb(responses.collect::<Result<_>>()?)? {
+                RoundOutcome::NextRound(next) => round = next,
+                RoundOutcome::Done(answer) => return Ok(answer),
             }
         }
     }
 }
 
 /// A message as another node would receive it.
-fn sent<T: Serialize + DeserializeOwned>(message: &T) -> T {
+fn over_the_wire<T: Serialize + DeserializeOwned>(message: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
 }
 
-fn distant() -> Instant {
+fn distant_deadline() -> Instant {
     Instant::now() + Duration::from_secs(3600)
 }
 

@@ -47,7 +47,7 @@ pub fn scan_rows(
     index: &str,
     mapping: &Mapping,
     body: &str,
-    rows: &impl snapdex_oracle::Rows,
+    rows: &impl snapdex_oracle::TableRows,
 ) -> Result<String> {
     let now_micros = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
     let request = Request::parse(&Body::parse(body)?, mapping, now_micros)?;

@@ -82,7 +82,7 @@ async fn answer(chunks: Vec<String>, body: &str) -> Result<Bytes> {
     Ok(spawn_blocking(move || scan_rows(NAME, &lines.mapping, &body, &lines)).await??.into())
 }
 
-impl snapdex_oracle::Rows for Lines {
+impl snapdex_oracle::TableRows for Lines {
     fn chunks(&self) -> usize {
         self.chunks.len()
     }

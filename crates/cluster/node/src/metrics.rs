@@ -18,7 +18,7 @@ use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{CleanupStatus, DiskReport, DiskState, ReplicaReport};
 use snapdex_protocol::{Network, RECEIVED};
 use snapdex_schema::Result;
-use snapdex_search::CacheReport;
+use snapdex_search::CacheStatistics;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -148,7 +148,7 @@ impl Metrics {
         map: &ClusterMap,
         replicas: &[ReplicaReport],
         cleanup: &CleanupStatus,
-        caches: CacheReport,
+        caches: CacheStatistics,
         disk: &DiskReport,
     ) -> String {
         let mut registry = Registry::with_prefix("snapdex");
@@ -267,13 +267,13 @@ impl Collector for CommitStages {
     }
 }
 
-fn register_caches(registry: &mut Registry, caches: CacheReport) {
+fn register_caches(registry: &mut Registry, caches: CacheStatistics) {
     let hits = ConstCounter::new(caches.hits);
     let misses = ConstCounter::new(caches.misses);
     registry.register("cache_hits", "Aggregations answered from earlier counts", hits);
     registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
     let size = |size_bytes| ConstGauge::new(size_bytes as i64);
-    registry.register("cache_bytes", "Size of what searches have kept", size(caches.note_bytes));
+    registry.register("cache_bytes", "Size of what searches have kept", size(caches.entry_bytes));
     let ordinals = "Size of the tables that number keywords across segments";
     registry.register("global_ordinal_bytes", ordinals, size(caches.ordinal_bytes));
 }

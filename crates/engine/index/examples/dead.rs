@@ -200,12 +200,18 @@ impl Shard {
     fn totals(&self, snapshot: &Snapshot, mapping: &Mapping, requests: &[Request]) -> Vec<u64> {
         let state = self.replica.state();
         let deadline = Instant::now() + Duration::from_hours(1);
-        let caches = snapdex_search::Caches::new(Default::default());
+        let caches = snapdex_search::SearchCaches::new(Default::default());
         let total = |request| {
             let views = state.views(snapshot).unwrap();
-            snapdex_search::answer(request, mapping, &views, caches.of_index(0, false), deadline)
-                .unwrap()
-                .total()
+            snapdex_search::search_locally(
+                request,
+                mapping,
+                &views,
+                caches.of_index(0, false),
+                deadline,
+            )
+            .unwrap()
+            .total()
         };
         requests.iter().map(total).collect()
     }

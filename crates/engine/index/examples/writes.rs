@@ -154,14 +154,20 @@ impl Table {
         let body = self.catalogue.fresh_search(&mut self.random).body;
         let mapping = table::mapping();
         let request = Request::parse(&Body::parse(&body).unwrap(), &mapping, 0).unwrap();
-        let caches = snapdex_search::Caches::new(Default::default());
+        let caches = snapdex_search::SearchCaches::new(Default::default());
         let views = shards.iter().flat_map(|shard| shard.published.views(&shard.now()).unwrap());
         let views = Vec::from_iter(views);
         let deadline = Instant::now() + Duration::from_hours(1);
         costs.parts += views.len() as u64;
         timed(&mut costs.searches, || {
-            snapdex_search::answer(&request, &mapping, &views, caches.of_index(0, false), deadline)
-                .unwrap()
+            snapdex_search::search_locally(
+                &request,
+                &mapping,
+                &views,
+                caches.of_index(0, false),
+                deadline,
+            )
+            .unwrap()
         });
     }
 }

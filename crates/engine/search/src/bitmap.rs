@@ -8,21 +8,21 @@ use snapdex_segment::{ColumnSketch, Doc, PostingsChunk, View, push_bits, vectori
 
 /// Docs as bits. All before and after its words are absent.
 #[derive(Clone, Default)]
-pub(crate) struct Bitmap {
+pub(crate) struct DocBitmap {
     /// The place of the first word in a bitmap of the whole part.
     first: usize,
     words: Vec<u64>,
 }
 
-impl Bitmap {
+impl DocBitmap {
     /// No docs, with room for those of a part.
     pub fn with_room(part_docs: u32) -> Self {
-        Bitmap { first: 0, words: vec![0; part_docs.div_ceil(64) as usize] }
+        DocBitmap { first: 0, words: vec![0; part_docs.div_ceil(64) as usize] }
     }
 
     /// The docs of a range that a view shows.
     pub fn visible(view: &View, range: Range<Doc>) -> Self {
-        let mut bits = Bitmap::all(range);
+        let mut bits = DocBitmap::all(range);
         bits.keep_visible(view);
         bits
     }
@@ -37,12 +37,12 @@ impl Bitmap {
         if let Some(word) = words.last_mut() {
             *word &= u64::MAX >> (range.end.0.wrapping_neg() % 64);
         }
-        Bitmap { first, words }
+        DocBitmap { first, words }
     }
 
     /// The docs of a range that are in some bins of a sketch.
     pub fn of_bins(sketch: &ColumnSketch, bins: Range<usize>, range: Range<Doc>) -> Self {
-        let mut bits = Bitmap::all(range);
+        let mut bits = DocBitmap::all(range);
         sketch.mask(bins, Doc(64 * bits.first as u32), &mut bits.words);
         bits
     }
@@ -50,7 +50,7 @@ impl Bitmap {
     /// Adds the docs that it lacks, and takes out those that it has. It ignores those beyond its words.
     #[inline]
     pub fn toggle(&mut self, piece: PostingsChunk) {
-        let Bitmap { first: own_first, words: own } = self;
+        let DocBitmap { first: own_first, words: own } = self;
         let own = &mut own[..];
         let mut toggle = |at: usize, bits: u64| {
             own.get_mut(at.wrapping_sub(*own_first)).into_iter().for_each(|word| *word ^= bits);
@@ -86,7 +86,7 @@ impl Bitmap {
         }
     }
 
-    pub fn add_bitmap(&mut self, other: &Bitmap) {
+    pub fn add_bitmap(&mut self, other: &DocBitmap) {
         let words = self.words_mut(other.span());
         words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
     }

@@ -11,12 +11,12 @@ const WORK_BETWEEN_CHECKS: usize = 8192;
 const BYTES_PER_WORK: usize = 64;
 
 /// Whoever decides when a share may work. An [`Instant`] lets it work until then.
-pub trait Pace: 'static {
+pub trait YieldCheck: 'static {
     /// Fails if the share must stop. It may block for a while first, so the caller holds no lock.
     fn check(&self) -> Result<()>;
 }
 
-impl Pace for Instant {
+impl YieldCheck for Instant {
     fn check(&self) -> Result<()> {
         if Instant::now() < *self {
             return Ok(());
@@ -26,23 +26,27 @@ impl Pace for Instant {
     }
 }
 
-/// Counts a share's work, and asks its [`Pace`] now and then.
+/// Counts a share's work, and asks its [`YieldCheck`] now and then.
 pub(crate) struct Deadline {
-    pace: Box<dyn Pace>,
+    yield_check: Box<dyn YieldCheck>,
     unchecked: Cell<usize>,
     checked: Cell<u64>,
 }
 
 impl Deadline {
-    pub fn new(pace: impl Pace) -> Self {
-        Deadline { pace: Box::new(pace), unchecked: Cell::new(0), checked: Cell::new(0) }
+    pub fn new(yield_check: impl YieldCheck) -> Self {
+        Deadline {
+            yield_check: Box::new(yield_check),
+            unchecked: Cell::new(0),
+            checked: Cell::new(0),
+        }
     }
 
     /// Fails if the share must stop.
     pub fn check(&self) -> Result<()> {
         self.checked.set(self.spent());
         self.unchecked.set(0);
-        self.pace.check()
+        self.yield_check.check()
     }
 
     /// All the work so far.

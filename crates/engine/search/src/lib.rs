@@ -12,8 +12,8 @@
 //!     └─► merging ─► Answer ─► json
 //! ```
 //!
-//! A share needs nothing from an earlier round, though its [`Findings`] and its [`Caches`] may save
-//! it work. With only one share, [`answer`] takes the same steps in place. There is no I/O here,
+//! A share needs nothing from an earlier round, though its [`SavedMatches`] and its [`SearchCaches`] may save
+//! it work. With only one share, [`search_locally`] takes the same steps in place. There is no I/O here,
 //! and there are no threads.
 
 // A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
@@ -22,26 +22,26 @@
 mod aggregation;
 mod bitmap;
 mod cache;
-mod column;
+mod column_encoding;
 mod deadline;
-mod docs;
-mod figures;
-mod gather;
+mod doc_set;
+mod exact_sum;
+mod histogram_steps;
 mod hits;
 mod json;
-mod label;
+mod json_writer;
+mod leaf;
 mod matching;
-mod merging;
-mod round;
+mod messages;
+mod metric_state;
+mod ordered_key;
+mod reduce;
+mod root;
 mod scoring;
-mod share;
-mod steps;
-mod sum;
-mod text;
 
-pub use cache::{Cache, CacheLimits, CacheReport, Caches, query_key};
-pub use deadline::Pace;
-pub use gather::{Gather, Step, answer, depends_only_on_matches};
-pub use json::{Answer, Envelope};
-pub use round::{Partial, Round};
-pub use share::{Findings, Share};
+pub use cache::{CacheHandle, CacheLimits, CacheStatistics, SearchCaches, query_key};
+pub use deadline::YieldCheck;
+pub use json::{ResponseMetadata, SearchResult};
+pub use leaf::{LeafSearch, SavedMatches};
+pub use messages::{RoundRequest, RoundResponse};
+pub use root::{RootSearch, RoundOutcome, depends_only_on_matches, search_locally};

@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use snapdex_query::{Aggregation, AggregationKind};
 use snapdex_schema::{ErrorKind, Mapping, Result};
 
-use crate::buckets::{self, Label};
-use crate::matching::Candidate;
-use crate::metric::Figures;
+use crate::buckets::{self, BucketKey};
+use crate::matching::RowMatcher;
+use crate::metric::MetricState;
 use crate::values;
 
 /// How many buckets and tallies one scan may hold while it counts: a few gigabytes.
@@ -22,18 +22,18 @@ const MAX_HELD: usize = 24_000_000;
 pub struct Bucket {
     pub count: u64,
     /// One for each sub-aggregation.
-    pub tallies: Vec<Tally>,
+    pub states: Vec<AggregationState>,
 }
 
 /// What one aggregation has counted. A metric has only figures, and the others only buckets.
 #[derive(Default)]
-pub struct Tally {
-    pub figures: Figures,
-    pub buckets: BTreeMap<Label, Bucket>,
+pub struct AggregationState {
+    pub metric_state: MetricState,
+    pub buckets: BTreeMap<BucketKey, Bucket>,
 }
 
 /// Adds rows to buckets, on any thread.
-pub struct Counter<'a> {
+pub struct BucketCounter<'a> {
     mapping: &'a Mapping,
     held: AtomicUsize,
 }
@@ -41,15 +41,15 @@ pub struct Counter<'a> {
 impl Bucket {
     /// A bucket of no rows, with these sub-aggregations.
     pub fn new(subs: &[Aggregation]) -> Bucket {
-        Bucket { count: 0, tallies: subs.iter().map(|_| Tally::default()).collect() }
+        Bucket { count: 0, states: subs.iter().map(|_| AggregationState::default()).collect() }
     }
 
     pub fn merge(&mut self, other: Bucket) {
         self.count += other.count;
-        for (tally, other) in self.tallies.iter_mut().zip(other.tallies) {
-            tally.figures.merge(other.figures);
-            for (label, bucket) in other.buckets {
-                match tally.buckets.entry(label) {
+        for (state, other) in self.states.iter_mut().zip(other.states) {
+            state.metric_state.merge(other.metric_state);
+            for (bucket_key, bucket) in other.buckets {
+                match state.buckets.entry(bucket_key) {
                     Entry::Occupied(entry) => entry.into_mut().merge(bucket),
                     Entry::Vacant(entry) => drop(entry.insert(bucket)),
                 }
@@ -58,22 +58,22 @@ impl Bucket {
     }
 }
 
-impl<'a> Counter<'a> {
+impl<'a> BucketCounter<'a> {
     pub fn new(mapping: &'a Mapping) -> Self {
-        Counter { mapping, held: AtomicUsize::new(0) }
+        BucketCounter { mapping, held: AtomicUsize::new(0) }
     }
 
     /// Counts a row in a bucket that has these sub-aggregations.
-    pub fn add(&self, bucket: &mut Bucket, subs: &[Aggregation], row: &Candidate) -> Result<()> {
+    pub fn add(&self, bucket: &mut Bucket, subs: &[Aggregation], row: &RowMatcher) -> Result<()> {
         bucket.count += 1;
-        for (sub, tally) in subs.iter().zip(&mut bucket.tallies) {
+        for (sub, state) in subs.iter().zip(&mut bucket.states) {
             if let AggregationKind::Metric(metric) = &sub.kind {
                 for value in values::of(row.row, &metric.values) {
-                    tally.figures.add(metric.kind, value);
+                    state.metric_state.add(metric.kind, value);
                 }
             }
-            for label in buckets::of(row, &sub.kind, self.mapping)? {
-                self.add_to(tally, sub, label, row)?;
+            for bucket_key in buckets::of(row, &sub.kind, self.mapping)? {
+                self.add_to(state, sub, bucket_key, row)?;
             }
         }
         Ok(())
@@ -81,17 +81,17 @@ impl<'a> Counter<'a> {
 
     fn add_to(
         &self,
-        tally: &mut Tally,
+        state: &mut AggregationState,
         Aggregation { kind, subs, .. }: &Aggregation,
-        label: Label,
-        row: &Candidate,
+        bucket_key: BucketKey,
+        row: &RowMatcher,
     ) -> Result<()> {
-        let before = tally.buckets.len();
-        self.add(tally.buckets.entry(label).or_insert_with(|| Bucket::new(subs)), subs, row)?;
-        if matches!(kind, AggregationKind::Composite(page) if tally.buckets.len() > page.size) {
-            tally.buckets.pop_last();
+        let before = state.buckets.len();
+        self.add(state.buckets.entry(bucket_key).or_insert_with(|| Bucket::new(subs)), subs, row)?;
+        if matches!(kind, AggregationKind::Composite(page) if state.buckets.len() > page.size) {
+            state.buckets.pop_last();
         }
-        if tally.buckets.len() > before
+        if state.buckets.len() > before
             && self.held.fetch_add(1 + subs.len(), Ordering::Relaxed) > MAX_HELD
         {
             return Err(ErrorKind::Overloaded

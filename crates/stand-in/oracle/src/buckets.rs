@@ -7,19 +7,19 @@ use snapdex_query::{
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping, Result, Row};
 
 use crate::calendar::step_start;
-use crate::matching::Candidate;
+use crate::matching::RowMatcher;
 use crate::metric::as_double;
-use crate::values::{self, Ranked, distinct, is_within};
+use crate::values::{self, OrderedValue, distinct, is_within};
 
 /// Names a bucket among those of one aggregation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Label {
+pub enum BucketKey {
     /// Its place in the request.
     Place(usize),
     /// A term, or a histogram's [`step`].
     Value(Scalar),
     /// A composite's key.
-    Parts(Vec<Ranked>),
+    Parts(Vec<OrderedValue>),
 }
 
 pub fn too_many() -> Error {
@@ -30,16 +30,24 @@ pub fn too_many() -> Error {
 }
 
 /// The buckets of an aggregation that a row belongs in, each once.
-pub fn of(candidate: &Candidate, kind: &AggregationKind, mapping: &Mapping) -> Result<Vec<Label>> {
-    fn places(belongs: impl Iterator<Item = bool>) -> Vec<Label> {
-        belongs.enumerate().filter(|&(_, yes)| yes).map(|(place, _)| Label::Place(place)).collect()
+pub fn of(
+    matcher: &RowMatcher,
+    kind: &AggregationKind,
+    mapping: &Mapping,
+) -> Result<Vec<BucketKey>> {
+    fn places(belongs: impl Iterator<Item = bool>) -> Vec<BucketKey> {
+        belongs
+            .enumerate()
+            .filter(|&(_, yes)| yes)
+            .map(|(place, _)| BucketKey::Place(place))
+            .collect()
     }
-    let row = candidate.row;
+    let row = matcher.row;
     Ok(match kind {
         AggregationKind::Metric(_) => Vec::new(),
-        AggregationKind::Filter(query) => places([candidate.matches(query)].into_iter()),
+        AggregationKind::Filter(query) => places([matcher.matches(query)].into_iter()),
         AggregationKind::Filters(filters) => {
-            places(filters.queries.iter().map(|query| candidate.matches(query)))
+            places(filters.queries.iter().map(|query| matcher.matches(query)))
         }
         AggregationKind::Ranges(ranges) => {
             let values = values::of(row, &ranges.values);
@@ -47,36 +55,38 @@ pub fn of(candidate: &Candidate, kind: &AggregationKind, mapping: &Mapping) -> R
             places(ranges.buckets.iter().map(|bucket| holds_any(&bucket.range)))
         }
         AggregationKind::Terms(terms) => {
-            values::of(row, &terms.values).into_iter().map(Label::Value).collect()
+            values::of(row, &terms.values).into_iter().map(BucketKey::Value).collect()
         }
         AggregationKind::Histogram(histogram) => {
-            steps_of(row, &histogram.values, &histogram.steps, mapping).map(Label::Value).collect()
+            steps_of(row, &histogram.values, &histogram.steps, mapping)
+                .map(BucketKey::Value)
+                .collect()
         }
         AggregationKind::Composite(composite) => combinations(row, composite, mapping)?,
     })
 }
 
-fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Result<Vec<Label>> {
+fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Result<Vec<BucketKey>> {
     let mut keys = vec![Vec::new()];
     for source in &composite.sources {
         let parts = parts(row, source, mapping);
         if keys.len() * parts.len() > MAX_BUCKETS {
             return Err(too_many());
         }
-        let longer = |key: &Vec<Ranked>| -> Vec<Vec<Ranked>> {
+        let longer = |key: &Vec<OrderedValue>| -> Vec<Vec<OrderedValue>> {
             parts.iter().map(|part| key.iter().chain([part]).cloned().collect()).collect()
         };
         keys = keys.iter().flat_map(longer).collect();
     }
     if let Some(after) = &composite.after {
         let after = composite.sources.iter().zip(after.clone());
-        let after: Vec<Ranked> = after.map(|(source, value)| ranked(source, value)).collect();
+        let after: Vec<OrderedValue> = after.map(|(source, value)| ranked(source, value)).collect();
         keys.retain(|key| *key > after);
     }
-    Ok(keys.into_iter().map(Label::Parts).collect())
+    Ok(keys.into_iter().map(BucketKey::Parts).collect())
 }
 
-fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<Ranked> {
+fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<OrderedValue> {
     let values = values::of(row, &source.values);
     if values.is_empty() && source.missing_bucket.is_some() {
         return vec![ranked(source, None)];
@@ -87,8 +97,8 @@ fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<Ranked> 
     keys.into_iter().map(|key| ranked(source, Some(key))).collect()
 }
 
-fn ranked(source: &CompositeSource, value: Option<Scalar>) -> Ranked {
-    Ranked::new(value, source.descending, source.missing_bucket.unwrap_or(Nulls::Last))
+fn ranked(source: &CompositeSource, value: Option<Scalar>) -> OrderedValue {
+    OrderedValue::new(value, source.descending, source.missing_bucket.unwrap_or(Nulls::Last))
 }
 
 fn steps_of(

@@ -3,13 +3,13 @@
 use snapdex_query::{Request, Scalar, SortBy, SortKey, iso_8601};
 use snapdex_schema::{FieldType, Key, Mapping, Row, Value};
 
-use crate::json::{self, NULL, Object};
-use crate::values::{self, Ranked};
+use crate::json::{self, JsonObject, NULL};
+use crate::values::{self, OrderedValue};
 
-pub struct Hits<'a> {
+pub struct HitCollector<'a> {
     request: &'a Request,
     mapping: &'a Mapping,
-    after: Option<Vec<Ranked>>,
+    after: Option<Vec<OrderedValue>>,
     total: u64,
     max_score: Option<f32>,
     /// The best `from + size` so far, among others.
@@ -17,24 +17,24 @@ pub struct Hits<'a> {
 }
 
 struct Hit {
-    rank: Vec<Ranked>,
+    rank: Vec<OrderedValue>,
     score: f32,
     row: Row,
 }
 
-impl<'a> Hits<'a> {
+impl<'a> HitCollector<'a> {
     pub fn new(request: &'a Request, mapping: &'a Mapping) -> Self {
         let after = request.search_after.as_ref().map(|values| {
             request.sort.iter().zip(values).map(|(key, value)| ranked(key, value.clone())).collect()
         });
-        Hits { request, mapping, after, total: 0, max_score: None, best: Vec::new() }
+        HitCollector { request, mapping, after, total: 0, max_score: None, best: Vec::new() }
     }
 
     pub fn add(&mut self, row: Row, score: f32) {
         self.total += 1;
         self.max_score = self.max_score.into_iter().chain([score]).reduce(f32::max);
         let rank = self.request.sort.iter().map(|key| ranked(key, sort_value(key, &row, score)));
-        let rank: Vec<Ranked> = rank.collect();
+        let rank: Vec<OrderedValue> = rank.collect();
         if self.after.as_ref().is_none_or(|after| rank > *after) {
             self.best.push(Hit { rank, score, row });
         }
@@ -43,7 +43,7 @@ impl<'a> Hits<'a> {
         }
     }
 
-    pub fn merge(&mut self, other: Hits) {
+    pub fn merge(&mut self, other: HitCollector) {
         self.total += other.total;
         self.max_score = self.max_score.into_iter().chain(other.max_score).reduce(f32::max);
         self.best.extend(other.best);
@@ -62,12 +62,15 @@ impl<'a> Hits<'a> {
         self.best.truncate(self.request.from + self.request.size);
     }
 
-    pub fn print(mut self, index_name: &str) -> Object {
+    pub fn print(mut self, index_name: &str) -> JsonObject {
         self.trim();
         let max_score = self.max_score.filter(|_| self.request.max_score);
         let page = self.best.iter().skip(self.request.from);
-        Object::default()
-            .with("total", Object::default().with("value", self.total).with("relation", "\"eq\""))
+        JsonObject::default()
+            .with(
+                "total",
+                JsonObject::default().with("value", self.total).with("relation", "\"eq\""),
+            )
             .with("max_score", print_score(max_score))
             .with(
                 "hits",
@@ -77,18 +80,18 @@ impl<'a> Hits<'a> {
 }
 
 impl Hit {
-    fn source(&self, request: &Request, mapping: &Mapping) -> Option<Object> {
+    fn source(&self, request: &Request, mapping: &Mapping) -> Option<JsonObject> {
         request.source.as_ref().map(|fields| {
-            fields.iter().fold(Object::default(), |source, &id| {
+            fields.iter().fold(JsonObject::default(), |source, &id| {
                 let field = mapping.field(id);
                 source.with(&field.name, print_stored(&self.row.values[id.index()], field.kind))
             })
         })
     }
 
-    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> Object {
+    fn print(&self, request: &Request, mapping: &Mapping, index_name: &str) -> JsonObject {
         let id = json::string(&self.row.key.to_string());
-        let sort_value = |(key, rank): (&SortKey, &Ranked)| match &key.by {
+        let sort_value = |(key, rank): (&SortKey, &OrderedValue)| match &key.by {
             SortBy::Score => print_score(Some(self.score)),
             SortBy::Id => id.clone(),
             SortBy::Field { values, .. } => rank.value().map_or(NULL.to_owned(), |value| {
@@ -98,7 +101,7 @@ impl Hit {
             }),
         };
         let sort = request.sort.iter().zip(&self.rank).map(sort_value);
-        Object::default()
+        JsonObject::default()
             .with("_index", json::string(index_name))
             .with("_id", &id)
             .with("_score", print_score(request.scores.then_some(self.score)))
@@ -117,8 +120,8 @@ fn sort_value(key: &SortKey, row: &Row, score: f32) -> Option<Scalar> {
     }
 }
 
-fn ranked(key: &SortKey, value: Option<Scalar>) -> Ranked {
-    Ranked::new(value, key.descending, key.nulls)
+fn ranked(key: &SortKey, value: Option<Scalar>) -> OrderedValue {
+    OrderedValue::new(value, key.descending, key.nulls)
 }
 
 fn print_score(score: Option<f32>) -> String {

@@ -9,21 +9,21 @@ pub const NULL: &str = "null";
 
 /// An object's members so far.
 #[derive(Default)]
-pub struct Object(Vec<String>);
+pub struct JsonObject(Vec<String>);
 
-impl Object {
+impl JsonObject {
     /// Adds a member whose value is JSON already.
-    pub fn with(mut self, name: &str, json: impl Display) -> Object {
+    pub fn with(mut self, name: &str, json: impl Display) -> JsonObject {
         self.0.push(format!("{}:{json}", string(name)));
         self
     }
 
-    pub fn with_some(self, name: &str, json: Option<impl Display>) -> Object {
+    pub fn with_some(self, name: &str, json: Option<impl Display>) -> JsonObject {
         json.into_iter().fold(self, |object, json| object.with(name, json))
     }
 }
 
-impl Display for Object {
+impl Display for JsonObject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{{{}}}", self.0.join(","))
     }

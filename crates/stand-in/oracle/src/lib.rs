@@ -15,27 +15,27 @@
 mod aggregate;
 mod buckets;
 mod calendar;
-mod census;
 mod hits;
 mod json;
 mod matching;
 mod metric;
-mod report;
+mod print_aggregations;
+mod table_statistics;
 mod values;
 
 use rayon::prelude::*;
 use snapdex_query::Request;
 use snapdex_schema::{Mapping, Result, Row};
 
-use crate::aggregate::{Bucket, Counter};
-use crate::census::Census;
-use crate::hits::Hits;
-use crate::json::Object;
-use crate::matching::Candidate;
-use crate::report::Report;
+use crate::aggregate::{Bucket, BucketCounter};
+use crate::hits::HitCollector;
+use crate::json::JsonObject;
+use crate::matching::RowMatcher;
+use crate::print_aggregations::AggregationPrinter;
+use crate::table_statistics::TableStatistics;
 
 /// The rows of a table at one snapshot, in chunks that can be read side by side.
-pub trait Rows: Sync {
+pub trait TableRows: Sync {
     /// How many chunks there are.
     fn chunks(&self) -> usize;
 
@@ -44,7 +44,7 @@ pub trait Rows: Sync {
     fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
 }
 
-impl Rows for Vec<Row> {
+impl TableRows for Vec<Row> {
     fn chunks(&self) -> usize {
         self.len().div_ceil(VEC_CHUNK_ROWS)
     }
@@ -62,24 +62,24 @@ pub fn scan(
     request: &Request,
     mapping: &Mapping,
     index_name: &str,
-    rows: &impl Rows,
+    rows: &impl TableRows,
 ) -> Result<String> {
-    let mut census = Census::needed_by(request);
-    if !census.is_idle() {
-        let add = |census: &mut Census, row| {
-            census.add(&row);
+    let mut statistics = TableStatistics::needed_by(request);
+    if !statistics.needs_no_rows() {
+        let add = |statistics: &mut TableStatistics, row| {
+            statistics.add(&row);
             Ok(())
         };
-        census = fold(rows, || census.clone(), add, Census::merge)?;
+        statistics = fold(rows, || statistics.clone(), add, TableStatistics::merge)?;
     }
 
-    let counter = Counter::new(mapping);
-    let start = || (Hits::new(request, mapping), Bucket::new(&request.aggregations));
-    let add = |(hits, all): &mut (Hits, Bucket), row| {
-        let candidate = Candidate::new(&row, mapping);
-        let Some(score) = candidate.score(&request.query, &census) else { return Ok(()) };
-        counter.add(all, &request.aggregations, &candidate)?;
-        if request.post_filter.as_ref().is_none_or(|filter| candidate.matches(filter)) {
+    let counter = BucketCounter::new(mapping);
+    let start = || (HitCollector::new(request, mapping), Bucket::new(&request.aggregations));
+    let add = |(hits, all): &mut (HitCollector, Bucket), row| {
+        let matcher = RowMatcher::new(&row, mapping);
+        let Some(score) = matcher.score(&request.query, &statistics) else { return Ok(()) };
+        counter.add(all, &request.aggregations, &matcher)?;
+        if request.post_filter.as_ref().is_none_or(|filter| matcher.matches(filter)) {
             hits.add(row, score);
         }
         Ok(())
@@ -89,14 +89,14 @@ pub fn scan(
         all.merge(more);
     })?;
 
-    let mut response = Object::default()
+    let mut response = JsonObject::default()
         .with("took", 0)
         .with("timed_out", false)
         .with("_shards", r#"{"total":1,"successful":1,"skipped":0,"failed":0}"#)
         .with("hits", hits.print(index_name));
     if !request.aggregations.is_empty() {
-        let report = Report::new(mapping, &census);
-        let aggregations = report.subs(Object::default(), &request.aggregations, &all)?;
+        let report = AggregationPrinter::new(mapping, &statistics);
+        let aggregations = report.subs(JsonObject::default(), &request.aggregations, &all)?;
         response = response.with("aggregations", aggregations);
     }
     Ok(response.to_string())
@@ -104,7 +104,7 @@ pub fn scan(
 
 /// Adds every row to one of a few states, a thread for each, and merges those.
 fn fold<State: Send>(
-    rows: &impl Rows,
+    rows: &impl TableRows,
     start: impl Fn() -> State + Sync,
     add: impl Fn(&mut State, Row) -> Result<()> + Sync,
     merge: impl Fn(&mut State, State) + Sync,

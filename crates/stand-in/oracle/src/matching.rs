@@ -7,20 +7,20 @@ use std::slice;
 use snapdex_query::{Query, Scalar};
 use snapdex_schema::{FieldId, FieldType, Mapping, Row};
 
-use crate::census::Census;
+use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 
 /// A row that is being put to queries.
-pub struct Candidate<'a> {
+pub struct RowMatcher<'a> {
     pub row: &'a Row,
     mapping: &'a Mapping,
     /// The `text` fields that have been cut into words so far.
     words: RefCell<BTreeMap<FieldId, Vec<String>>>,
 }
 
-impl<'a> Candidate<'a> {
+impl<'a> RowMatcher<'a> {
     pub fn new(row: &'a Row, mapping: &'a Mapping) -> Self {
-        Candidate { row, mapping, words: RefCell::default() }
+        RowMatcher { row, mapping, words: RefCell::default() }
     }
 
     pub fn matches(&self, query: &Query) -> bool {
@@ -50,14 +50,14 @@ impl<'a> Candidate<'a> {
     }
 
     /// The row's score, if it matches.
-    pub fn score(&self, query: &Query, census: &Census) -> Option<f32> {
+    pub fn score(&self, query: &Query, statistics: &TableStatistics) -> Option<f32> {
         if !self.matches(query) {
             return None;
         }
-        let score = |query| self.score(query, census).map(f64::from);
+        let score = |query| self.score(query, statistics).map(f64::from);
         let bm25 = |field, phrase, boost| {
             let length = self.with_words(field, <[String]>::len);
-            census.bm25(field, phrase, boost, self.frequency(field, phrase), length)
+            statistics.bm25(field, phrase, boost, self.frequency(field, phrase), length)
         };
         Some(match query {
             Query::Word { field, word, boost } => bm25(*field, slice::from_ref(word), *boost),

@@ -17,7 +17,7 @@ const DOUBLE_SCALE_BITS: u32 = 1074;
 
 /// All that is known of the values so far.
 #[derive(Default)]
-pub struct Figures {
+pub struct MetricState {
     count: u64,
     min: Option<Scalar>,
     max: Option<Scalar>,
@@ -31,13 +31,13 @@ pub struct Figures {
 
 /// One figure. Those of one kind and field are all of the same variant.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Figure {
+pub enum MetricValue {
     Count(u64),
     Value(Scalar),
     Units(BigInt),
 }
 
-impl Figures {
+impl MetricState {
     pub fn add(&mut self, kind: MetricKind, value: Scalar) {
         self.count += 1;
         match value {
@@ -53,7 +53,7 @@ impl Figures {
         }
     }
 
-    pub fn merge(&mut self, other: Figures) {
+    pub fn merge(&mut self, other: MetricState) {
         self.count += other.count;
         self.sum += other.sum;
         self.not_finite += other.not_finite;
@@ -67,15 +67,15 @@ impl Figures {
     }
 
     /// One figure of a field of this type, or `None` for `null`. `Stats` is five, not one.
-    pub fn get(&self, figure: MetricKind, kind: FieldType) -> Option<Figure> {
-        let double = |value| Figure::Value(Scalar::double(value));
+    pub fn get(&self, figure: MetricKind, kind: FieldType) -> Option<MetricValue> {
+        let double = |value| MetricValue::Value(Scalar::double(value));
         match figure {
-            MetricKind::ValueCount => Some(Figure::Count(self.count)),
-            MetricKind::Cardinality => Some(Figure::Count(self.distinct.len() as u64)),
-            MetricKind::Min => self.min.clone().map(Figure::Value),
-            MetricKind::Max => self.max.clone().map(Figure::Value),
+            MetricKind::ValueCount => Some(MetricValue::Count(self.count)),
+            MetricKind::Cardinality => Some(MetricValue::Count(self.distinct.len() as u64)),
+            MetricKind::Min => self.min.clone().map(MetricValue::Value),
+            MetricKind::Max => self.max.clone().map(MetricValue::Value),
             MetricKind::Sum if kind == FieldType::Double => Some(double(self.sum_as_double(kind))),
-            MetricKind::Sum => Some(Figure::Units(self.sum.clone())),
+            MetricKind::Sum => Some(MetricValue::Units(self.sum.clone())),
             MetricKind::Avg => {
                 (self.count > 0).then(|| double(self.sum_as_double(kind) / self.count as f64))
             }
@@ -102,12 +102,12 @@ impl Figures {
     }
 }
 
-impl Figure {
+impl MetricValue {
     pub fn print(&self, kind: FieldType) -> String {
         match self {
-            Figure::Count(count) => count.to_string(),
-            Figure::Value(value) => json::scalar(value, kind),
-            Figure::Units(units) => json::exact(units, kind),
+            MetricValue::Count(count) => count.to_string(),
+            MetricValue::Value(value) => json::scalar(value, kind),
+            MetricValue::Units(units) => json::exact(units, kind),
         }
     }
 }

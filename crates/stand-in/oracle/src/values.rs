@@ -51,27 +51,29 @@ pub fn is_within(value: &Scalar, range: &Range) -> bool {
 
 /// A value, or the lack of one, wrapped so that the derived order is the one asked for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ranked<T = Scalar> {
+pub enum OrderedValue<T = Scalar> {
     NullFirst,
     Ascending(T),
     Descending(Reverse<T>),
     NullLast,
 }
 
-impl<T> Ranked<T> {
+impl<T> OrderedValue<T> {
     pub fn new(value: Option<T>, descending: bool, nulls: Nulls) -> Self {
         match (value, descending, nulls) {
-            (Some(value), false, _) => Ranked::Ascending(value),
-            (Some(value), true, _) => Ranked::Descending(Reverse(value)),
-            (None, _, Nulls::First) => Ranked::NullFirst,
-            (None, _, Nulls::Last) => Ranked::NullLast,
+            (Some(value), false, _) => OrderedValue::Ascending(value),
+            (Some(value), true, _) => OrderedValue::Descending(Reverse(value)),
+            (None, _, Nulls::First) => OrderedValue::NullFirst,
+            (None, _, Nulls::Last) => OrderedValue::NullLast,
         }
     }
 
     pub fn value(&self) -> Option<&T> {
         match self {
-            Ranked::Ascending(value) | Ranked::Descending(Reverse(value)) => Some(value),
-            Ranked::NullFirst | Ranked::NullLast => None,
+            OrderedValue::Ascending(value) | OrderedValue::Descending(Reverse(value)) => {
+                Some(value)
+            }
+            OrderedValue::NullFirst | OrderedValue::NullLast => None,
         }
     }
 }

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_index::ReplicaState;
-use snapdex_search::Findings;
+use snapdex_search::SavedMatches;
 use snapdex_segment::View;
 use tokio::time::sleep;
 
@@ -35,7 +35,7 @@ pub struct SearchContext {
     pub request: Arc<BoundRequest>,
     pub states: Arc<[ReplicaState]>,
     pub views: Vec<View>,
-    pub findings: Findings,
+    pub findings: SavedMatches,
 }
 
 /// The searches on this node that are between rounds.

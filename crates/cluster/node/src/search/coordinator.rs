@@ -104,7 +104,7 @@ impl Coordinator {
     }
 
     /// How this node's caches are doing.
-    pub fn cache_report(&self) -> snapdex_search::CacheReport {
+    pub fn cache_report(&self) -> snapdex_search::CacheStatistics {
         self.leaves.local.shared.caches.report()
     }
 

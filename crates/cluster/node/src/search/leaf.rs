@@ -16,7 +16,7 @@ use snapdex_protocol::map::IndexRouting;
 use snapdex_protocol::{Message, requests};
 use snapdex_query::AggregationParseCache;
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{CacheLimits, Caches, Partial, Round};
+use snapdex_search::{CacheLimits, RoundRequest, RoundResponse, SearchCaches};
 use snapdex_segment::{View, are_intact};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -55,14 +55,14 @@ pub enum LeafWork {
     /// The whole search, since this is its only leaf.
     Whole,
     /// One round. Only the first may be refused for overload, or the earlier ones would be wasted.
-    Round { round: Arc<Round>, is_first: bool },
+    Round { round: Arc<RoundRequest>, is_first: bool },
 }
 
 /// The result of each kind of [`LeafWork`].
 #[derive(Serialize, Deserialize)]
 pub enum LeafResponse {
     Whole(Response),
-    Partial(Partial),
+    Partial(RoundResponse),
 }
 
 /// Why a leaf has no response.
@@ -138,7 +138,7 @@ pub struct Leaf {
 
 /// What the search threads have in common.
 pub struct LeafShared {
-    pub caches: Arc<Caches>,
+    pub caches: Arc<SearchCaches>,
     pub memo: AggregationParseCache,
     pub contexts: SearchContexts,
     pub stages: SearchStages,
@@ -188,9 +188,9 @@ impl Leaf {
         let SearchResources { cores, cache_bytes, request_bytes } = resources;
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
-        let limits = CacheLimits { note_bytes: cache_bytes, group_bytes, ..Default::default() };
+        let limits = CacheLimits { entry_bytes: cache_bytes, group_bytes, ..Default::default() };
         let shared = LeafShared {
-            caches: Arc::new(Caches::new(limits)),
+            caches: Arc::new(SearchCaches::new(limits)),
             memo: AggregationParseCache::default(),
             contexts: SearchContexts::new(cores),
             stages,
@@ -332,7 +332,7 @@ impl LeafJob {
         }
         let partial = share.reply(&round)?;
         if partial.awaits_statistics()
-            && let Some(findings) = share.into_findings()
+            && let Some(findings) = share.into_saved_matches()
         {
             let context =
                 SearchContext { request: bound.clone(), states, views: views.clone(), findings };

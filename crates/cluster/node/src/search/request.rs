@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_search::{Answer, Cache, Caches, Envelope, Share};
+use snapdex_search::{CacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult};
 use snapdex_segment::View;
 
 use super::Deadline;
@@ -21,7 +21,7 @@ pub struct BoundRequest {
     /// Its replicas may have moved since.
     routing: Arc<IndexRouting>,
     pit_id: Option<String>,
-    caches: Arc<Caches>,
+    caches: Arc<SearchCaches>,
 }
 
 /// The answer to a search.
@@ -39,7 +39,7 @@ impl BoundRequest {
         routing: Arc<IndexRouting>,
         now_micros: i64,
         deadline: Deadline,
-        caches: Arc<Caches>,
+        caches: Arc<SearchCaches>,
     ) -> Result<BoundRequest> {
         let parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
         let pit_id = body.pit()?.map(|pit| pit.id);
@@ -51,29 +51,34 @@ impl BoundRequest {
     }
 
     /// A share that has yet to do anything.
-    pub fn share<'a>(&'a self, views: &'a [View], permit: CorePermit) -> Share<'a> {
-        Share::new(&self.parsed, self.mapping(), views, self.cache(), permit)
+    pub fn share<'a>(&'a self, views: &'a [View], permit: CorePermit) -> LeafSearch<'a> {
+        LeafSearch::new(&self.parsed, self.mapping(), views, self.cache(), permit)
     }
 
     /// The answer from views that hold every row that matters. It is printed here, while it is in this core's
     /// cache, and so that its many small parts are freed by the thread that made them.
     pub fn answer(&self, views: &[View], permit: CorePermit) -> Result<Response> {
-        let answer =
-            snapdex_search::answer(&self.parsed, self.mapping(), views, self.cache(), permit);
+        let answer = snapdex_search::search_locally(
+            &self.parsed,
+            self.mapping(),
+            views,
+            self.cache(),
+            permit,
+        );
         Ok(self.print(&answer?))
     }
 
-    pub fn print(&self, answer: &Answer) -> Response {
+    pub fn print(&self, answer: &SearchResult) -> Response {
         let index = &self.routing.definition.name;
         let shards = self.routing.definition.shards;
         let took = self.deadline.age();
         let pit_id = self.pit_id.as_deref();
-        let envelope = Envelope { index, shards, took, pit_id };
+        let envelope = ResponseMetadata { index, shards, took, pit_id };
         let json = answer.to_json(&self.parsed, self.mapping(), &envelope);
         Response { total: answer.total(), shards, json }
     }
 
-    fn cache(&self) -> Cache<'_> {
+    fn cache(&self) -> CacheHandle<'_> {
         self.caches.of_index(self.routing.generation.0, self.routing.definition.caches_counts)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{Gather, Round, Step};
+use snapdex_search::{RootSearch, RoundOutcome, RoundRequest};
 use tokio::time::{Instant, sleep};
 
 use super::attempts::{self, LeafAssignment};
@@ -58,10 +58,10 @@ async fn run_on(
         };
     }
     let (mut gather, mut round) =
-        Gather::new(&plan.request.parsed, plan.request.mapping(), leaves.len());
+        RootSearch::new(&plan.request.parsed, plan.request.mapping(), leaves.len());
     let mut is_first = true;
     loop {
-        let has_many_asks = round.asks() * leaves.len() > LARGE_ROUND_ASKS;
+        let has_many_asks = round.aggregation_request_count() * leaves.len() > LARGE_ROUND_ASKS;
         let began = Instant::now();
         let is_large = || has_many_asks || began.elapsed() > LARGE_ROUND_TIME;
         let running = pin!(run_round(plan, &mut gather, &mut leaves, round, is_first));
@@ -76,12 +76,12 @@ async fn run_on(
 /// Sends one round and merges what comes back. Returns the response, or else the next round.
 async fn run_round(
     plan: &SearchPlan<'_>,
-    gather: &mut Gather<'_>,
+    gather: &mut RootSearch<'_>,
     leaves: &mut Vec<Arc<LeafAssignment>>,
-    round: Round,
+    round: RoundRequest,
     is_first: bool,
-) -> Result<ControlFlow<Response, Round>, LeafError> {
-    let asked = gather.asked().to_vec();
+) -> Result<ControlFlow<Response, RoundRequest>, LeafError> {
+    let asked = gather.pending_leaves().to_vec();
     plan.leaves.rounds.inc();
     plan.leaves.requests.inc_by(asked.len() as u64);
     let work = LeafWork::Round { round: Arc::new(round), is_first };
@@ -101,7 +101,7 @@ async fn run_round(
                 leaves[at] = assignment;
                 partials.push(partial);
             } else {
-                gather.add_share();
+                gather.add_leaf();
                 leaves.push(assignment);
                 added.push(partial);
             }
@@ -109,8 +109,8 @@ async fn run_round(
     }
     partials.append(&mut added);
     Ok(match gather.absorb(partials)? {
-        Step::Again(next) => Continue(next),
-        Step::Done(answer) => Break(plan.request.print(&answer)),
+        RoundOutcome::NextRound(next) => Continue(next),
+        RoundOutcome::Done(answer) => Break(plan.request.print(&answer)),
     })
 }
 

@@ -1,7 +1,7 @@
 //! The threads that searches run on, no more of them at once than there are cores.
 //!
 //! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
-//! points where it checks its [`Pace`], and another thread takes the core. A thread that finishes a
+//! points where it checks its [`YieldCheck`], and another thread takes the core. A thread that finishes a
 //! search takes the next itself, so a busy node wakes none. The [`RunQueue`] makes the decisions.
 //!
 //! Waking a thread costs more than a trivial search does. So a new search that a running thread should
@@ -21,7 +21,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use snapdex_runtime::memory::{AllocationMeter, MemoryBudget, Reservation};
 use snapdex_runtime::priority::{Priority, ThreadAffinity};
 use snapdex_schema::{ErrorKind, Result};
-use snapdex_search::Pace;
+use snapdex_search::YieldCheck;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -297,7 +297,7 @@ impl SchedulerState {
     }
 }
 
-impl Pace for CorePermit {
+impl YieldCheck for CorePermit {
     fn check(&self) -> Result<()> {
         let meter = &self.0;
         let held_bytes = meter.allocations.net_bytes().try_into().unwrap_or(0);

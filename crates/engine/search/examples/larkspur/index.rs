@@ -24,7 +24,7 @@ const SEAL_ROWS: usize = 100_000;
 /// Under writes a tail is sealed at this size, which a shard of the full benchmark reaches in 10 s.
 const TAIL_ROWS: u32 = 5500;
 
-pub struct Index<'a> {
+pub struct LarkspurIndex<'a> {
     catalogue: &'a Catalogue,
     rows: u64,
     /// How many segments each shard was loaded into.
@@ -35,7 +35,7 @@ pub struct Index<'a> {
     shards: Vec<Vec<View>>,
 }
 
-impl<'a> Index<'a> {
+impl<'a> LarkspurIndex<'a> {
     /// Opens the segments in `dir`, and builds those that are missing or of another format.
     pub fn open(
         dir: &Path,
@@ -65,7 +65,7 @@ impl<'a> Index<'a> {
         };
         let scratch = dir.join(format!("scratch-{}", std::process::id()));
         let shards = (0..shards).into_par_iter().map(shard).collect();
-        Index { catalogue, rows, loaded, scratch, shards }
+        LarkspurIndex { catalogue, rows, loaded, scratch, shards }
     }
 
     /// Gives one row a new version.
@@ -83,13 +83,13 @@ impl<'a> Index<'a> {
     }
 
     /// The views, with the shards dealt out among so many shares.
-    pub fn shares(&self, shares: usize) -> Vec<Vec<View>> {
-        let share = |first| self.shards.iter().skip(first).step_by(shares).flatten().cloned();
-        (0..shares).map(|first| share(first).collect()).collect()
+    pub fn leaves(&self, leaves: usize) -> Vec<Vec<View>> {
+        let leaf = |first| self.shards.iter().skip(first).step_by(leaves).flatten().cloned();
+        (0..leaves).map(|first| leaf(first).collect()).collect()
     }
 
     /// The size of the segments, for each version in them.
-    pub fn bytes_a_version(&self) -> f64 {
+    pub fn bytes_per_version(&self) -> f64 {
         let sizes = self.shards.iter().flatten().filter_map(|view| match view.part() {
             Part::Segment(segment) => Some((segment.size_bytes(), u64::from(segment.len()))),
             Part::Tail(_) => None,
@@ -124,7 +124,7 @@ fn ids_by_part(rows: u64, shards: u64) -> Vec<Vec<i64>> {
     let loaded = starts.zip(ends).map(|(&from, &to)| Range::collect(end(from)..end(to)));
     let mut random = Random::new(3);
     let written = WRITTEN
-        .map(|share| (0..rows * share / 10_000).map(|_| written_id(rows, &mut random)).collect());
+        .map(|leaf| (0..rows * leaf / 10_000).map(|_| written_id(rows, &mut random)).collect());
     loaded.chain(written).collect()
 }
 

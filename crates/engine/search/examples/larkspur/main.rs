@@ -5,7 +5,7 @@
 //! The segments are kept in `DIR` for the next run. The last line is a digest of all the responses,
 //! which no gain in speed may change.
 
-mod heavy;
+mod full_scan_requests;
 mod index;
 
 use std::collections::BTreeMap;
@@ -21,11 +21,12 @@ use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
 use snapdex_search::{
-    Answer, Cache, CacheLimits, Caches, Envelope, Gather, Share, Step, answer, query_key,
+    CacheHandle, CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, SearchCaches,
+    SearchResult, query_key, search_locally,
 };
 use snapdex_segment::View;
 
-use self::index::Index;
+use self::index::LarkspurIndex;
 
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
@@ -46,7 +47,7 @@ struct Options {
     shards: u64,
     /// Among how many nodes the shards are dealt out. Their costs are added up.
     #[arg(long, default_value_t = 1)]
-    shares: usize,
+    leaves: usize,
     /// Times only what one of so many leaves does, and its part of the root's work. There are then no responses.
     #[arg(long)]
     leaf_of: Option<usize>,
@@ -104,7 +105,7 @@ struct Options {
 
 /// What one search took.
 #[derive(Default)]
-struct Cost {
+struct SearchCost {
     parse: Duration,
     search: Duration,
     print: Duration,
@@ -116,10 +117,10 @@ struct Cost {
     matches: u64,
 }
 
-struct Runner<'a> {
+struct SearchRunner<'a> {
     options: &'a Options,
     mapping: &'a Mapping,
-    cache: Cache<'a>,
+    cache: CacheHandle<'a>,
     digest: DefaultHasher,
 }
 
@@ -128,12 +129,15 @@ fn main() {
     options.resident_mib.inspect(|mib| snapdex_segment::limit_resident_bytes(mib << 20));
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
-    let mut index = Index::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);
-    let caches =
-        Caches::new(CacheLimits { note_bytes: options.cache_mib << 20, ..Default::default() });
+    let mut index =
+        LarkspurIndex::open(&options.dir, &catalogue, &mapping, options.rows, options.shards);
+    let caches = SearchCaches::new(CacheLimits {
+        entry_bytes: options.cache_mib << 20,
+        ..Default::default()
+    });
     let cache = caches.of_index(0, !options.no_cache);
     let mut runner =
-        Runner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };
+        SearchRunner { options: &options, mapping: &mapping, cache, digest: DefaultHasher::new() };
     let mut random = Random::new(options.seed);
     let mut writes = Random::new(options.seed + 1);
 
@@ -145,7 +149,7 @@ fn main() {
     };
     let mix = mix.filter(|(_, body)| options.copies == 1 || key(body) % options.copies == 0);
     let mix: Vec<_> = mix.take(options.warm_up + options.searches).collect();
-    let pinned = index.shares(options.shares);
+    let pinned = index.leaves(options.leaves);
     let mut searches = 0;
     let mut finance_reports = Vec::new();
     let mut run = |body: &str| {
@@ -156,7 +160,7 @@ fn main() {
         for _ in 0..options.writes / 100 + u64::from(writes.percent(options.writes % 100)) {
             index.write(&mut writes);
         }
-        runner.run(body, &index.shares(options.shares))
+        runner.run(body, &index.leaves(options.leaves))
     };
     let costs: Vec<_> = mix.iter().map(|(kind, body)| (kind, run(body))).collect();
 
@@ -180,7 +184,7 @@ fn main() {
             let lines = file.lines().filter_map(|line| line.split_once('\t'));
             lines.map(|(name, body)| (name, body.to_owned())).collect()
         }
-        None => heavy::requests(),
+        None => full_scan_requests::requests(),
     };
     for (name, body) in requests.into_iter().filter(is_chosen) {
         let costs: Vec<_> = (0..options.heavy).map(|_| run(&body)).collect();
@@ -189,11 +193,11 @@ fn main() {
     finance_reports.iter().for_each(|cost| report("pinned report", vec![cost]));
     println!("{:?}", caches.report());
     let digest = runner.digest.finish();
-    println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_a_version());
+    println!("{:.1} bytes a version; digest {digest:016x}", index.bytes_per_version());
 }
 
-impl Runner<'_> {
-    fn run(&mut self, body: &str, shares: &[Vec<View>]) -> Cost {
+impl SearchRunner<'_> {
+    fn run(&mut self, body: &str, leaves: &[Vec<View>]) -> SearchCost {
         let (read_before, faults_before) = disk_reads();
         let start = cpu_time();
         let mut request = Request::parse(&Body::parse(body).unwrap(), self.mapping, 0).unwrap();
@@ -203,20 +207,20 @@ impl Runner<'_> {
         if self.options.no_hits {
             (request.size, request.max_score) = (0, false);
         }
-        let mut cost = Cost { parse: cpu_time() - start, ..Cost::default() };
-        if let Some(leaves) = self.options.leaf_of {
-            self.search_as_leaf(&request, &shares[0], leaves, &mut cost);
+        let mut cost = SearchCost { parse: cpu_time() - start, ..SearchCost::default() };
+        if let Some(leaf_count) = self.options.leaf_of {
+            self.search_as_leaf(&request, &leaves[0], leaf_count, &mut cost);
             return cost;
         }
-        let answer = self.search(&request, shares, &mut cost);
+        let answer = self.search(&request, leaves, &mut cost);
         cost.search = cpu_time() - start - cost.parse;
-        let envelope =
-            Envelope { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
-        let response = answer.to_json(&request, self.mapping, &envelope);
+        let metadata =
+            ResponseMetadata { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
+        let response = answer.to_json(&request, self.mapping, &metadata);
         cost.print = cpu_time() - start - cost.search - cost.parse;
         response.hash(&mut self.digest);
         let (read, faults) = disk_reads();
-        Cost {
+        SearchCost {
             matches: answer.total(),
             read_bytes: read - read_before,
             page_faults: faults - faults_before,
@@ -225,54 +229,66 @@ impl Runner<'_> {
     }
 
     /// The root is given the one leaf's replies as those of all. Its time for each counts as printing.
-    fn search_as_leaf(&self, request: &Request, views: &[View], leaves: usize, cost: &mut Cost) {
+    fn search_as_leaf(
+        &self,
+        request: &Request,
+        views: &[View],
+        leaves: usize,
+        cost: &mut SearchCost,
+    ) {
         let start = cpu_time();
-        let (mut gather, mut round) = Gather::new(request, self.mapping, leaves);
+        let (mut root, mut round) = RootSearch::new(request, self.mapping, leaves);
         loop {
             let before = cpu_time();
             let deadline = Instant::now() + TIMEOUT;
-            let partial =
-                Share::new(request, self.mapping, views, self.cache, deadline).reply(&round);
-            let bytes = postcard::to_stdvec(&partial.unwrap()).unwrap();
+            let response =
+                LeafSearch::new(request, self.mapping, views, self.cache, deadline).reply(&round);
+            let bytes = postcard::to_stdvec(&response.unwrap()).unwrap();
             cost.search += cpu_time() - before;
             cost.bytes += bytes.len();
             cost.rounds += 1;
-            let partials = gather.asked().iter().map(|_| postcard::from_bytes(&bytes).unwrap());
-            match gather.absorb(partials.collect()).unwrap() {
-                Step::Again(next) => round = next,
-                Step::Done(_) => break,
+            let responses =
+                root.pending_leaves().iter().map(|_| postcard::from_bytes(&bytes).unwrap());
+            match root.absorb(responses.collect()).unwrap() {
+                RoundOutcome::NextRound(next) => round = next,
+                RoundOutcome::Done(_) => break,
             }
         }
         cost.print = (cpu_time() - start - cost.search) / leaves as u32;
     }
 
     /// With several shares, their partials are encoded and decoded.
-    fn search(&self, request: &Request, shares: &[Vec<View>], cost: &mut Cost) -> Answer {
+    fn search(
+        &self,
+        request: &Request,
+        leaves: &[Vec<View>],
+        cost: &mut SearchCost,
+    ) -> SearchResult {
         let deadline = Instant::now() + TIMEOUT;
-        if let [views] = shares {
-            return answer(request, self.mapping, views, self.cache, deadline).unwrap();
+        if let [views] = leaves {
+            return search_locally(request, self.mapping, views, self.cache, deadline).unwrap();
         }
-        let (mut gather, mut round) = Gather::new(request, self.mapping, shares.len());
-        let share = |views| Share::new(request, self.mapping, views, self.cache, deadline);
-        let mut shares: Vec<_> = shares.iter().map(Vec::as_slice).map(share).collect();
+        let (mut root, mut round) = RootSearch::new(request, self.mapping, leaves.len());
+        let leaf = |views| LeafSearch::new(request, self.mapping, views, self.cache, deadline);
+        let mut leaves: Vec<_> = leaves.iter().map(Vec::as_slice).map(leaf).collect();
         loop {
-            let partials = gather.asked().iter().map(|&at| {
-                let partial = shares[at].reply(&round).unwrap();
-                let bytes = postcard::to_stdvec(&partial).unwrap();
+            let responses = root.pending_leaves().iter().map(|&at| {
+                let response = leaves[at].reply(&round).unwrap();
+                let bytes = postcard::to_stdvec(&response).unwrap();
                 cost.bytes += bytes.len();
                 postcard::from_bytes(&bytes).unwrap()
             });
-            let step = gather.absorb(partials.collect()).unwrap();
+            let step = root.absorb(responses.collect()).unwrap();
             cost.rounds += 1;
             match step {
-                Step::Again(next) => round = next,
-                Step::Done(answer) => return answer,
+                RoundOutcome::NextRound(next) => round = next,
+                RoundOutcome::Done(answer) => return answer,
             }
         }
     }
 }
 
-impl Cost {
+impl SearchCost {
     fn micros(&self) -> f64 {
         micros(self.parse + self.search + self.print)
     }
@@ -293,7 +309,7 @@ fn micros(time: Duration) -> f64 {
     time.as_secs_f64() * 1e6
 }
 
-fn report(name: &str, mut costs: Vec<&Cost>) {
+fn report(name: &str, mut costs: Vec<&SearchCost>) {
     if costs.is_empty() {
         return;
     }
@@ -301,11 +317,12 @@ fn report(name: &str, mut costs: Vec<&Cost>) {
     let count = costs.len();
     let mut reads: Vec<u64> = costs.iter().map(|cost| cost.read_bytes).collect();
     reads.sort_unstable();
-    let mean = |of: fn(&Cost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
+    let mean =
+        |of: fn(&SearchCost) -> f64| costs.iter().map(|cost| of(cost)).sum::<f64>() / count as f64;
     println!(
         "{name:16}{count:6} {:8.0} {:9.1} {:9.1} {:9.1} {:6.1} {:6.1} {:6.2} {:6.0} {:9.0} {:8} {:7.1}",
         mean(|cost| cost.matches as f64),
-        mean(Cost::micros),
+        mean(SearchCost::micros),
         costs[count / 2].micros(),
         costs[count * 99 / 100].micros(),
         mean(|cost| micros(cost.parse)),

@@ -12,30 +12,35 @@ use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
-use super::block::{
-    BLOCK_ROWS, Block, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, Selection, count_rows, update,
+use super::part_scan::{AggregationContext, FilterId, PartScan};
+use super::row_block::{
+    BLOCK_ROWS, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, RowBlock, RowSelection, count_rows,
+    update,
 };
-use super::scan::{Context, FilterId, Scan};
-use super::state::{StateReader, StateWriter};
+use super::saved_state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
-use crate::round::{Ask, Reply, inline_metrics, malformed};
+use crate::messages::{AggregationReply, AggregationRequest, inline_metrics, malformed};
 
 /// Answers one kind of ask about one aggregation, in any number of parent buckets.
-pub(super) trait Collector<'a> {
+pub(super) trait AggregationCollector<'a> {
     /// Takes the ask in its next parent bucket, and reads those that the ask announces.
-    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()>;
+    fn add_bucket(
+        &mut self,
+        request: &'a AggregationRequest,
+        planner: &mut CollectorPlanner<'a, '_>,
+    ) -> Result<()>;
 
     /// Adds rows, or takes them out if the scan's `sign` is negative.
-    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()>;
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()>;
 
     /// Follows the last block of each part.
-    fn end_part(&mut self, scan: &mut Scan) -> Result<()>;
+    fn end_part(&mut self, scan: &mut PartScan) -> Result<()>;
 
     /// Gives its replies. Nothing is collected after this.
-    fn reply(&mut self, replies: &mut Replies) -> Result<()>;
+    fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()>;
 
     /// Writes all that its state depends on, apart from the asks and the rows.
-    fn describe(&self, key: &mut CacheKey);
+    fn write_cache_key(&self, key: &mut CacheKey);
 
     /// Writes its state for the cache, or gives `None` if rows could not be taken out of that.
     fn save(&self, state: &mut StateWriter) -> Option<()>;
@@ -45,8 +50,11 @@ pub(super) trait Collector<'a> {
 }
 
 /// Makes the collector that answers one kind of ask about an aggregation.
-pub(super) type CollectorFactory<'a> =
-    fn(&'a Aggregation, &Ask, &mut Planner<'a, '_>) -> Result<Box<dyn Collector<'a> + 'a>>;
+pub(super) type CollectorFactory<'a> = fn(
+    &'a Aggregation,
+    &AggregationRequest,
+    &mut CollectorPlanner<'a, '_>,
+) -> Result<Box<dyn AggregationCollector<'a> + 'a>>;
 
 /// The arrays among the fields by which an aggregation groups rows.
 fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
@@ -63,12 +71,12 @@ fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
 }
 
 /// Reads a round's asks.
-pub(super) struct Planner<'a, 'c> {
-    pub context: Context<'c>,
+pub(super) struct CollectorPlanner<'a, 'c> {
+    pub context: AggregationContext<'c>,
     /// The most groups that any one reply may list.
-    pub allowance: usize,
+    pub group_limit: usize,
     /// Those that have not been read yet.
-    pub asks: &'a [Ask],
+    pub requests: &'a [AggregationRequest],
     /// How many replies the asks so far call for.
     pub replies: usize,
     pub collectors: usize,
@@ -79,19 +87,19 @@ pub(super) struct Planner<'a, 'c> {
 }
 
 /// A reply's place among those of a round.
-pub(super) type ReplySlot = usize;
+pub(super) type ReplyIndex = usize;
 
-impl<'a, 'c> Planner<'a, 'c> {
+impl<'a, 'c> CollectorPlanner<'a, 'c> {
     pub fn new(
-        context: Context<'c>,
-        allowance: usize,
+        context: AggregationContext<'c>,
+        group_limit: usize,
         new_collector: CollectorFactory<'a>,
     ) -> Self {
         let filter_ids = HashMap::default();
-        Planner {
+        CollectorPlanner {
             context,
-            allowance,
-            asks: &[],
+            group_limit,
+            requests: &[],
             replies: 0,
             collectors: 0,
             filters: Vec::new(),
@@ -100,7 +108,7 @@ impl<'a, 'c> Planner<'a, 'c> {
         }
     }
 
-    pub fn next_reply(&mut self) -> ReplySlot {
+    pub fn next_reply(&mut self) -> ReplyIndex {
         self.replies += 1;
         self.replies - 1
     }
@@ -116,35 +124,35 @@ impl<'a, 'c> Planner<'a, 'c> {
 }
 
 /// One aggregation, in all the buckets of its parent.
-pub(super) struct Node<'a> {
+pub(super) struct AggregationNode<'a> {
     of: &'a Aggregation,
     /// The array fields by which it groups rows.
     arrays: Vec<FieldId>,
     parents: usize,
-    branches: Vec<Branch<'a>>,
+    branches: Vec<CollectorBranch<'a>>,
     row_buckets: Vec<BucketOrdinal>,
-    selection: Selection,
+    selection: RowSelection,
 }
 
 /// The parent buckets in which an aggregation is asked one kind of question. Nearly always that is
 /// all of them.
-struct Branch<'a> {
-    kind: Discriminant<Ask>,
-    collector: Box<dyn Collector<'a> + 'a>,
+struct CollectorBranch<'a> {
+    kind: Discriminant<AggregationRequest>,
+    collector: Box<dyn AggregationCollector<'a> + 'a>,
     /// The collector's own ordinal for each parent bucket, and last a [`NO_BUCKET`] for later ones.
     ordinals: Vec<BucketOrdinal>,
     len: usize,
 }
 
-impl<'a> Node<'a> {
+impl<'a> AggregationNode<'a> {
     pub fn new(of: &'a Aggregation) -> Self {
-        Node {
+        AggregationNode {
             of,
             arrays: Vec::new(),
             parents: 0,
             branches: Vec::new(),
             row_buckets: Vec::new(),
-            selection: Selection::default(),
+            selection: RowSelection::default(),
         }
     }
 
@@ -154,36 +162,40 @@ impl<'a> Node<'a> {
     }
 
     /// Reads the ask in its next parent bucket.
-    pub fn read_ask(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
-        let ask = planner.asks.split_off_first().ok_or_else(malformed)?;
-        self.add_bucket(ask, planner)
+    pub fn read_request(&mut self, planner: &mut CollectorPlanner<'a, '_>) -> Result<()> {
+        let request = planner.requests.split_off_first().ok_or_else(malformed)?;
+        self.add_bucket(request, planner)
     }
 }
 
-impl<'a> Collector<'a> for Node<'a> {
-    fn add_bucket(&mut self, ask: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
+    fn add_bucket(
+        &mut self,
+        request: &'a AggregationRequest,
+        planner: &mut CollectorPlanner<'a, '_>,
+    ) -> Result<()> {
         planner.context.deadline.spend(16)?;
         self.parents += 1;
-        if let Ask::Skip = ask {
+        if let AggregationRequest::Skip = request {
             return Ok(());
         }
-        let kind = discriminant(ask);
+        let kind = discriminant(request);
         let place = self.branches.iter().position(|branch| branch.kind == kind);
         if place.is_none() {
             planner.collectors += 1;
             self.arrays = grouped_arrays(self.of, planner.context.mapping);
-            let collector = (planner.new_collector)(self.of, ask, planner)?;
-            self.branches.push(Branch { kind, collector, ordinals: Vec::new(), len: 0 });
+            let collector = (planner.new_collector)(self.of, request, planner)?;
+            self.branches.push(CollectorBranch { kind, collector, ordinals: Vec::new(), len: 0 });
         }
         let place = place.unwrap_or(self.branches.len() - 1);
         let branch = &mut self.branches[place];
         branch.ordinals.resize(self.parents + 1, NO_BUCKET);
         branch.ordinals[self.parents - 1] = branch.len as BucketOrdinal;
         branch.len += 1;
-        branch.collector.add_bucket(ask, planner)
+        branch.collector.add_bucket(request, planner)
     }
 
-    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
         for branch in self.branches.iter_mut().filter(|_| !block.docs.is_empty()) {
             let mut rows = block;
             if let Some(parents) = block.buckets.filter(|_| branch.len < self.parents) {
@@ -224,17 +236,17 @@ impl<'a> Collector<'a> for Node<'a> {
         Ok(())
     }
 
-    fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
         self.branches.iter_mut().try_for_each(|branch| branch.collector.end_part(scan))
     }
 
-    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+    fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()> {
         self.branches.iter_mut().try_for_each(|branch| branch.collector.reply(replies))
     }
 
-    fn describe(&self, key: &mut CacheKey) {
+    fn write_cache_key(&self, key: &mut CacheKey) {
         (discriminant(&self.of.kind), self.of.subs.len(), self.branches.len()).hash(key);
-        self.branches.iter().for_each(|branch| branch.collector.describe(key));
+        self.branches.iter().for_each(|branch| branch.collector.write_cache_key(key));
     }
 
     fn save(&self, state: &mut StateWriter) -> Option<()> {
@@ -247,44 +259,48 @@ impl<'a> Collector<'a> for Node<'a> {
 }
 
 /// Buckets that are known before any row is read. All of them must be added in the same way.
-pub(super) struct Buckets<'a> {
+pub(super) struct KnownBuckets<'a> {
     counts: Vec<i64>,
-    slots: Vec<ReplySlot>,
-    subs: Vec<Node<'a>>,
+    slots: Vec<ReplyIndex>,
+    subs: Vec<AggregationNode<'a>>,
     row_buckets: Vec<BucketOrdinal>,
 }
 
-impl<'a> Buckets<'a> {
+impl<'a> KnownBuckets<'a> {
     pub fn new(of: &'a Aggregation) -> Self {
-        let subs = of.subs.iter().map(Node::new).collect();
-        Buckets { counts: Vec::new(), slots: Vec::new(), subs, row_buckets: Vec::new() }
+        let subs = of.subs.iter().map(AggregationNode::new).collect();
+        KnownBuckets { counts: Vec::new(), slots: Vec::new(), subs, row_buckets: Vec::new() }
     }
 
     /// Adds a bucket whose count is the next reply.
-    fn add_count(&mut self, planner: &mut Planner) -> Result<()> {
+    fn add_count(&mut self, planner: &mut CollectorPlanner) -> Result<()> {
         self.counts.push(0);
         self.slots.push(planner.next_reply());
         planner.context.deadline.spend(1)
     }
 
     /// Adds a bucket whose sub-aggregations have the next asks.
-    pub fn add_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
-        self.subs.iter_mut().try_for_each(|sub| sub.read_ask(planner))
+    pub fn add_subs(&mut self, planner: &mut CollectorPlanner<'a, '_>) -> Result<()> {
+        self.subs.iter_mut().try_for_each(|sub| sub.read_request(planner))
     }
 
     /// Adds a bucket whose count and inline metrics are the next replies.
-    pub fn add_group(&mut self, of: &Aggregation, planner: &mut Planner<'a, '_>) -> Result<()> {
-        static FIGURES: Ask = Ask::Figures;
+    pub fn add_group(
+        &mut self,
+        of: &Aggregation,
+        planner: &mut CollectorPlanner<'a, '_>,
+    ) -> Result<()> {
+        static METRIC: AggregationRequest = AggregationRequest::Metric;
         self.add_count(planner)?;
-        inline_metrics(of).try_for_each(|(place, _)| self.subs[place].add_bucket(&FIGURES, planner))
+        inline_metrics(of).try_for_each(|(place, _)| self.subs[place].add_bucket(&METRIC, planner))
     }
 
-    pub fn add_count_and_subs(&mut self, planner: &mut Planner<'a, '_>) -> Result<()> {
+    pub fn add_count_and_subs(&mut self, planner: &mut CollectorPlanner<'a, '_>) -> Result<()> {
         self.add_count(planner)?;
         self.add_subs(planner)
     }
 
-    pub fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+    pub fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
         if !self.counts.is_empty() {
             count_rows(&mut self.counts, block, scan.sign);
         }
@@ -297,31 +313,31 @@ impl<'a> Buckets<'a> {
         &mut self,
         bucket: BucketOrdinal,
         docs: &[Doc],
-        scan: &mut Scan,
+        scan: &mut PartScan,
     ) -> Result<()> {
         self.counts[bucket as usize] += scan.sign * docs.len() as i64;
         scan.is_top = false;
         for sub in &mut self.subs {
             self.row_buckets.clear();
             self.row_buckets.resize(docs.len(), bucket);
-            sub.collect(Block { docs, buckets: Some(&self.row_buckets) }, scan)?;
+            sub.collect(RowBlock { docs, buckets: Some(&self.row_buckets) }, scan)?;
         }
         Ok(())
     }
 
-    pub fn end_part(&mut self, scan: &mut Scan) -> Result<()> {
+    pub fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
         self.subs.iter_mut().try_for_each(|sub| sub.end_part(scan))
     }
 
-    pub fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+    pub fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()> {
         for (&slot, &count) in self.slots.iter().zip(&self.counts) {
-            replies.set_if_known(slot, Some(Reply::Count(count as u64)))?;
+            replies.set_if_known(slot, Some(AggregationReply::Count(count as u64)))?;
         }
         self.subs.iter_mut().try_for_each(|sub| sub.reply(replies))
     }
 
-    pub fn describe(&self, key: &mut CacheKey) {
-        self.subs.iter().for_each(|sub| sub.describe(key));
+    pub fn write_cache_key(&self, key: &mut CacheKey) {
+        self.subs.iter().for_each(|sub| sub.write_cache_key(key));
     }
 
     pub fn save(&self, state: &mut StateWriter) -> Option<()> {
@@ -336,16 +352,20 @@ impl<'a> Buckets<'a> {
 }
 
 /// A round's replies, while they are being filled in.
-pub(super) struct Replies<'a> {
-    pub context: Context<'a>,
-    pub allowance: usize,
-    pub list: Vec<Reply>,
+pub(super) struct ReplyBuilder<'a> {
+    pub context: AggregationContext<'a>,
+    pub group_limit: usize,
+    pub list: Vec<AggregationReply>,
     /// Whether a collector lacked something, which only a corrected state can.
     pub is_incomplete: bool,
 }
 
-impl Replies<'_> {
-    pub fn set_if_known(&mut self, slot: ReplySlot, reply: Option<Reply>) -> Result<()> {
+impl ReplyBuilder<'_> {
+    pub fn set_if_known(
+        &mut self,
+        slot: ReplyIndex,
+        reply: Option<AggregationReply>,
+    ) -> Result<()> {
         match reply {
             Some(reply) => self.list[slot] = reply,
             None => self.is_incomplete = true,

@@ -1,11 +1,11 @@
 //! Running a round's aggregations, from cached states where there are any.
 //!
-//! The [`CountCache`] has one or two sets of docs for the query, its *bases*, and knows how the matches
+//! The [`AggregationCache`] has one or two sets of docs for the query, its *bases*, and knows how the matches
 //! differ from them. Each top-level aggregation gets its state over a base, from the cache or from a pass,
 //! and is then corrected by the docs that were added and removed.
 //!
 //! A corrected state may not be enough: a group that the cache left out may have reached the top, or
-//! the row with a `max` may be gone. That aggregation is then run again by the next [`Method`].
+//! the row with a `max` may be gone. That aggregation is then run again by the next [`StateSource`].
 
 use std::hash::Hasher;
 use std::slice;
@@ -14,115 +14,122 @@ use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::Result;
 use snapdex_segment::View;
 
-use super::collector::{Collector, Node, Planner, Replies};
-use super::filter::FilterCollector;
+use super::collection_pass::CollectionPass;
+use super::collector::{AggregationCollector, AggregationNode, CollectorPlanner, ReplyBuilder};
+use super::filter_buckets::FilterBucketsCollector;
+use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
-use super::page::PageCollector;
-use super::pass::Pass;
-use super::range::RangeCollector;
-use super::scan::Context;
-use super::state::{StateReader, StateWriter};
-use super::top::TopCollector;
-use super::within::WithinCollector;
-use crate::cache::{Cache, CacheKey, CountCache, Level, SavedState};
-use crate::docs::Rows;
-use crate::round::{Ask, Asks, Reply, malformed};
+use super::part_scan::AggregationContext;
+use super::range_buckets::RangeBucketsCollector;
+use super::saved_state::{StateReader, StateWriter};
+use super::selected_groups::SelectedGroupsCollector;
+use super::top_groups::TopGroupsCollector;
+use crate::cache::{AggregationCache, CacheHandle, CacheKey, EntryLevel, SavedAggregationState};
+use crate::doc_set::LeafDocs;
+use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
 
 /// The rows that a query matches in one share.
-pub(crate) struct Matches<'a> {
+pub(crate) struct MatchAggregator<'a> {
     request: &'a Request,
-    rows: Rows<'a>,
+    rows: LeafDocs<'a>,
     /// It is opened when something is first aggregated.
-    count_cache: Option<Option<CountCache<'a>>>,
+    aggregation_cache: Option<Option<AggregationCache<'a>>>,
 }
 
 /// Where an aggregation's state comes from. Each is more work than the one before.
 #[derive(Clone, Copy, PartialEq)]
-enum Method {
+enum StateSource {
     /// The cache, and then the corrections.
     Load,
     /// A pass over the base, whose result is saved, and then the corrections.
-    CollectBase,
+    CollectBaseline,
     /// A pass over the matches. This is always enough.
     CollectMatches,
 }
 
 /// A top-level aggregation that has not been answered yet.
-struct Task<'a> {
+struct PendingAggregation<'a> {
     of: &'a Aggregation,
     /// Its own ask, and those that it announces.
-    asks: &'a [Ask],
+    requests: &'a [AggregationRequest],
     first_reply: usize,
-    node: Node<'a>,
-    method: Method,
+    node: AggregationNode<'a>,
+    state_source: StateSource,
     /// Which base its state is over, or is to be.
-    level: Level,
+    level: EntryLevel,
     key: CacheKey,
 }
 
-impl<'a> Matches<'a> {
-    pub fn new(request: &'a Request, rows: Rows<'a>) -> Self {
-        Matches { request, rows, count_cache: None }
+impl<'a> MatchAggregator<'a> {
+    pub fn new(request: &'a Request, rows: LeafDocs<'a>) -> Self {
+        MatchAggregator { request, rows, aggregation_cache: None }
     }
 
-    pub fn rows(&self) -> &Rows<'a> {
+    pub fn rows(&self) -> &LeafDocs<'a> {
         &self.rows
     }
 
-    pub fn into_rows(self) -> Rows<'a> {
+    pub fn into_rows(self) -> LeafDocs<'a> {
         self.rows
     }
 
     /// The share's replies to one round.
     pub fn reply_to(
         &mut self,
-        asks: &Asks,
-        cache: Cache<'a>,
-        context: Context,
+        requests: &AggregationRequests,
+        cache: CacheHandle<'a>,
+        context: AggregationContext,
         views: &'a [View],
-    ) -> Result<Vec<Reply>> {
-        let open = || CountCache::open(cache, &self.request.query, &self.rows, views);
-        let mut cache = self.count_cache.get_or_insert_with(open).as_mut();
-        let allowance = asks.allowance.clamp(1, u32::MAX as usize);
+    ) -> Result<Vec<AggregationReply>> {
+        let open = || AggregationCache::open(cache, &self.request.query, &self.rows, views);
+        let mut cache = self.aggregation_cache.get_or_insert_with(open).as_mut();
+        let group_limit = requests.group_limit.clamp(1, u32::MAX as usize);
 
-        let mut planner = Planner::new(context, allowance, new_collector);
-        planner.asks = &asks.list;
-        let method = if cache.is_some() { Method::Load } else { Method::CollectMatches };
-        let tasks = self.request.aggregations.iter().map(|of| Task::plan(of, method, &mut planner));
+        let mut planner = CollectorPlanner::new(context, group_limit, new_collector);
+        planner.requests = &requests.list;
+        let state_source =
+            if cache.is_some() { StateSource::Load } else { StateSource::CollectMatches };
+        let tasks = self
+            .request
+            .aggregations
+            .iter()
+            .map(|of| PendingAggregation::plan(of, state_source, &mut planner));
         let mut tasks = tasks.collect::<Result<Vec<_>>>()?;
         tasks.retain(|task| !task.node.is_idle());
-        let list = (0..planner.replies).map(|_| Reply::Count(0)).collect();
-        let mut replies = Replies { context, allowance, list, is_incomplete: false };
+        let list = (0..planner.replies).map(|_| AggregationReply::Count(0)).collect();
+        let mut replies = ReplyBuilder { context, group_limit, list, is_incomplete: false };
 
         while !tasks.is_empty() {
-            let mut pass = Pass::new(context, &planner.filters, planner.collectors);
+            let mut pass = CollectionPass::new(context, &planner.filters, planner.collectors);
             let mut retries = Vec::new();
             if let Some(cache) = &mut cache {
                 collect_through(cache, &mut tasks, &mut retries, &mut pass)?;
             }
             pass.collect(
                 &self.rows,
-                &mut nodes(&mut tasks, |it| it.method == Method::CollectMatches),
+                &mut nodes(&mut tasks, |it| it.state_source == StateSource::CollectMatches),
             )?;
 
             for mut task in tasks.drain(..) {
                 task.node.reply(&mut replies)?;
-                match (std::mem::take(&mut replies.is_incomplete), task.method, &mut cache) {
-                    (false, Method::Load, Some(cache)) => cache.note_hit(),
+                match (std::mem::take(&mut replies.is_incomplete), task.state_source, &mut cache) {
+                    (false, StateSource::Load, Some(cache)) => cache.record_hit(),
                     (false, ..) => {}
-                    (true, Method::Load, _) => retries.push((task, Method::CollectBase)),
-                    (true, Method::CollectBase, Some(cache)) => {
+                    (true, StateSource::Load, _) => {
+                        retries.push((task, StateSource::CollectBaseline))
+                    }
+                    (true, StateSource::CollectBaseline, Some(cache)) => {
                         // The base itself has an extreme that is gone, so later searches need another.
                         cache.discard();
-                        retries.push((task, Method::CollectMatches));
+                        retries.push((task, StateSource::CollectMatches));
                     }
                     (true, ..) => return Err(malformed()),
                 }
             }
-            for (task, method) in retries {
-                planner.asks = task.asks;
+            for (task, state_source) in retries {
+                planner.requests = task.requests;
                 planner.replies = task.first_reply;
-                tasks.push(Task::plan(task.of, method, &mut planner)?);
+                tasks.push(PendingAggregation::plan(task.of, state_source, &mut planner)?);
             }
         }
         if let Some(cache) = cache {
@@ -134,93 +141,123 @@ impl<'a> Matches<'a> {
 
 fn new_collector<'a>(
     of: &'a Aggregation,
-    ask: &Ask,
-    planner: &mut Planner<'a, '_>,
-) -> Result<Box<dyn Collector<'a> + 'a>> {
+    request: &AggregationRequest,
+    planner: &mut CollectorPlanner<'a, '_>,
+) -> Result<Box<dyn AggregationCollector<'a> + 'a>> {
     use AggregationKind::{Filter, Filters, Metric, Ranges, Terms};
     let context = planner.context;
-    Ok(match (ask, &of.kind) {
-        (Ask::Figures, Metric(metric)) => Box::new(MetricCollector::new(metric, context)),
-        (Ask::Top { .. } | Ask::Best { .. }, Terms(_)) | (Ask::Distinct, Metric(_)) => {
-            Box::new(TopCollector::new(of, context)?)
+    Ok(match (request, &of.kind) {
+        (AggregationRequest::Metric, Metric(metric)) => {
+            Box::new(MetricCollector::new(metric, context))
         }
-        (Ask::Page { .. } | Ask::Numbers { .. }, _) => Box::new(PageCollector::new(of, context)?),
-        (Ask::Within(_) | Ask::Count(_), _) => Box::new(WithinCollector::new(of, context)?),
-        (Ask::Each, Ranges(ranges)) => Box::new(RangeCollector::new(of, ranges)),
-        (Ask::Each, Filter(query)) => {
-            Box::new(FilterCollector::new(of, slice::from_ref(query), planner))
+        (
+            AggregationRequest::TopByCount { .. } | AggregationRequest::TopByOrder { .. },
+            Terms(_),
+        )
+        | (AggregationRequest::Distinct, Metric(_)) => {
+            Box::new(TopGroupsCollector::new(of, context)?)
         }
-        (Ask::Each, Filters(it)) => Box::new(FilterCollector::new(of, &it.queries, planner)),
+        (AggregationRequest::Page { .. } | AggregationRequest::DistinctNumbers { .. }, _) => {
+            Box::new(GroupPageCollector::new(of, context)?)
+        }
+        (AggregationRequest::EnterGroups(_) | AggregationRequest::CountGroups(_), _) => {
+            Box::new(SelectedGroupsCollector::new(of, context)?)
+        }
+        (AggregationRequest::FixedBuckets, Ranges(ranges)) => {
+            Box::new(RangeBucketsCollector::new(of, ranges))
+        }
+        (AggregationRequest::FixedBuckets, Filter(query)) => {
+            Box::new(FilterBucketsCollector::new(of, slice::from_ref(query), planner))
+        }
+        (AggregationRequest::FixedBuckets, Filters(it)) => {
+            Box::new(FilterBucketsCollector::new(of, &it.queries, planner))
+        }
         _ => return Err(malformed()),
     })
 }
 
-impl<'a> Task<'a> {
-    fn plan(of: &'a Aggregation, method: Method, planner: &mut Planner<'a, '_>) -> Result<Self> {
+impl<'a> PendingAggregation<'a> {
+    fn plan(
+        of: &'a Aggregation,
+        state_source: StateSource,
+        planner: &mut CollectorPlanner<'a, '_>,
+    ) -> Result<Self> {
         let first_reply = planner.replies;
-        let asks = planner.asks;
-        let mut node = Node::new(of);
-        node.read_ask(planner)?;
-        let asks = &asks[..asks.len() - planner.asks.len()];
+        let requests = planner.requests;
+        let mut node = AggregationNode::new(of);
+        node.read_request(planner)?;
+        let requests = &requests[..requests.len() - planner.requests.len()];
         let mut key = CacheKey::default();
-        if method != Method::CollectMatches {
+        if state_source != StateSource::CollectMatches {
             let mut bytes = StateWriter::default();
-            bytes.put(asks);
+            bytes.put(requests);
             key.write(&bytes.0);
-            node.describe(&mut key);
+            node.write_cache_key(&mut key);
         }
-        Ok(Task { of, asks, first_reply, node, method, level: Level::Recent, key })
+        Ok(PendingAggregation {
+            of,
+            requests,
+            first_reply,
+            node,
+            state_source,
+            level: EntryLevel::Recent,
+            key,
+        })
     }
 
-    fn save(&self) -> Option<SavedState> {
+    fn save(&self) -> Option<SavedAggregationState> {
         let mut state = StateWriter::default();
         self.node.save(&mut state)?;
-        Some(SavedState::Bytes(state.0.into()))
+        Some(SavedAggregationState::Bytes(state.0.into()))
     }
 }
 
 /// Brings the tasks that can use the cache up to date. Any that must start again go to `retries`.
 fn collect_through<'a>(
-    cache: &mut CountCache,
-    tasks: &mut Vec<Task<'a>>,
-    retries: &mut Vec<(Task<'a>, Method)>,
-    pass: &mut Pass,
+    cache: &mut AggregationCache,
+    tasks: &mut Vec<PendingAggregation<'a>>,
+    retries: &mut Vec<(PendingAggregation<'a>, StateSource)>,
+    pass: &mut CollectionPass,
 ) -> Result<()> {
     let last = cache.last_level();
     for task in tasks.iter_mut() {
         // A task that begins again is collected over the base that is closest to the matches.
         task.level = last;
-        if task.method == Method::Load {
+        if task.state_source == StateSource::Load {
             match cache.find(&task.key) {
-                Some((level, SavedState::Bytes(bytes))) => {
+                Some((level, SavedAggregationState::Bytes(bytes))) => {
                     task.level = level;
                     task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?;
                 }
-                Some((_, SavedState::Uncacheable)) => task.method = Method::CollectMatches,
+                Some((_, SavedAggregationState::Uncacheable)) => {
+                    task.state_source = StateSource::CollectMatches
+                }
                 None => {
                     task.level = cache.first_level();
-                    task.method = Method::CollectBase;
+                    task.state_source = StateSource::CollectBaseline;
                 }
             }
         }
     }
 
-    for level in [Level::Full, Level::Recent] {
-        let is_due = |task: &Task| task.method == Method::CollectBase && task.level == level;
+    for level in [EntryLevel::Full, EntryLevel::Recent] {
+        let is_due = |task: &PendingAggregation| {
+            task.state_source == StateSource::CollectBaseline && task.level == level
+        };
         if !tasks.iter().any(is_due) {
             continue;
         }
-        pass.collect_base(&cache.base(level), &mut nodes(tasks, is_due))?;
+        pass.collect_baseline(&cache.baseline(level), &mut nodes(tasks, is_due))?;
         for task in std::mem::take(tasks) {
             if is_due(&task) {
-                cache.note_miss(level);
+                cache.record_miss(level);
                 let state = task.save();
                 // Rows cannot be taken out of a state that cannot be saved.
                 let must_retry =
                     state.is_none() && (level != last || cache.corrections.removed.len() > 0);
-                cache.keep(level, &task.key, state.unwrap_or(SavedState::Uncacheable));
+                cache.insert(level, &task.key, state.unwrap_or(SavedAggregationState::Uncacheable));
                 if must_retry {
-                    retries.push((task, Method::CollectMatches));
+                    retries.push((task, StateSource::CollectMatches));
                     continue;
                 }
             }
@@ -228,24 +265,28 @@ fn collect_through<'a>(
         }
     }
 
-    let is_behind = |task: &Task| task.method != Method::CollectMatches && task.level != last;
+    let is_behind = |task: &PendingAggregation| {
+        task.state_source != StateSource::CollectMatches && task.level != last
+    };
     if tasks.iter().any(is_behind) {
         let corrections = cache.full_to_recent();
         pass.correct(&corrections.added, &corrections.removed, &mut nodes(tasks, is_behind))?;
         // A state that has just been collected may have its rows in partitions, which a save would miss.
         // The next search loads it, and saves it here.
-        for task in tasks.iter().filter(|task| is_behind(task) && task.method == Method::Load) {
-            task.save().into_iter().for_each(|state| cache.keep(last, &task.key, state));
+        for task in
+            tasks.iter().filter(|task| is_behind(task) && task.state_source == StateSource::Load)
+        {
+            task.save().into_iter().for_each(|state| cache.insert(last, &task.key, state));
         }
     }
-    let mut nodes = nodes(tasks, |task| task.method != Method::CollectMatches);
+    let mut nodes = nodes(tasks, |task| task.state_source != StateSource::CollectMatches);
     pass.correct(&cache.corrections.added, &cache.corrections.removed, &mut nodes)
 }
 
 fn nodes<'t, 'a>(
-    tasks: &'t mut [Task<'a>],
-    is_wanted: impl Fn(&Task) -> bool,
-) -> Vec<&'t mut dyn Collector<'a>> {
+    tasks: &'t mut [PendingAggregation<'a>],
+    is_wanted: impl Fn(&PendingAggregation) -> bool,
+) -> Vec<&'t mut dyn AggregationCollector<'a>> {
     let wanted = tasks.iter_mut().filter(|task| is_wanted(task));
-    wanted.map(|task| &mut task.node as &mut dyn Collector).collect()
+    wanted.map(|task| &mut task.node as &mut dyn AggregationCollector).collect()
 }

@@ -13,77 +13,77 @@ use snapdex_query::Aggregation;
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, look_up};
 
-use super::block::{Block, BucketOrdinal, Selection, expand_runs};
-use super::columns::KeywordReader;
-use super::scan::{Context, Scan};
-use super::source::{FIRST_PLAIN_KEY, Keys, NumberKeyReader, Source};
-use super::state::StateReader;
-use super::table::GroupTable;
-use super::terms::TermSlots;
-use super::window::{Prefix, Window, WindowFilter, Windows};
+use super::column_readers::KeywordColumnReader;
+use super::group_table::GroupTable;
+use super::key_source::{FIRST_PLAIN_KEY, GroupKeySource, KeyEncoder, NumberKeyBuffers};
+use super::page_window::{KeyPrefix, PageWindow, PageWindowFilter, PageWindows};
+use super::part_scan::{AggregationContext, PartScan};
+use super::row_block::{BucketOrdinal, RowBlock, RowSelection, expand_runs};
+use super::saved_state::StateReader;
+use super::term_ordinal_table::TermOrdinalTable;
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
-use crate::docs::BLOCK_DOCS;
-use crate::label::Label;
-use crate::round::malformed;
+use crate::doc_set::BLOCK_DOCS;
+use crate::messages::malformed;
+use crate::ordered_key::OrderedKey;
 
 /// The groups of one aggregation, in all its parent buckets.
 pub(super) struct GroupBy<'a> {
-    pub levels: Vec<Level<'a>>,
+    pub levels: Vec<GroupByLevel<'a>>,
     /// With several arrays, one row may have very many combinations of values.
     has_several_arrays: bool,
     /// How many parent buckets there are.
     pub parents: usize,
 }
 
-pub(super) struct Level<'a> {
-    pub source: Source<'a>,
-    pub reader: KeyReader,
+pub(super) struct GroupByLevel<'a> {
+    pub source: GroupKeySource<'a>,
+    pub reader: GroupKeyReader,
     pub table: GroupTable,
     /// The group of each row of a block.
     pub groups: Vec<BucketOrdinal>,
     /// What each group stands for, if there is a later level and labels will be wanted.
-    prefixes: Vec<Prefix>,
+    prefixes: Vec<KeyPrefix>,
     /// For each of those, 1 if a label that begins with it may be inside its window, and 0 if not.
     is_in_window: Vec<u32>,
     flags: Vec<u32>,
-    next_rows: Selection,
+    next_rows: RowSelection,
 }
 
 /// Reads the keys of one source.
 #[derive(Default)]
-pub(super) struct KeyReader {
-    pub keywords: KeywordReader,
-    numbers: NumberKeyReader,
-    filter: WindowFilter,
+pub(super) struct GroupKeyReader {
+    pub keywords: KeywordColumnReader,
+    numbers: NumberKeyBuffers,
+    filter: PageWindowFilter,
     pub keys: Vec<i64>,
-    slots: TermSlots,
+    slots: TermOrdinalTable,
 }
 
 /// Rows, and a key for each of them or else for each run of them.
 pub(super) struct KeyedRows<'a> {
-    pub rows: Block<'a>,
+    pub rows: RowBlock<'a>,
     pub keys: &'a mut Vec<i64>,
     /// There are runs only if the rows have no `buckets`.
     pub run_lengths: Option<Vec<u32>>,
 }
 
 impl<'a> GroupBy<'a> {
-    pub fn new(of: &'a Aggregation, context: Context) -> Result<Self> {
-        let sources = Source::all(&of.kind, context)?;
-        let is_array = |source: &&Source| {
+    pub fn new(of: &'a Aggregation, context: AggregationContext) -> Result<Self> {
+        let sources = GroupKeySource::all(&of.kind, context)?;
+        let is_array = |source: &&GroupKeySource| {
             context.mapping.field(source.values.field).kind == FieldType::Keyword { array: true }
         };
         let has_several_arrays = sources.iter().filter(is_array).count() > 1;
-        let level = |source| Level {
+        let level = |source| GroupByLevel {
             source,
             table: GroupTable::default(),
-            reader: KeyReader::default(),
+            reader: GroupKeyReader::default(),
             groups: Vec::new(),
             prefixes: Vec::new(),
             is_in_window: Vec::new(),
             flags: Vec::new(),
-            next_rows: Selection::default(),
+            next_rows: RowSelection::default(),
         };
         Ok(GroupBy {
             levels: sources.into_iter().map(level).collect(),
@@ -100,11 +100,11 @@ impl<'a> GroupBy<'a> {
     /// Makes the groups of some labels the only ones, numbered in that order.
     pub fn restrict_to<'l>(
         &mut self,
-        labels: impl Iterator<Item = (BucketOrdinal, &'l Label)>,
+        ordered_keys: impl Iterator<Item = (BucketOrdinal, &'l OrderedKey)>,
     ) -> Result<()> {
         let mut known = HashMap::default();
-        for (number, (mut group, label)) in labels.enumerate() {
-            let mut values = label.values();
+        for (number, (mut group, ordered_key)) in ordered_keys.enumerate() {
+            let mut values = ordered_key.values();
             for (depth, level) in self.levels.iter_mut().enumerate() {
                 let key = level.source.key_of(&values.next().ok_or_else(malformed)?)?;
                 let entry = known.entry((depth, group, key));
@@ -125,22 +125,30 @@ impl<'a> GroupBy<'a> {
     /// `windows`, one for each parent bucket, then rows that are outside may be left out.
     pub fn assign<'b>(
         &'b mut self,
-        mut block: Block<'b>,
-        windows: &mut Windows,
-        scan: &Scan,
-    ) -> Result<(Block<'b>, usize)> {
+        mut block: RowBlock<'b>,
+        windows: &mut PageWindows,
+        scan: &PartScan,
+    ) -> Result<(RowBlock<'b>, usize)> {
         let last_depth = self.levels.len() - 1;
-        let mut outer: Option<&[Prefix]> = None;
+        let mut outer: Option<&[KeyPrefix]> = None;
         let mut value_counts = SmallVec::<[usize; 4]>::new();
         if let (true, &[doc]) = (self.has_several_arrays, block.docs) {
             value_counts.extend(self.levels.iter().map(|it| it.source.value_count(doc, scan)));
             if value_counts.contains(&0) {
-                block = Block { docs: &[], buckets: block.buckets.map(|_| &[][..]) };
+                block = RowBlock { docs: &[], buckets: block.buckets.map(|_| &[][..]) };
             }
         }
         for (depth, level) in self.levels.iter_mut().enumerate() {
-            let Level { source, reader, table, groups, prefixes, is_in_window, flags, next_rows } =
-                level;
+            let GroupByLevel {
+                source,
+                reader,
+                table,
+                groups,
+                prefixes,
+                is_in_window,
+                flags,
+                next_rows,
+            } = level;
             // Only the first level knows how many parent buckets there will be.
             let uses_slots = depth == 0
                 && source.is_of_terms()
@@ -154,24 +162,24 @@ impl<'a> GroupBy<'a> {
                 run_lengths.inspect(|lengths| expand_runs(groups, lengths));
                 rows.docs
             };
-            block = Block { docs, buckets: Some(groups) };
+            block = RowBlock { docs, buckets: Some(groups) };
             scan.context.deadline.spend(block.docs.len())?;
             if table.is_closed {
                 block = next_rows.rows_in_buckets(block);
             } else if depth < last_depth {
                 add_prefixes(prefixes, source, table, outer, scan.context.deadline)?;
-                let is_in = |it: &Prefix| {
+                let is_in = |it: &KeyPrefix| {
                     windows
                         .list
                         .get(it.parent as usize)
-                        .is_none_or(|window| !window.excludes(&it.label))
+                        .is_none_or(|window| !window.excludes(&it.ordered_key))
                 };
                 is_in_window
                     .extend(prefixes[is_in_window.len()..].iter().map(|it| u32::from(is_in(it))));
                 look_up(is_in_window, groups, flags);
                 if let Some(later) = value_counts.get(depth + 1..) {
                     let endings = later.iter().copied().fold(1, usize::saturating_mul);
-                    drop_useless(flags, groups, endings, prefixes, &windows.list);
+                    drop_prefixes_beyond_page(flags, groups, endings, prefixes, &windows.list);
                 }
                 next_rows.select(flags, |flag| flag != 0);
                 block = next_rows.rows(block);
@@ -185,16 +193,16 @@ impl<'a> GroupBy<'a> {
     }
 
     /// The source and the table of the label's last value.
-    pub fn last(&self) -> (&Source<'a>, &GroupTable) {
+    pub fn last(&self) -> (&GroupKeySource<'a>, &GroupTable) {
         let last = self.levels.last().expect("at least one level");
         (&last.source, &last.table)
     }
 
-    pub fn first_source_mut(&mut self) -> &mut Source<'a> {
+    pub fn first_source_mut(&mut self) -> &mut GroupKeySource<'a> {
         &mut self.levels[0].source
     }
 
-    pub fn last_prefixes(&self) -> Option<&[Prefix]> {
+    pub fn last_prefixes(&self) -> Option<&[KeyPrefix]> {
         self.levels.iter().rev().nth(1).map(|level| &level.prefixes[..])
     }
 
@@ -203,9 +211,13 @@ impl<'a> GroupBy<'a> {
         self.levels.iter().map(|level| level.table.len()).sum()
     }
 
-    pub fn labels(&self, groups: &[BucketOrdinal], deadline: &Deadline) -> Result<Vec<Label>> {
+    pub fn ordered_keys(
+        &self,
+        groups: &[BucketOrdinal],
+        deadline: &Deadline,
+    ) -> Result<Vec<OrderedKey>> {
         let (source, table) = self.last();
-        labels_of(groups, source, table, self.last_prefixes(), deadline)
+        ordered_keys_of(groups, source, table, self.last_prefixes(), deadline)
     }
 
     /// Forgets all groups, and gives their memory back.
@@ -214,15 +226,17 @@ impl<'a> GroupBy<'a> {
             level.table = GroupTable::default();
             level.prefixes = Vec::new();
             level.is_in_window = Vec::new();
-            level.reader.filter = WindowFilter::default();
+            level.reader.filter = PageWindowFilter::default();
             level.reader.slots.clear();
         }
     }
 
     pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
         let last_depth = self.levels.len() - 1;
-        let mut outer: Option<&[Prefix]> = None;
-        for (depth, Level { source, table, prefixes, .. }) in self.levels.iter_mut().enumerate() {
+        let mut outer: Option<&[KeyPrefix]> = None;
+        for (depth, GroupByLevel { source, table, prefixes, .. }) in
+            self.levels.iter_mut().enumerate()
+        {
             source.load(state)?;
             table.load(state)?;
             if depth < last_depth {
@@ -233,55 +247,57 @@ impl<'a> GroupBy<'a> {
         Ok(())
     }
 
-    pub fn describe(&self, key: &mut CacheKey) {
+    pub fn write_cache_key(&self, key: &mut CacheKey) {
         key.add_len(self.levels.len());
-        self.levels.iter().for_each(|level| level.source.describe(key));
+        self.levels.iter().for_each(|level| level.source.write_cache_key(key));
     }
 }
 
 /// One long keyword may be copied into very many labels, so time and memory are checked as they are made.
-fn labels_of(
+fn ordered_keys_of(
     groups: &[BucketOrdinal],
-    source: &Source,
+    source: &GroupKeySource,
     table: &GroupTable,
-    outer: Option<&[Prefix]>,
+    outer: Option<&[KeyPrefix]>,
     deadline: &Deadline,
-) -> Result<Vec<Label>> {
-    let mut labels = Vec::with_capacity(groups.len());
+) -> Result<Vec<OrderedKey>> {
+    let mut ordered_keys = Vec::with_capacity(groups.len());
     let mut keys = Vec::new();
     for groups in groups.chunks(BLOCK_DOCS) {
         deadline.spend(groups.len())?;
         keys.clear();
         keys.extend(groups.iter().map(|&group| table.keys[group as usize]));
-        let keep = |label: &mut Label| labels.push(std::mem::take(label));
-        source.write_labels(&keys, &mut Label::default(), deadline, keep)?;
+        let keep = |ordered_key: &mut OrderedKey| ordered_keys.push(std::mem::take(ordered_key));
+        source.write_ordered_keys(&keys, &mut OrderedKey::default(), deadline, keep)?;
     }
-    let Some(outer) = outer else { return Ok(labels) };
-    for (label, &group) in labels.iter_mut().zip(groups) {
+    let Some(outer) = outer else { return Ok(ordered_keys) };
+    for (ordered_key, &group) in ordered_keys.iter_mut().zip(groups) {
         let prefix = &outer[table.parent(group as usize) as usize];
-        let last_value = std::mem::replace(label, prefix.label.clone());
-        label.append(&last_value);
-        deadline.spend_bytes(label.bytes().len())?;
+        let last_value = std::mem::replace(ordered_key, prefix.ordered_key.clone());
+        ordered_key.append(&last_value);
+        deadline.spend_bytes(ordered_key.bytes().len())?;
     }
-    Ok(labels)
+    Ok(ordered_keys)
 }
 
 /// Gives a prefix to each group of a level that has none yet.
 fn add_prefixes(
-    prefixes: &mut Vec<Prefix>,
-    source: &Source,
+    prefixes: &mut Vec<KeyPrefix>,
+    source: &GroupKeySource,
     table: &GroupTable,
-    outer: Option<&[Prefix]>,
+    outer: Option<&[KeyPrefix]>,
     deadline: &Deadline,
 ) -> Result<()> {
     if prefixes.len() == table.len() {
         return Ok(());
     }
     let new = Vec::from_iter(prefixes.len() as BucketOrdinal..table.len() as BucketOrdinal);
-    for (label, group) in labels_of(&new, source, table, outer, deadline)?.into_iter().zip(new) {
+    for (ordered_key, group) in
+        ordered_keys_of(&new, source, table, outer, deadline)?.into_iter().zip(new)
+    {
         let parent = table.parent(group as usize);
         let parent = outer.map_or(parent, |outer| outer[parent as usize].parent);
-        prefixes.push(Prefix { label, parent });
+        prefixes.push(KeyPrefix { ordered_key, parent });
     }
     Ok(())
 }
@@ -290,12 +306,12 @@ fn add_prefixes(
 ///
 /// Each of a row's prefixes has the same number of `endings`. Only the first can lose some of those
 /// to the start of the window, and one group more than the page holds shows that it is not the last.
-fn drop_useless(
+fn drop_prefixes_beyond_page(
     flags: &mut [u32],
     groups: &[BucketOrdinal],
     endings: usize,
-    prefixes: &[Prefix],
-    windows: &[Window],
+    prefixes: &[KeyPrefix],
+    windows: &[PageWindow],
 ) {
     let prefixes = groups.iter().map(|&group| &prefixes[group as usize]);
     let Some(window) = prefixes.clone().next().and_then(|it| windows.get(it.parent as usize))
@@ -304,10 +320,13 @@ fn drop_useless(
     };
     let place = window.limit.saturating_add(1).div_ceil(endings);
     let inside = prefixes.clone().zip(&*flags).filter(|&(_, &flag)| flag != 0);
-    let mut labels: Vec<_> = inside.map(|(prefix, _)| &prefix.label).collect();
-    if place < labels.len() {
-        let last = *labels.select_nth_unstable(place).1;
-        flags.iter_mut().zip(prefixes).for_each(|(flag, it)| *flag &= u32::from(it.label <= *last));
+    let mut ordered_keys: Vec<_> = inside.map(|(prefix, _)| &prefix.ordered_key).collect();
+    if place < ordered_keys.len() {
+        let last = *ordered_keys.select_nth_unstable(place).1;
+        flags
+            .iter_mut()
+            .zip(prefixes)
+            .for_each(|(flag, it)| *flag &= u32::from(it.ordered_key <= *last));
     }
 }
 
@@ -315,18 +334,18 @@ fn rank_of_term(ordinal: Ordinal) -> (i64, bool) {
     (ordinal.0.into(), ordinal != Ordinal::NULL)
 }
 
-impl KeyReader {
+impl GroupKeyReader {
     /// Finds the groups of a keyword's rows through the part's slots, and gives the rows' docs.
     fn group_by_slots<'b>(
         &'b mut self,
-        source: &mut Source,
+        source: &mut GroupKeySource,
         table: &mut GroupTable,
-        block: Block<'b>,
-        windows: &mut Windows,
+        block: RowBlock<'b>,
+        windows: &mut PageWindows,
         groups: &mut Vec<BucketOrdinal>,
-        scan: &Scan,
+        scan: &PartScan,
     ) -> Result<&'b [Doc]> {
-        let KeyReader { keywords, filter, keys, slots, .. } = self;
+        let GroupKeyReader { keywords, filter, keys, slots, .. } = self;
         filter.prepare(source, None, windows, scan);
         let (block, ordinals) =
             keywords.read(source.values.field, source.keeps_nulls(), block, scan);
@@ -342,26 +361,26 @@ impl KeyReader {
     /// The rows that have keys, and those keys. Rows that are outside their windows may be left out.
     pub fn read<'b>(
         &'b mut self,
-        source: &mut Source,
-        outer: Option<&[Prefix]>,
-        block: Block<'b>,
-        windows: &mut Windows,
-        scan: &Scan,
+        source: &mut GroupKeySource,
+        outer: Option<&[KeyPrefix]>,
+        block: RowBlock<'b>,
+        windows: &mut PageWindows,
+        scan: &PartScan,
     ) -> Result<KeyedRows<'b>> {
-        let KeyReader { keywords, numbers, filter, keys, .. } = self;
+        let GroupKeyReader { keywords, numbers, filter, keys, .. } = self;
         let values = source.values;
         let keeps_nulls = source.keeps_nulls();
         let missing = source.missing_number();
         filter.prepare(source, outer, windows, scan);
         let totals = outer.is_none().then_some(&mut windows.totals[..]);
         match &mut source.keys {
-            Keys::Terms(_) => {
+            KeyEncoder::Terms(_) => {
                 let (block, ordinals) = keywords.read(values.field, keeps_nulls, block, scan);
                 let block = filter.apply(block, ordinals, rank_of_term, totals, scan);
                 source.encode_terms(ordinals, keys, scan)?;
                 Ok(KeyedRows { rows: block, keys, run_lengths: None })
             }
-            Keys::Numbers(encoder) => {
+            KeyEncoder::Numbers(encoder) => {
                 let (mut rows, run_lengths) =
                     encoder.read(values, missing, numbers, block, keys, scan);
                 if run_lengths.is_none() {

@@ -6,58 +6,58 @@ use snapdex_query::{Metric, MetricKind};
 use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{bounds_of, number_to_double, vectorised};
 
-use super::block::{Block, BucketOrdinal, Selection, count_rows};
-use super::collector::{Collector, Planner, Replies, ReplySlot};
-use super::columns::{NumberReader, NumberValues, ZoneBounds};
-use super::extremes::Extremes;
-use super::scan::{Context, Scan};
-use super::state::{StateReader, StateWriter};
+use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
+use super::column_readers::{BlockNumbers, NumberColumnReader, ZoneMapBounds};
+use super::min_max::MinMaxByBucket;
+use super::part_scan::{AggregationContext, PartScan};
+use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
+use super::saved_state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
-use crate::figures::{Figure, Figures, units_in_one};
-use crate::label::{number_of, number_of_double};
-use crate::round::{Ask, Reply};
-use crate::sum::{DIGIT_BITS, Digits, Sums, limbs_of};
+use crate::exact_sum::{DIGIT_BITS, ExactSums, SumDigits, limbs_of};
+use crate::messages::{AggregationReply, AggregationRequest};
+use crate::metric_state::{MetricState, MetricValue, units_in_one};
+use crate::ordered_key::{number_of, number_of_double};
 
 /// Up to this many vector passes, one for each bucket and digit, are quicker than an addition for each row.
 const MAX_SUM_PASSES: usize = 10;
 
 /// One metric in each of some buckets. Only what its kind needs is kept.
-pub(super) struct Metrics {
+pub(super) struct MetricAccumulator {
     field: FieldId,
     field_type: FieldType,
     missing: Option<i128>,
     counts: Option<Vec<i64>>,
-    sums: Option<Sums>,
-    least: Option<Extremes>,
-    greatest: Option<Extremes>,
-    numbers: NumberReader,
+    sums: Option<ExactSums>,
+    least: Option<MinMaxByBucket>,
+    greatest: Option<MinMaxByBucket>,
+    numbers: NumberColumnReader,
     lengths: Vec<u32>,
-    digits: Digits,
-    zones: ZoneBounds,
-    selection: Selection,
+    digits: SumDigits,
+    zones: ZoneMapBounds,
+    selection: RowSelection,
 }
 
-impl Metrics {
-    pub fn new(metric: &Metric, context: Context) -> Self {
+impl MetricAccumulator {
+    pub fn new(metric: &Metric, context: AggregationContext) -> Self {
         use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
-        Metrics {
+        MetricAccumulator {
             field: metric.values.field,
             field_type: context.mapping.field(metric.values.field).kind,
             missing: metric.values.missing.as_ref().map(number_of),
             counts: matches!(metric.kind, ValueCount | Avg | Stats).then(Vec::new),
-            sums: matches!(metric.kind, Sum | Avg | Stats).then(Sums::default),
-            least: matches!(metric.kind, Min | Stats).then(Extremes::least),
-            greatest: matches!(metric.kind, Max | Stats).then(Extremes::greatest),
-            numbers: NumberReader::default(),
+            sums: matches!(metric.kind, Sum | Avg | Stats).then(ExactSums::default),
+            least: matches!(metric.kind, Min | Stats).then(MinMaxByBucket::least),
+            greatest: matches!(metric.kind, Max | Stats).then(MinMaxByBucket::greatest),
+            numbers: NumberColumnReader::default(),
             lengths: Vec::new(),
-            digits: Digits::default(),
-            zones: ZoneBounds::default(),
-            selection: Selection::default(),
+            digits: SumDigits::default(),
+            zones: ZoneMapBounds::default(),
+            selection: RowSelection::default(),
         }
     }
 
     /// Adds a block's rows, which are in the first `len` buckets.
-    pub fn collect(&mut self, block: Block, len: usize, scan: &Scan) -> Result<()> {
+    pub fn collect(&mut self, block: RowBlock, len: usize, scan: &PartScan) -> Result<()> {
         scan.context.deadline.spend(block.docs.len())?;
         if let FieldType::Keyword { .. } = self.field_type {
             self.count_keywords(block, len, scan);
@@ -70,7 +70,7 @@ impl Metrics {
             && let Some(threshold) = only.threshold(block.bucket_bounds(), scan)
             && self.zones.read(self.field, block.docs, scan)
         {
-            block = only.promising_rows(block, threshold, &self.zones, &mut self.selection);
+            block = only.competitive_rows(block, threshold, &self.zones, &mut self.selection);
         }
         if block.docs.is_empty() {
             return Ok(());
@@ -91,7 +91,7 @@ impl Metrics {
     }
 
     /// A keyword's length is its number of values, so an array's elements need not be read.
-    fn count_keywords(&mut self, block: Block, len: usize, scan: &Scan) {
+    fn count_keywords(&mut self, block: RowBlock, len: usize, scan: &PartScan) {
         let Some(counts) = &mut self.counts else { return };
         counts.resize(len, 0);
         scan.reader.lengths(self.field).gather(block.docs, &mut self.lengths);
@@ -108,14 +108,15 @@ impl Metrics {
     }
 
     /// A bucket's figures, unless an extreme is no longer known.
-    pub fn figures(&self, bucket: BucketOrdinal) -> Option<Figures> {
+    pub fn metric_state(&self, bucket: BucketOrdinal) -> Option<MetricState> {
         let bucket = bucket as usize;
-        let extreme =
-            |extremes: &Option<Extremes>| extremes.as_ref().map_or(Some(None), |it| it.get(bucket));
+        let extreme = |extremes: &Option<MinMaxByBucket>| {
+            extremes.as_ref().map_or(Some(None), |it| it.get(bucket))
+        };
         let least = extreme(&self.least)?;
         let greatest = extreme(&self.greatest)?;
         let count = self.counts.as_ref().and_then(|it| it.get(bucket)).copied().unwrap_or(0);
-        Some(Figures {
+        Some(MetricState {
             count: u64::try_from(count).expect("only rows that were added are removed"),
             extremes: (least.or(greatest).zip(greatest.or(least)))
                 .or_else(|| self.sums.as_ref()?.non_finite_extremes(bucket)),
@@ -126,12 +127,12 @@ impl Metrics {
     /// A number that orders as one of a bucket's figures does, or `Some(None)` for `null`. It is
     /// `None` if the figure is not known, or is a sum beyond 128 bits.
     #[inline]
-    pub fn rank(&self, bucket: BucketOrdinal, figure: MetricKind) -> Option<Option<i128>> {
+    pub fn rank(&self, bucket: BucketOrdinal, metric_value: MetricKind) -> Option<Option<i128>> {
         let at = bucket as usize;
         let is_double = self.field_type == FieldType::Double;
         let sum = || self.sums.as_ref().filter(|_| !is_double)?.narrow_total(at);
         // The usual figures are read without making a big integer.
-        let quick = match figure {
+        let quick = match metric_value {
             MetricKind::Sum => sum().map(Some),
             MetricKind::Avg => {
                 sum().zip(self.counts.as_ref().and_then(|it| it.get(at))).map(|(sum, &count)| {
@@ -144,28 +145,28 @@ impl Metrics {
             MetricKind::Max => Some(self.greatest.as_ref()?.get(at)?),
             MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => None,
         };
-        quick.or_else(|| match self.figures(bucket)?.get(figure, self.field_type) {
+        quick.or_else(|| match self.metric_state(bucket)?.get(metric_value, self.field_type) {
             None => Some(None),
-            Some(Figure::Count(count)) => Some(Some(count.into())),
-            Some(Figure::Exact(units)) => i128::try_from(units).ok().map(Some),
-            Some(Figure::Double(number)) => Some(Some(number)),
+            Some(MetricValue::Count(count)) => Some(Some(count.into())),
+            Some(MetricValue::Exact(units)) => i128::try_from(units).ok().map(Some),
+            Some(MetricValue::Double(number)) => Some(Some(number)),
         })
     }
 
     pub fn clear(&mut self) {
         self.counts = self.counts.take().map(|_| Vec::new());
-        self.sums = self.sums.take().map(|_| Sums::default());
-        self.least = self.least.take().map(|_| Extremes::least());
-        self.greatest = self.greatest.take().map(|_| Extremes::greatest());
+        self.sums = self.sums.take().map(|_| ExactSums::default());
+        self.least = self.least.take().map(|_| MinMaxByBucket::least());
+        self.greatest = self.greatest.take().map(|_| MinMaxByBucket::greatest());
     }
 
     pub fn size_bytes(&self) -> usize {
-        let extremes = self.least.iter().chain(&self.greatest).map(Extremes::size_bytes);
+        let extremes = self.least.iter().chain(&self.greatest).map(MinMaxByBucket::size_bytes);
         let counts = self.counts.iter().map(|it| size_of_val(&it[..]));
-        extremes.chain(counts).chain(self.sums.iter().map(Sums::size_bytes)).sum()
+        extremes.chain(counts).chain(self.sums.iter().map(ExactSums::size_bytes)).sum()
     }
 
-    pub fn describe(&self, key: &mut CacheKey) {
+    pub fn write_cache_key(&self, key: &mut CacheKey) {
         (self.field, self.missing, self.counts.is_some(), self.sums.is_some()).hash(key);
         (self.least.is_some(), self.greatest.is_some()).hash(key);
     }
@@ -186,11 +187,11 @@ impl Metrics {
 
 /// Doubles of like size are cut into digits, which are then added as integers.
 fn add_doubles(
-    sums: &mut Sums,
+    sums: &mut ExactSums,
     len: usize,
-    block: Block,
+    block: RowBlock,
     numbers: &[i64],
-    digits: &mut Digits,
+    digits: &mut SumDigits,
     sign: i64,
 ) {
     let Some(limbs) = limbs_of(numbers) else {
@@ -206,11 +207,11 @@ fn add_doubles(
 }
 
 fn add_integers(
-    sums: &mut Sums,
+    sums: &mut ExactSums,
     len: usize,
-    block: Block,
-    values: &NumberValues,
-    digits: &mut Digits,
+    block: RowBlock,
+    values: &BlockNumbers,
+    digits: &mut SumDigits,
     sign: i64,
 ) {
     let Some((least, most)) = bounds_of(&values.narrow) else { return };
@@ -218,7 +219,7 @@ fn add_integers(
         for (row, number) in values.iter().enumerate() {
             sums.add_wide_integer(block.bucket(row) as usize, number, sign);
         }
-    } else if sign > 0 && least.unsigned_abs().max(most.unsigned_abs()) <= Digits::MAX {
+    } else if sign > 0 && least.unsigned_abs().max(most.unsigned_abs()) <= SumDigits::MAX {
         add_digits(sums.limb(0, len), block, &values.narrow, None);
     } else {
         digits.cut_integers(&values.narrow, sign);
@@ -226,8 +227,8 @@ fn add_integers(
     }
 }
 
-/// Adds each row's [`Digits`] to its bucket's sum.
-fn add_digits(sums: &mut [i128], block: Block, low: &[i64], high: Option<&[i64]>) {
+/// Adds each row's [`SumDigits`] to its bucket's sum.
+fn add_digits(sums: &mut [i128], block: RowBlock, low: &[i64], high: Option<&[i64]>) {
     let join = |low: i128, high: i128| low + (high << DIGIT_BITS);
     let (first, last) = block.bucket_bounds();
     let passes = (last - first + 1) * (1 + usize::from(high.is_some()));
@@ -258,7 +259,7 @@ fn sum_in_bucket(digits: &[i64], buckets: Option<&[BucketOrdinal]>, bucket: Buck
         move || {
             let mut sum = 0;
             for (digits, first) in
-                digits.chunks(Digits::MAX_ROWS).zip((0..).step_by(Digits::MAX_ROWS))
+                digits.chunks(SumDigits::MAX_ROWS).zip((0..).step_by(SumDigits::MAX_ROWS))
             {
                 let own = |(&digit, &its): (&i64, &u32)| if its == bucket { digit } else { 0 };
                 sum += i128::from(match buckets {
@@ -271,44 +272,48 @@ fn sum_in_bucket(digits: &[i64], buckets: Option<&[BucketOrdinal]>, bucket: Buck
     )
 }
 
-/// Answers [`Ask::Figures`].
+/// Answers [`AggregationRequest::Metric`].
 pub(super) struct MetricCollector {
-    metrics: Metrics,
-    slots: Vec<ReplySlot>,
+    metrics: MetricAccumulator,
+    slots: Vec<ReplyIndex>,
 }
 
 impl MetricCollector {
-    pub fn new(metric: &Metric, context: Context) -> Self {
-        MetricCollector { metrics: Metrics::new(metric, context), slots: Vec::new() }
+    pub fn new(metric: &Metric, context: AggregationContext) -> Self {
+        MetricCollector { metrics: MetricAccumulator::new(metric, context), slots: Vec::new() }
     }
 }
 
-impl<'a> Collector<'a> for MetricCollector {
-    fn add_bucket(&mut self, _: &'a Ask, planner: &mut Planner<'a, '_>) -> Result<()> {
+impl<'a> AggregationCollector<'a> for MetricCollector {
+    fn add_bucket(
+        &mut self,
+        _: &'a AggregationRequest,
+        planner: &mut CollectorPlanner<'a, '_>,
+    ) -> Result<()> {
         self.slots.push(planner.next_reply());
         Ok(())
     }
 
-    fn collect(&mut self, block: Block, scan: &mut Scan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
         self.metrics.collect(block, self.slots.len(), scan)
     }
 
-    fn end_part(&mut self, _: &mut Scan) -> Result<()> {
+    fn end_part(&mut self, _: &mut PartScan) -> Result<()> {
         Ok(())
     }
 
-    fn reply(&mut self, replies: &mut Replies) -> Result<()> {
+    fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()> {
         for (&slot, bucket) in self.slots.iter().zip(0..) {
             replies.set_if_known(
                 slot,
-                self.metrics.figures(bucket).map(|it| Reply::Figures(it.into())),
+                self.metrics.metric_state(bucket).map(|it| AggregationReply::Metric(it.into())),
             )?;
         }
         Ok(())
     }
 
-    fn describe(&self, key: &mut CacheKey) {
-        self.metrics.describe(key);
+    fn write_cache_key(&self, key: &mut CacheKey) {
+        self.metrics.write_cache_key(key);
     }
 
     fn save(&self, state: &mut StateWriter) -> Option<()> {

@@ -19,7 +19,7 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Range { field, range } => hash((3u8, field, &range.from, &range.to)),
         Query::Exists(field) => hash((4u8, field)),
         Query::Ids(keys) => hash((5u8, keys)),
-        Query::Word { field, word, .. } => of_word(*field, word),
+        Query::Word { field, word, .. } => of_term(*field, word),
         Query::Phrase { field, words, .. } => hash((7u8, field, words)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::DisMax { queries, .. } => at_least(1, queries),
@@ -33,7 +33,7 @@ pub fn of_query(query: &Query) -> u64 {
 }
 
 /// The same for a query that is one word.
-pub(super) fn of_word(field: FieldId, word: &str) -> u64 {
+pub(super) fn of_term(field: FieldId, word: &str) -> u64 {
     hash((6u8, field, word))
 }
 

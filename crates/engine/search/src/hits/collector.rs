@@ -1,7 +1,7 @@
 //! The best hits of all the parts of a share.
 //!
 //! Parts are searched one at a time. Only the docs that are still among the best when a part is
-//! finished get a [`Label`], which compares across parts and nodes, and only those that are among
+//! finished get a [`OrderedKey`], which compares across parts and nodes, and only those that are among
 //! the best at the very end get a `_source` (late materialisation).
 
 use std::cmp::Ordering;
@@ -12,19 +12,21 @@ use snapdex_query::{Nulls, Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
-use super::first_docs::FirstDocs;
 use super::pruning::{PartMatches, offer_by_field, offer_by_score};
-use super::sort_column::{BY_PRIMARY_KEY, Scores, SortColumn, SortValue, labels};
-use super::source::write_sources;
-use super::top_k::{Boundary, TopK};
+use super::sort_column::{BY_PRIMARY_KEY, LazyScores, SortColumn, SortValue, ordered_keys};
+use super::sorted_docs_cache::SortedDocsCache;
+use super::source_json::write_sources;
+use super::top_k::{SortBoundary, TopK};
 use super::wanted;
-use crate::cache::Cache;
+use crate::cache::CacheHandle;
 use crate::deadline::Deadline;
-use crate::docs::{DocSet, LazyDocSet};
-use crate::label::Label;
-use crate::matching::{Filter, MatchSet};
-use crate::round::{Hit, Hits};
-use crate::scoring::{Tiers, TopTier, Weights, clauses_with_words, max_score, needs_scores};
+use crate::doc_set::{DocSet, LazyDocSet};
+use crate::matching::{Filter, LazyMatches};
+use crate::messages::{Hit, TopHits};
+use crate::ordered_key::OrderedKey;
+use crate::scoring::{
+    QueryWeights, ScoreTiers, TopScoreTier, clauses_with_terms, max_score, needs_scores,
+};
 
 const BY_SCORE: &SortKey =
     &SortKey { by: SortBy::Score, descending: true, nulls: Nulls::Last, format: None };
@@ -33,39 +35,44 @@ const BY_SCORE: &SortKey =
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
 /// The matches with words are taken apart from the others if they are at most one in so many.
-const MIN_MATCHES_PER_MATCH_WITH_WORDS: u64 = 4;
+const MIN_MATCHES_PER_MATCH_WITH_TERMS: u64 = 4;
 
 /// The best hits so far.
-pub(crate) struct Collector<'a> {
+pub(crate) struct TopHitsCollector<'a> {
     request: &'a Request,
-    weights: &'a Weights<'a>,
-    cache: Cache<'a>,
+    weights: &'a QueryWeights<'a>,
+    cache: CacheHandle<'a>,
     /// The query that gives the scores.
     scored: &'a Query,
     sort: &'a [SortKey],
     after: Option<Vec<SortValue<'a>>>,
     k: usize,
-    best: Vec<Candidate<'a>>,
+    best: Vec<CandidateHit<'a>>,
     /// The sort values of the k-th best hit, once there are that many.
     threshold: Option<Vec<SortValue<'a>>>,
     max_score: Option<f32>,
-    first_docs: Option<FirstDocs<'a>>,
+    sorted_docs_cache: Option<SortedDocsCache<'a>>,
     /// Finds `max_score` when the sort does not begin with the best score.
-    best_by_score: Option<Box<Collector<'a>>>,
+    best_by_score: Option<Box<TopHitsCollector<'a>>>,
 }
 
-struct Candidate<'a> {
-    label: Label,
+struct CandidateHit<'a> {
+    ordered_key: OrderedKey,
     score: f32,
     view: &'a View,
     doc: Doc,
 }
 
-impl<'a> Collector<'a> {
+impl<'a> TopHitsCollector<'a> {
     /// A collector of the best `k` hits.
-    pub fn new(request: &'a Request, weights: &'a Weights<'a>, cache: Cache<'a>, k: usize) -> Self {
+    pub fn new(
+        request: &'a Request,
+        weights: &'a QueryWeights<'a>,
+        cache: CacheHandle<'a>,
+        k: usize,
+    ) -> Self {
         let scored = if needs_scores(request) { &request.query } else { &Query::All };
-        let collector = |sort, k| Collector {
+        let collector = |sort, k| TopHitsCollector {
             request,
             weights,
             cache,
@@ -76,17 +83,17 @@ impl<'a> Collector<'a> {
             best: Vec::new(),
             threshold: None,
             max_score: None,
-            first_docs: None,
+            sorted_docs_cache: None,
             best_by_score: None,
         };
         let after = request.search_after.as_ref();
         let sees_max_score = has_constant_score(scored) || begins_with_best_score(&request.sort);
-        Collector {
+        TopHitsCollector {
             after: after.map(|it| it.iter().map(|it| SortValue::of_scalar(it.as_ref())).collect()),
             best_by_score: (request.max_score && !sees_max_score)
                 .then(|| Box::new(collector(from_ref(BY_SCORE), 1))),
-            first_docs: has_constant_score(scored)
-                .then(|| FirstDocs::new(request, cache, k))
+            sorted_docs_cache: has_constant_score(scored)
+                .then(|| SortedDocsCache::new(request, cache, k))
                 .flatten(),
             ..collector(&request.sort, k)
         }
@@ -103,14 +110,14 @@ impl<'a> Collector<'a> {
                 self.collect_by_fields(matches, score)
             }
             Some(_) if begins_with_best_score(self.sort) => self.collect_tiers(matches),
-            None if begins_with_best_score(self.sort) => self.collect_by_words(matches),
+            None if begins_with_best_score(self.sort) => self.collect_by_terms(matches),
             _ => self.collect_set(matches, None),
         }
     }
 
     /// Takes the hits among matches that all have one score.
     fn collect_by_fields(&mut self, matches: PartMatches<'a, '_>, score: f32) -> Result<()> {
-        let Some(first_docs) = self.first_docs.take() else {
+        let Some(sorted_docs_cache) = self.sorted_docs_cache.take() else {
             return self.collect_set(matches, Some(score));
         };
         let query = &self.request.query;
@@ -121,30 +128,31 @@ impl<'a> Collector<'a> {
             offer_by_field(&mut top, all, query)?;
             Ok(top.finish()?.iter().map(|entry| entry.doc).collect())
         };
-        first_docs.narrow(matches, sort, |matches| self.collect_set(matches, Some(score)))?;
-        self.first_docs = Some(first_docs);
+        sorted_docs_cache
+            .narrow(matches, sort, |matches| self.collect_set(matches, Some(score)))?;
+        self.sorted_docs_cache = Some(sorted_docs_cache);
         Ok(())
     }
 
     /// Takes the hits of a query that scores words. If few of its matches have any, the others tie in
     /// large numbers, which no bound on scores can tell apart. So those are taken in tiers.
-    fn collect_by_words(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
+    fn collect_by_terms(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
         let PartMatches { part, count, .. } = matches;
         let clauses =
-            if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_words(self.scored) };
+            if count < MIN_MATCHES_FOR_TIERS { vec![] } else { clauses_with_terms(self.scored) };
         if clauses.first().is_none_or(|&clause| std::ptr::eq(clause, self.scored)) {
             return self.collect_set(matches, None);
         }
         let filters = clauses.iter().map(|clause| part.filter(clause)).collect::<Result<_>>()?;
-        let has_words = Filter::at_least(1, filters);
-        if has_words.cost() > count / MIN_MATCHES_PER_MATCH_WITH_WORDS {
+        let has_terms = Filter::at_least(1, filters);
+        if has_terms.cost() > count / MIN_MATCHES_PER_MATCH_WITH_TERMS {
             return self.collect_set(matches, None);
         }
-        let with_words = matches.docs.passing(has_words)?;
-        self.collect_docs(matches, with_words.clone(), None)?;
+        let with_terms = matches.docs.passing(has_terms)?;
+        self.collect_docs(matches, with_terms.clone(), None)?;
         if self.min_score() <= max_score(self.scored, &clauses) {
-            let others = matches.docs.all()?.without(&with_words);
-            self.collect_each_tier(matches, Tiers::new(self.scored, part, &others, clauses))?;
+            let others = matches.docs.all()?.without(&with_terms);
+            self.collect_each_tier(matches, ScoreTiers::new(self.scored, part, &others, clauses))?;
         }
         Ok(())
     }
@@ -160,11 +168,15 @@ impl<'a> Collector<'a> {
         }
         self.collect_each_tier(
             matches,
-            Tiers::new(self.scored, part, matches.docs.all()?, Vec::new()),
+            ScoreTiers::new(self.scored, part, matches.docs.all()?, Vec::new()),
         )
     }
 
-    fn collect_each_tier(&mut self, matches: PartMatches<'a, '_>, mut tiers: Tiers) -> Result<()> {
+    fn collect_each_tier(
+        &mut self,
+        matches: PartMatches<'a, '_>,
+        mut tiers: ScoreTiers,
+    ) -> Result<()> {
         while let Some(tier) = tiers.next(self.min_score())? {
             self.collect_docs(matches, tier.docs.into_owned(), tier.score)?;
         }
@@ -180,7 +192,7 @@ impl<'a> Collector<'a> {
     ) -> Result<()> {
         let docs = LazyDocSet::from(docs);
         let count = docs.len();
-        let docs = &MatchSet::new(matches.part, matches.view, &docs, self.scored);
+        let docs = &LazyMatches::new(matches.part, matches.view, &docs, self.scored);
         if count == 0 {
             Ok(())
         } else {
@@ -192,7 +204,7 @@ impl<'a> Collector<'a> {
     /// worked. If not, no hit of this part has been taken.
     fn collect_top_tier(&mut self, matches: PartMatches<'a, '_>) -> Result<bool> {
         let PartMatches { view, part, .. } = matches;
-        let Some(tier) = TopTier::of(self.scored).filter(|_| self.after.is_none()) else {
+        let Some(tier) = TopScoreTier::of(self.scored).filter(|_| self.after.is_none()) else {
             return Ok(false);
         };
         let is_enough = |collector: &Self| collector.min_score() > Some(tier.runner_up);
@@ -228,7 +240,7 @@ impl<'a> Collector<'a> {
         constant_score: Option<f32>,
     ) -> Result<()> {
         let PartMatches { view, part, .. } = matches;
-        let scores = || Scores::new(self.scored, self.weights, part);
+        let scores = || LazyScores::new(self.scored, self.weights, part);
 
         // A score that is the same for all docs orders nothing, so it gets no column.
         let has_column = |key: &&SortKey| constant_score.is_none() || !is_score(key);
@@ -277,13 +289,13 @@ impl<'a> Collector<'a> {
         }
 
         part.deadline.spend(docs.len())?;
-        let labels = labels(self.sort, part, &docs, &best_scores)?;
-        for ((label, score), doc) in labels.into_iter().zip(best_scores).zip(docs) {
-            self.best.push(Candidate { label, score, view, doc });
+        let ordered_keys = ordered_keys(self.sort, part, &docs, &best_scores)?;
+        for ((ordered_key, score), doc) in ordered_keys.into_iter().zip(best_scores).zip(docs) {
+            self.best.push(CandidateHit { ordered_key, score, view, doc });
         }
         // Waiting for a few more hits keeps the cost of cutting back constant for each hit.
         if self.threshold.is_none() || self.best.len() > self.k + self.k / 4 {
-            self.cut_back();
+            self.shrink_to_k();
         }
         Ok(())
     }
@@ -299,7 +311,7 @@ impl<'a> Collector<'a> {
         side: Ordering,
         columns: &[SortColumn],
         constant_score: Option<f32>,
-    ) -> Boundary<'v> {
+    ) -> SortBoundary<'v> {
         let mut keys = SmallVec::new();
         for (sort_key, value) in self.sort_keys().zip(values) {
             let Some(score) = constant_score.filter(|_| is_score(sort_key)) else {
@@ -310,25 +322,27 @@ impl<'a> Collector<'a> {
             let order = SortValue::of_score(score).cmp(value);
             let order = if sort_key.descending { order.reverse() } else { order };
             if order.is_ne() {
-                return Boundary { keys, is_inclusive: order == side };
+                return SortBoundary { keys, is_inclusive: order == side };
             }
         }
         // A doc that ties with `search_after` is on an earlier page. One that ties with the
         // threshold has the same primary key, and the gatherer chooses between the two.
-        Boundary { keys, is_inclusive: side == Ordering::Less }
+        SortBoundary { keys, is_inclusive: side == Ordering::Less }
     }
 
     /// Keeps the best k hits and any that tie with the last, which becomes the threshold.
-    fn cut_back(&mut self) {
-        if let Some(last) = self.k.checked_sub(1).and_then(|last| self.nth_label(last)) {
-            self.best.retain(|candidate| candidate.label <= last);
-            self.threshold = Some(last.values().map(SortValue::of_datum).collect());
+    fn shrink_to_k(&mut self) {
+        if let Some(last) = self.k.checked_sub(1).and_then(|last| self.nth_ordered_key(last)) {
+            self.best.retain(|candidate| candidate.ordered_key <= last);
+            self.threshold = Some(last.values().map(SortValue::of_decoded).collect());
         }
     }
 
-    fn nth_label(&self, nth: usize) -> Option<Label> {
-        let mut labels: Vec<_> = self.best.iter().map(|candidate| &candidate.label).collect();
-        (nth < labels.len()).then(|| Label::clone(labels.select_nth_unstable(nth).1))
+    fn nth_ordered_key(&self, nth: usize) -> Option<OrderedKey> {
+        let mut ordered_keys: Vec<_> =
+            self.best.iter().map(|candidate| &candidate.ordered_key).collect();
+        (nth < ordered_keys.len())
+            .then(|| OrderedKey::clone(ordered_keys.select_nth_unstable(nth).1))
     }
 
     /// The hits, out of `total` matches. The first `skipped` are known to be before the page, so
@@ -339,15 +353,15 @@ impl<'a> Collector<'a> {
         skipped: usize,
         mapping: &Mapping,
         deadline: &Deadline,
-    ) -> Result<Hits> {
+    ) -> Result<TopHits> {
         if self.best.len() > self.k {
-            self.cut_back();
+            self.shrink_to_k();
         }
-        let page_start = if skipped > 0 { self.nth_label(skipped) } else { None };
+        let page_start = if skipped > 0 { self.nth_ordered_key(skipped) } else { None };
         let (before_page, on_page): (Vec<_>, Vec<_>) = (self.best.into_iter())
-            .partition(|it| page_start.as_ref().is_some_and(|start| it.label < *start));
-        let hit = |it: &Candidate| Hit {
-            label: it.label.clone(),
+            .partition(|it| page_start.as_ref().is_some_and(|start| it.ordered_key < *start));
+        let hit = |it: &CandidateHit| Hit {
+            ordered_key: it.ordered_key.clone(),
             score: it.score,
             source: String::new(),
         };
@@ -366,7 +380,7 @@ impl<'a> Collector<'a> {
         let is_short = self.k < wanted(self.request);
         let has_more = is_short && (self.k..total as usize).contains(&best.len());
         let max_score = self.max_score.filter(|_| self.request.max_score);
-        Ok(Hits { total, max_score, best, has_more })
+        Ok(TopHits { total, max_score, best, has_more })
     }
 }
 

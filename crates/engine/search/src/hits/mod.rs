@@ -16,20 +16,20 @@
 //! - [`collector`] merges the parts, and hands each one the threshold that the others have reached.
 
 mod collector;
-mod first_docs;
 mod provisional;
 mod pruning;
-mod shortlist;
+mod reducer;
 mod sort_column;
-mod source;
+mod sorted_docs_cache;
+mod source_json;
 mod top_k;
 
 use snapdex_query::Request;
 
-pub(crate) use self::collector::Collector;
+pub(crate) use self::collector::TopHitsCollector;
 pub(crate) use self::provisional::{ProvisionalCollector, ProvisionalHits};
 pub(crate) use self::pruning::PartMatches;
-pub(crate) use self::shortlist::Shortlist;
+pub(crate) use self::reducer::HitReducer;
 
 /// How many hits there are up to the end of the page.
 pub(crate) fn wanted(request: &Request) -> usize {

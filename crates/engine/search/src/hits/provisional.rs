@@ -31,15 +31,15 @@ use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
 use super::pruning::{PartMatches, ScoreCollector, offer_by_score};
-use super::sort_column::labels;
-use super::source::write_sources;
-use crate::cache::Cache;
+use super::sort_column::ordered_keys;
+use super::source_json::write_sources;
+use crate::cache::CacheHandle;
 use crate::deadline::Deadline;
-use crate::label::{Label, number_of_double};
-use crate::matching::Compiler;
-use crate::round::{Hit, malformed};
+use crate::matching::QueryCompiler;
+use crate::messages::{Hit, malformed};
+use crate::ordered_key::{OrderedKey, number_of_double};
 use crate::scoring::{
-    CHAMPION_MARGIN, ScoreInputs, Weights, Words, read_inputs, rescore, upper_bound,
+    CHAMPION_MARGIN, QueryWeights, ScoreInputs, ScoredTerms, read_inputs, rescore, upper_bound,
 };
 
 /// How far the threshold lies below the last hit, as a fraction of its score. It must exceed the
@@ -50,14 +50,14 @@ const MAX_SCORES_IN_MARGIN: usize = 24;
 /// A leaf gives up if so many docs beyond its hits are above the threshold, since they nearly all tie.
 const MAX_SPARE_DOCS: usize = 16 << 10;
 /// With more words than this, inputs are long, and the weight of some word is likely to be far off.
-const MAX_WORDS: usize = 32;
+const MAX_TERMS: usize = 32;
 
 /// What a leaf sends. Its labels lack their first value, which is the score.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProvisionalHits {
     hits: Vec<(ScoreInputs, Hit)>,
     /// For each, no doc that was left out with these inputs comes before this label.
-    runners_up: Vec<(ScoreInputs, Label)>,
+    runners_up: Vec<(ScoreInputs, OrderedKey)>,
     /// Any other doc that was left out scored no more than this.
     threshold: Option<f32>,
 }
@@ -70,37 +70,37 @@ pub(crate) struct ProvisionalCollector<'a> {
     margin: f32,
     threshold: Option<f32>,
     /// In the order in which they were offered, so those of one part are together.
-    docs: Vec<Scored<'a>>,
+    docs: Vec<ScoredDoc<'a>>,
     /// The threshold is raised when there are this many docs.
     capacity: usize,
     has_given_up: bool,
 }
 
 /// The same once all parts have been offered, while the inputs of those docs are read.
-pub(crate) struct Finalists<'a> {
+pub(crate) struct ProvisionalCandidates<'a> {
     request: &'a Request,
     hits: usize,
     threshold: Option<f32>,
-    docs: Vec<Scored<'a>>,
+    docs: Vec<ScoredDoc<'a>>,
     /// A doc that scores less than this is no hit, so its label is not worth reading.
     least_hit_score: f32,
 }
 
-struct Scored<'a> {
+struct ScoredDoc<'a> {
     view: &'a View,
     doc: Doc,
     score: f32,
     inputs: ScoreInputs,
-    label: Label,
+    ordered_key: OrderedKey,
 }
 
 /// Whether a request's hits can be found in this way: they must be the first by descending score.
-pub(crate) fn is_possible(request: &Request, words: &Words) -> bool {
+pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
     let is_score = |key: &SortKey| matches!(key.by, SortBy::Score);
     let Some((first, others)) = request.sort.split_first() else { return false };
     (is_score(first) && first.descending && !others.iter().any(is_score))
         && request.search_after.is_none()
-        && words.len() <= MAX_WORDS
+        && terms.len() <= MAX_TERMS
 }
 
 impl<'a> ProvisionalCollector<'a> {
@@ -128,8 +128,8 @@ impl<'a> ProvisionalCollector<'a> {
     pub fn collect(
         &mut self,
         matches: PartMatches<'a, '_>,
-        weights: &Weights,
-        cache: Cache,
+        weights: &QueryWeights,
+        cache: CacheHandle,
     ) -> Result<()> {
         let request = self.request;
         let mut of_part = (self, matches.view);
@@ -142,7 +142,13 @@ impl<'a> ProvisionalCollector<'a> {
             self.has_given_up |= score.is_nan();
             if score >= self.threshold.unwrap_or(0.0) && !self.has_given_up {
                 let inputs = ScoreInputs::default();
-                self.docs.push(Scored { view, doc, score, inputs, label: Label::default() });
+                self.docs.push(ScoredDoc {
+                    view,
+                    doc,
+                    score,
+                    inputs,
+                    ordered_key: OrderedKey::default(),
+                });
                 if self.docs.len() >= self.capacity {
                     self.drop_worst();
                 }
@@ -170,7 +176,7 @@ impl<'a> ProvisionalCollector<'a> {
     }
 
     /// Ends the offers, which were from among so many `matches`.
-    pub fn finish(mut self, matches: u64) -> Option<Finalists<'a>> {
+    pub fn finish(mut self, matches: u64) -> Option<ProvisionalCandidates<'a>> {
         self.drop_worst();
         if self.has_given_up {
             return None;
@@ -185,7 +191,7 @@ impl<'a> ProvisionalCollector<'a> {
         }
         let has_all = self.docs.len() as u64 == matches;
         assert!(has_all || self.threshold.is_some(), "a match was passed over without a threshold");
-        Some(Finalists {
+        Some(ProvisionalCandidates {
             request: self.request,
             hits: self.hits,
             threshold: self.threshold.filter(|_| !has_all),
@@ -214,14 +220,14 @@ impl<'a> ScoreCollector for (&mut ProvisionalCollector<'a>, &'a View) {
     }
 }
 
-impl Finalists<'_> {
+impl ProvisionalCandidates<'_> {
     /// Whether any is in this view.
     pub fn has_any_in(&self, view: &View) -> bool {
         self.docs.iter().any(|it| std::ptr::eq(it.view, view))
     }
 
     /// Reads the inputs and the labels of those in one view.
-    pub fn read(&mut self, part: Compiler, view: &View) -> Result<()> {
+    pub fn read(&mut self, part: QueryCompiler, view: &View) -> Result<()> {
         let mut own: Vec<_> =
             self.docs.iter_mut().filter(|it| std::ptr::eq(it.view, view)).collect();
         own.sort_unstable_by_key(|it| it.doc);
@@ -231,10 +237,10 @@ impl Finalists<'_> {
         }
         own.retain(|it| it.score >= self.least_hit_score);
         let (docs, scores): (Vec<_>, Vec<_>) = own.iter().map(|it| (it.doc, it.score)).unzip();
-        for (scored, label) in
-            own.into_iter().zip(labels(&self.request.sort[1..], part, &docs, &scores)?)
+        for (scored, ordered_key) in
+            own.into_iter().zip(ordered_keys(&self.request.sort[1..], part, &docs, &scores)?)
         {
-            scored.label = label;
+            scored.ordered_key = ordered_key;
         }
         Ok(())
     }
@@ -244,16 +250,19 @@ impl Finalists<'_> {
         let mut best = self.docs;
         let mut left_out = Vec::new();
         if best.len() > self.hits {
-            let by_rank =
-                |a: &Scored, b: &Scored| b.score.total_cmp(&a.score).then(a.label.cmp(&b.label));
+            let by_rank = |a: &ScoredDoc, b: &ScoredDoc| {
+                b.score.total_cmp(&a.score).then(a.ordered_key.cmp(&b.ordered_key))
+            };
             best.select_nth_unstable_by(self.hits, by_rank);
             left_out = best.split_off(self.hits);
         }
-        let mut runners_up = BTreeMap::<ScoreInputs, Label>::new();
-        for Scored { inputs, label, .. } in left_out {
+        let mut runners_up = BTreeMap::<ScoreInputs, OrderedKey>::new();
+        for ScoredDoc { inputs, ordered_key, .. } in left_out {
             match runners_up.entry(inputs) {
-                Entry::Vacant(first) => _ = first.insert(label),
-                Entry::Occupied(mut first) if label < *first.get() => _ = first.insert(label),
+                Entry::Vacant(first) => _ = first.insert(ordered_key),
+                Entry::Occupied(mut first) if ordered_key < *first.get() => {
+                    _ = first.insert(ordered_key)
+                }
                 Entry::Occupied(_) => {}
             }
         }
@@ -263,7 +272,7 @@ impl Finalists<'_> {
         for of_part in best.chunk_by(|a, b| std::ptr::eq(a.view, b.view)) {
             let first = hits.len();
             hits.extend(of_part.iter().map(|it| Hit {
-                label: it.label.clone(),
+                ordered_key: it.ordered_key.clone(),
                 score: it.score,
                 source: String::new(),
             }));
@@ -287,30 +296,37 @@ impl ProvisionalHits {
     pub fn rescore(
         self,
         query: &Query,
-        leaf: &Weights,
-        whole: &Weights,
-    ) -> Result<(Vec<Hit>, Option<Label>)> {
+        leaf: &QueryWeights,
+        whole: &QueryWeights,
+    ) -> Result<(Vec<Hit>, Option<OrderedKey>)> {
         let score_of = |inputs| rescore(query, whole, inputs).ok_or_else(malformed);
         let mut bounds = Vec::new();
         for (inputs, rest) in &self.runners_up {
-            bounds.push(label(score_of(inputs)?, rest));
+            bounds.push(ordered_key(score_of(inputs)?, rest));
         }
         if let Some(threshold) = self.threshold {
             // A label that has only a score comes before all those that begin with that score.
-            bounds.push(label(upper_bound(query, threshold, leaf, whole), &Label::default()));
+            bounds.push(ordered_key(
+                upper_bound(query, threshold, leaf, whole),
+                &OrderedKey::default(),
+            ));
         }
         let mut hits = Vec::with_capacity(self.hits.len());
         for (inputs, hit) in self.hits {
             let score = rescore(query, whole, &inputs).ok_or_else(malformed)?;
-            hits.push(Hit { label: label(score, &hit.label), score, source: hit.source });
+            hits.push(Hit {
+                ordered_key: ordered_key(score, &hit.ordered_key),
+                score,
+                source: hit.source,
+            });
         }
         Ok((hits, bounds.into_iter().min()))
     }
 }
 
 /// The label of a doc with this score, and with `rest` for its other sort values and its key.
-fn label(score: f32, rest: &Label) -> Label {
-    let mut label = Label::of_number(number_of_double(score.into()), true);
-    label.append(rest);
-    label
+fn ordered_key(score: f32, rest: &OrderedKey) -> OrderedKey {
+    let mut ordered_key = OrderedKey::of_number(number_of_double(score.into()), true);
+    ordered_key.append(rest);
+    ordered_key
 }

@@ -8,12 +8,12 @@ use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
-use super::sort_column::Scores;
-use super::top_k::{TopK, Unit};
-use crate::cache::Cache;
-use crate::docs::{DocSet, LazyDocSet};
-use crate::matching::{Compiler, Filter, MatchSet};
-use crate::scoring::{MaxScore, Weights};
+use super::sort_column::LazyScores;
+use super::top_k::{Granularity, TopK};
+use crate::cache::CacheHandle;
+use crate::doc_set::{DocSet, LazyDocSet};
+use crate::matching::{Filter, LazyMatches, QueryCompiler};
+use crate::scoring::{BlockMaxScorer, QueryWeights};
 
 /// With fewer matches than this, reading bounds costs more than it saves.
 const MIN_MATCHES_TO_PRUNE: u64 = 256;
@@ -40,8 +40,8 @@ const POSTINGS_PER_TERM: u64 = 16;
 #[derive(Clone, Copy)]
 pub(crate) struct PartMatches<'a, 'p> {
     pub view: &'a View,
-    pub part: Compiler<'p>,
-    pub docs: &'p MatchSet<'p>,
+    pub part: QueryCompiler<'p>,
+    pub docs: &'p LazyMatches<'p>,
     /// How many `docs` there are, or an estimate for a top tier. It is at least one.
     pub count: u64,
 }
@@ -72,7 +72,7 @@ pub(super) fn offer_by_field(top: &mut TopK, matches: PartMatches, query: &Query
     // Many docs may tie on the first column, and then the zones of the next tell them apart.
     let docs = LazyDocSet::from(docs);
     let count = docs.len();
-    let docs = &MatchSet::new(matches.part, matches.view, &docs, query);
+    let docs = &LazyMatches::new(matches.part, matches.view, &docs, query);
     offer_by_zone(top, PartMatches { docs, count, ..matches }, query, false)
 }
 
@@ -108,9 +108,9 @@ fn offer_by_zone(
     let mut coarse = Vec::new();
     if has_coarse_zones {
         let all = range.start / FAN_OUT..range.end.div_ceil(FAN_OUT);
-        coarse = top.zones(all.collect(), Unit::CoarseZones);
+        coarse = top.zones(all.collect(), Granularity::CoarseZones);
     } else {
-        zones = top.zones(range.clone().collect(), Unit::Zones);
+        zones = top.zones(range.clone().collect(), Granularity::Zones);
     }
     let zones_of =
         |coarse: u32| range.start.max(coarse * FAN_OUT)..range.end.min((coarse + 1) * FAN_OUT);
@@ -131,11 +131,11 @@ fn offer_by_zone(
     let mut narrowed = None;
     loop {
         deadline.spend(zones.len() + coarse.len())?;
-        top.prune_zones(&mut coarse, Unit::CoarseZones)?;
+        top.prune_zones(&mut coarse, Granularity::CoarseZones)?;
         let opened = batch_size.div_ceil(zones_per_coarse_zone);
-        let best = top.take_best_zones(&mut coarse, opened, Unit::CoarseZones)?;
-        zones.extend(top.zones(best.into_iter().flat_map(zones_of).collect(), Unit::Zones));
-        top.prune_zones(&mut zones, Unit::Zones)?;
+        let best = top.take_best_zones(&mut coarse, opened, Granularity::CoarseZones)?;
+        zones.extend(top.zones(best.into_iter().flat_map(zones_of).collect(), Granularity::Zones));
+        top.prune_zones(&mut zones, Granularity::Zones)?;
         let zones_left = zones.len() + FAN_OUT as usize * coarse.len();
         if zones_left == 0 {
             return Ok(());
@@ -171,7 +171,7 @@ fn offer_by_zone(
             narrowed = Some(LazyDocSet::from(passed));
         }
 
-        let mut batch = top.take_best_zones(&mut zones, batch_size, Unit::Zones)?;
+        let mut batch = top.take_best_zones(&mut zones, batch_size, Granularity::Zones)?;
         batch.sort_unstable();
         let runs = batch.chunk_by(|zone, next| zone + 1 == *next).count();
         search_cost += COST_PER_ZONE * (batch.len() + ZONES_PER_RUN * runs);
@@ -179,7 +179,7 @@ fn offer_by_zone(
             // The hits are not where they were expected, and all the matches are found sooner at once.
             matches.all()?;
         }
-        let narrowed = narrowed.as_ref().map(|docs| MatchSet::new(part, view, docs, query));
+        let narrowed = narrowed.as_ref().map(|docs| LazyMatches::new(part, view, docs, query));
         narrowed.as_ref().unwrap_or(matches).each_block_in(&batch, |docs| {
             offered += docs.len() as u64;
             top.offer(docs)
@@ -271,8 +271,8 @@ pub(super) fn offer_by_score(
     top: &mut impl ScoreCollector,
     matches: PartMatches,
     request: &Request,
-    (query, weights): (&Query, &Weights),
-    cache: Cache,
+    (query, weights): (&Query, &QueryWeights),
+    cache: CacheHandle,
 ) -> Result<()> {
     let PartMatches { view, part, count, .. } = matches;
     let is_first_page = request.search_after.is_none();
@@ -280,20 +280,21 @@ pub(super) fn offer_by_score(
     if is_first_page
         && request.sort.len() == 1
         && request.post_filter.is_none()
-        && let Some(contest) = weights.contest(query)
-        && let Some((docs, scores)) = contest.finalists((part, view), (top.k(), count), cache)?
+        && let Some(term_weight) = weights.term_weight(query)
+        && let Some((docs, scores)) =
+            term_weight.candidates((part, view), (top.k(), count), cache)?
     {
         return top.offer_scored(&docs, &scores);
     }
-    let mut scores = Scores::new(query, weights, part);
+    let mut scores = LazyScores::new(query, weights, part);
     if count < MIN_MATCHES_TO_PRUNE {
         let offer = |docs: &[Doc]| top.offer_scored(docs, scores.of(docs)?);
         return matches.docs.all()?.each_block(part.deadline, offer);
     }
 
     // If any word is enough to match, the view tells whether a word's doc is a match.
-    let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_words(query));
-    let mut competitive = MaxScore::new(query, weights, part, matches.docs, view, count);
+    let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_terms(query));
+    let mut competitive = BlockMaxScorer::new(query, weights, part, matches.docs, view, count);
     if is_first_page && top.min_score()?.is_none() {
         // Scoring a few likely hits first gives a high threshold to begin with.
         let mut likely = competitive.likely_hits()?;
@@ -315,13 +316,13 @@ pub(super) fn offer_by_score(
     }
 }
 
-fn is_union_of_words(query: &Query) -> bool {
+fn is_union_of_terms(query: &Query) -> bool {
     if let Query::Bool(Bool { must, filter, must_not, should, minimum_should_match, .. }) = query {
         let is_union =
             *minimum_should_match == 1 && [must, filter, must_not].iter().all(|it| it.is_empty());
-        is_union && should.iter().all(is_union_of_words)
+        is_union && should.iter().all(is_union_of_terms)
     } else if let Query::DisMax { queries, .. } = query {
-        queries.iter().all(is_union_of_words)
+        queries.iter().all(is_union_of_terms)
     } else {
         matches!(query, Query::Word { .. })
     }

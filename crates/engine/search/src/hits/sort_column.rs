@@ -24,13 +24,13 @@ use snapdex_segment::{
     ZoneMap, abbreviate, is_whole_text, number_to_double, vectorised,
 };
 
-use super::top_k::Unit;
-use crate::column::numbers_in;
+use super::top_k::Granularity;
+use crate::column_encoding::numbers_in;
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
-use crate::label::{Datum, Label, number_of, number_of_double};
-use crate::matching::{Compiler, Filter};
-use crate::scoring::{Scorer, Weights};
+use crate::doc_set::DocSet;
+use crate::matching::{Filter, QueryCompiler};
+use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
+use crate::scoring::{QueryWeights, Scorer};
 
 /// The primary key breaks every tie.
 pub(super) const BY_PRIMARY_KEY: &SortKey =
@@ -49,7 +49,7 @@ pub(super) enum SortValue<'a> {
 
 pub(super) struct SortColumn<'a> {
     sort_key: &'a SortKey,
-    source: Source<'a>,
+    source: SortValueSource<'a>,
     zone_map: Option<ZoneMap<'a>>,
     /// What a doc without a value is sorted by, and its key.
     missing: SortValue<'a>,
@@ -60,19 +60,19 @@ pub(super) struct SortColumn<'a> {
 
 /// A column's lists of postings, in the order of the sort. A doc with a value is in the list of that
 /// value, and a list's *rank* is its place in that order.
-pub(super) struct SortedLists<'a> {
-    lists: Lists<'a>,
-    encoding: Encoding,
+pub(super) struct SortedPostingLists<'a> {
+    lists: PostingLists<'a>,
+    encoding: SortKeyEncoding,
 }
 
-enum Lists<'a> {
+enum PostingLists<'a> {
     Terms(TermDictionary<'a>),
     Bands(RangePostings<'a>),
 }
 
 #[expect(clippy::large_enum_variant, reason = "opening a column must be cheap")]
-enum Source<'a> {
-    Scores(Scores<'a>),
+enum SortValueSource<'a> {
+    Scores(LazyScores<'a>),
     Numbers {
         numbers: NumericColumn<'a>,
         is_double: bool,
@@ -88,18 +88,18 @@ enum Source<'a> {
 }
 
 /// A query's scores in one part. They are computed only for the docs that are asked about.
-pub(super) struct Scores<'a> {
+pub(super) struct LazyScores<'a> {
     query: &'a Query,
-    weights: &'a Weights<'a>,
-    part: Compiler<'a>,
+    weights: &'a QueryWeights<'a>,
+    part: QueryCompiler<'a>,
     /// The scorer, and the last doc that it has passed.
     scorer: Option<(Scorer<'a>, Doc)>,
     scores: Vec<f32>,
 }
 
-impl<'a> Scores<'a> {
-    pub fn new(query: &'a Query, weights: &'a Weights<'a>, part: Compiler<'a>) -> Self {
-        Scores { query, weights, part, scorer: None, scores: Vec::new() }
+impl<'a> LazyScores<'a> {
+    pub fn new(query: &'a Query, weights: &'a QueryWeights<'a>, part: QueryCompiler<'a>) -> Self {
+        LazyScores { query, weights, part, scorer: None, scores: Vec::new() }
     }
 
     /// The scores of some ascending docs.
@@ -119,17 +119,17 @@ impl<'a> Scores<'a> {
 
 impl<'a> SortColumn<'a> {
     /// The column of a field or of the primary key. The score has [another](Self::of_scores).
-    pub fn open(sort_key: &'a SortKey, part: Compiler<'a>) -> Option<Self> {
+    pub fn open(sort_key: &'a SortKey, part: QueryCompiler<'a>) -> Option<Self> {
         let reader = part.reader;
         let mut missing = SortValue::Null;
         let (source, zone_map) = match &sort_key.by {
             SortBy::Score => return None,
-            SortBy::Id => (Source::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
+            SortBy::Id => (SortValueSource::PrimaryKeys(reader.keys()), reader.keys().zone_map()),
             SortBy::Field { values, largest } => {
                 missing = SortValue::of_scalar(values.missing.as_ref());
                 let kind = part.mapping.field(values.field).kind;
                 if let FieldType::Keyword { .. } = kind {
-                    let source = Source::Keywords {
+                    let source = SortValueSource::Keywords {
                         keywords: reader.keywords(values.field),
                         terms: reader.terms(values.field),
                         by_largest: *largest,
@@ -139,20 +139,20 @@ impl<'a> SortColumn<'a> {
                 } else {
                     let numbers = reader.numbers(values.field);
                     let is_double = kind == FieldType::Double;
-                    (Source::Numbers { numbers, is_double }, Some(numbers.zone_map()))
+                    (SortValueSource::Numbers { numbers, is_double }, Some(numbers.zone_map()))
                 }
             }
         };
         Some(SortColumn::new(sort_key, source, zone_map, missing))
     }
 
-    pub fn of_scores(sort_key: &'a SortKey, scores: Scores<'a>) -> Self {
-        SortColumn::new(sort_key, Source::Scores(scores), None, SortValue::Null)
+    pub fn of_scores(sort_key: &'a SortKey, scores: LazyScores<'a>) -> Self {
+        SortColumn::new(sort_key, SortValueSource::Scores(scores), None, SortValue::Null)
     }
 
     fn new(
         sort_key: &'a SortKey,
-        source: Source<'a>,
+        source: SortValueSource<'a>,
         zone_map: Option<ZoneMap<'a>>,
         missing: SortValue<'a>,
     ) -> Self {
@@ -171,11 +171,11 @@ impl<'a> SortColumn<'a> {
 
     /// Whether the keys are scores, which can be read only for ascending docs.
     pub fn is_score(&self) -> bool {
-        matches!(self.source, Source::Scores(_))
+        matches!(self.source, SortValueSource::Scores(_))
     }
 
     pub fn is_primary_key(&self) -> bool {
-        matches!(self.source, Source::PrimaryKeys(_))
+        matches!(self.source, SortValueSource::PrimaryKeys(_))
     }
 
     pub fn has_zone_map(&self) -> bool {
@@ -191,15 +191,15 @@ impl<'a> SortColumn<'a> {
         let encoding = self.encoding();
         let missing_key = self.missing_key;
         match &mut self.source {
-            Source::Scores(scores) => {
+            SortValueSource::Scores(scores) => {
                 keys.clear();
                 keys.extend(scores.of(docs)?.iter().map(|&score| encoding.key_of_score(score)));
             }
-            Source::PrimaryKeys(primary_keys) => {
+            SortValueSource::PrimaryKeys(primary_keys) => {
                 primary_keys.gather_sort_keys(docs, keys);
                 encoding.apply(keys);
             }
-            Source::Numbers { numbers, .. } => {
+            SortValueSource::Numbers { numbers, .. } => {
                 if numbers.is_narrow() {
                     numbers.gather(docs, keys);
                 } else {
@@ -213,7 +213,7 @@ impl<'a> SortColumn<'a> {
                     }
                 }
             }
-            Source::Keywords { keywords, terms, by_largest, deadline } => {
+            SortValueSource::Keywords { keywords, terms, by_largest, deadline } => {
                 let lengths = keywords.array_lengths(docs);
                 let elements: usize = lengths.iter().flatten().map(|&len| len as usize).sum();
                 if keywords.is_array() && terms.is_sorted() && elements <= MAX_ELEMENTS_AT_ONCE {
@@ -264,8 +264,16 @@ impl<'a> SortColumn<'a> {
 
     /// Replaces `keys` with a lower bound for each zone on those of its keys that are at least
     /// `floor`. The bound is `i64::MAX` for a zone that has none.
-    pub fn zone_keys(&self, zones: &[u32], unit: Unit, floor: i64, keys: &mut Vec<i64>) {
-        let level = |map: ZoneMap<'a>| if unit == Unit::Zones { Some(map) } else { map.coarse() };
+    pub fn zone_keys(
+        &self,
+        zones: &[u32],
+        granularity: Granularity,
+        floor: i64,
+        keys: &mut Vec<i64>,
+    ) {
+        let level = |map: ZoneMap<'a>| {
+            if granularity == Granularity::Zones { Some(map) } else { map.coarse() }
+        };
         let Some(zone_map) = self.zone_map.and_then(level) else {
             keys.clear();
             return keys.resize(zones.len(), floor);
@@ -292,24 +300,26 @@ impl<'a> SortColumn<'a> {
     }
 
     /// The column's terms or bands, if it has them and they are in order.
-    pub fn sorted_lists<'p>(&self, part: Compiler<'p>) -> Option<SortedLists<'p>> {
+    pub fn sorted_lists<'p>(&self, part: QueryCompiler<'p>) -> Option<SortedPostingLists<'p>> {
         let SortBy::Field { values, .. } = &self.sort_key.by else { return None };
         let lists = match &self.source {
-            Source::Keywords { terms, .. } if terms.is_sorted() => {
-                Lists::Terms(part.reader.terms(values.field))
+            SortValueSource::Keywords { terms, .. } if terms.is_sorted() => {
+                PostingLists::Terms(part.reader.terms(values.field))
             }
             // A column without a sketch is clustered, and so its zone map serves better.
-            Source::Numbers { .. } => {
-                Lists::Bands(part.reader.bands(values.field).filter(|it| it.sketch().is_some())?)
-            }
-            Source::Keywords { .. } | Source::Scores(_) | Source::PrimaryKeys(_) => return None,
+            SortValueSource::Numbers { .. } => PostingLists::Bands(
+                part.reader.bands(values.field).filter(|it| it.sketch().is_some())?,
+            ),
+            SortValueSource::Keywords { .. }
+            | SortValueSource::Scores(_)
+            | SortValueSource::PrimaryKeys(_) => return None,
         };
-        Some(SortedLists { lists, encoding: self.encoding() })
+        Some(SortedPostingLists { lists, encoding: self.encoding() })
     }
 
     /// The lowest key that a match can have, going by the query's ranges on this column.
     pub fn floor_of(&self, query: &Query) -> i64 {
-        let (SortBy::Field { values, .. }, Source::Numbers { .. }) =
+        let (SortBy::Field { values, .. }, SortValueSource::Numbers { .. }) =
             (&self.sort_key.by, &self.source)
         else {
             return i64::MIN;
@@ -329,17 +339,21 @@ impl<'a> SortColumn<'a> {
     }
 
     /// A filter that passes at least the docs whose keys are in a range, which may be all docs.
-    pub fn filter<'p>(&self, keys: RangeInclusive<i64>, part: Compiler<'p>) -> Result<Filter<'p>> {
+    pub fn filter<'p>(
+        &self,
+        keys: RangeInclusive<i64>,
+        part: QueryCompiler<'p>,
+    ) -> Result<Filter<'p>> {
         const MAX_TERMS: i64 = 4096;
         let SortBy::Field { values, .. } = &self.sort_key.by else { return Ok(Filter::All) };
         if self.zone_map.is_none_or(|zones| zones.has_nulls() && keys.contains(&self.missing_key)) {
             return Ok(Filter::All);
         }
-        let Encoding { inversion, shift, is_double } = self.encoding();
+        let SortKeyEncoding { inversion, shift, is_double } = self.encoding();
         let mut ends = [keys.start() ^ inversion, keys.end() ^ inversion];
         ends.sort_unstable();
         let [least, greatest] = ends;
-        if let Source::Keywords { terms, .. } = &self.source {
+        if let SortValueSource::Keywords { terms, .. } = &self.source {
             let first = (least >> shift).max(0);
             let last = (greatest >> shift).min(i64::from(terms.len()) - 1);
             return match last - first < MAX_TERMS {
@@ -367,10 +381,12 @@ impl<'a> SortColumn<'a> {
             (SortValue::Null, _) if self.sort_key.nulls == Nulls::First => i64::MIN,
             (SortValue::Null, _) => i64::MAX,
             (&SortValue::Number(number), _) => encoding.key(saturate(number)),
-            (SortValue::Text(text), Source::PrimaryKeys(keys)) => {
+            (SortValue::Text(text), SortValueSource::PrimaryKeys(keys)) => {
                 encoding.key(keys.sort_key(KeyRef::Text(text)))
             }
-            (SortValue::Text(text), Source::Keywords { terms, .. }) if terms.is_sorted() => {
+            (SortValue::Text(text), SortValueSource::Keywords { terms, .. })
+                if terms.is_sorted() =>
+            {
                 let next = terms.count_before(text).unwrap_or_default();
                 let next_key = encoding.key(next.into());
                 if next < terms.len() && terms.bytes(Ordinal(next)) == &text[..] {
@@ -388,9 +404,9 @@ impl<'a> SortColumn<'a> {
     /// Whether all docs with this key have the same value.
     pub fn is_exact(&self, key: i64) -> bool {
         let is_abbreviated = match &self.source {
-            Source::Keywords { terms, .. } => !terms.is_sorted(),
-            Source::PrimaryKeys(keys) => keys.are_texts(),
-            Source::Scores(_) | Source::Numbers { .. } => false,
+            SortValueSource::Keywords { terms, .. } => !terms.is_sorted(),
+            SortValueSource::PrimaryKeys(keys) => keys.are_texts(),
+            SortValueSource::Scores(_) | SortValueSource::Numbers { .. } => false,
         };
         match key {
             i64::MIN | i64::MAX => true,
@@ -402,19 +418,19 @@ impl<'a> SortColumn<'a> {
     /// The doc's value. Scores are not read one at a time, so they must not be asked for here.
     pub fn value(&self, doc: Doc) -> SortValue<'a> {
         let value = match &self.source {
-            Source::Scores(_) => unreachable!("the key of a score is always exact"),
-            Source::Numbers { numbers, is_double } => numbers.get(doc).map(|number| {
+            SortValueSource::Scores(_) => unreachable!("the key of a score is always exact"),
+            SortValueSource::Numbers { numbers, is_double } => numbers.get(doc).map(|number| {
                 SortValue::Number(if *is_double && number == NEGATIVE_ZERO.into() {
                     0
                 } else {
                     number
                 })
             }),
-            Source::Keywords { keywords, terms, by_largest, .. } => {
+            SortValueSource::Keywords { keywords, terms, by_largest, .. } => {
                 let ordinal = choose(keywords, terms, *by_largest, doc);
                 (ordinal != Ordinal::NULL).then(|| SortValue::Text(terms.bytes(ordinal).into()))
             }
-            Source::PrimaryKeys(keys) => Some(match keys.get(doc) {
+            SortValueSource::PrimaryKeys(keys) => Some(match keys.get(doc) {
                 KeyRef::Int(key) => SortValue::Number(key.into()),
                 KeyRef::Text(key) => SortValue::Text(key.into()),
             }),
@@ -435,35 +451,37 @@ impl<'a> SortColumn<'a> {
         number_to_double(key ^ self.encoding().inversion) as f32
     }
 
-    fn encoding(&self) -> Encoding {
+    fn encoding(&self) -> SortKeyEncoding {
         let has_ordinals =
-            matches!(&self.source, Source::Keywords { terms, .. } if terms.is_sorted());
-        Encoding {
+            matches!(&self.source, SortValueSource::Keywords { terms, .. } if terms.is_sorted());
+        SortKeyEncoding {
             inversion: -i64::from(self.sort_key.descending),
             shift: if has_ordinals { 2 } else { 0 },
-            is_double: matches!(self.source, Source::Numbers { is_double: true, .. }),
+            is_double: matches!(self.source, SortValueSource::Numbers { is_double: true, .. }),
         }
     }
 }
 
-impl SortedLists<'_> {
+impl SortedPostingLists<'_> {
     pub fn len(&self) -> usize {
         match &self.lists {
-            Lists::Terms(terms) => terms.len() as usize,
-            Lists::Bands(bands) => bands.len(),
+            PostingLists::Terms(terms) => terms.len() as usize,
+            PostingLists::Bands(bands) => bands.len(),
         }
     }
 
     pub fn are_bands(&self) -> bool {
-        matches!(self.lists, Lists::Bands(_))
+        matches!(self.lists, PostingLists::Bands(_))
     }
 
     /// The keys of a list's values.
     pub fn keys(&self, rank: usize) -> RangeInclusive<i64> {
         let place = self.place(rank);
         let ends = match &self.lists {
-            Lists::Terms(_) => [place as i64; 2],
-            Lists::Bands(bands) => <[_; 2]>::from(bands.bounds(place).into_inner()).map(saturate),
+            PostingLists::Terms(_) => [place as i64; 2],
+            PostingLists::Bands(bands) => {
+                <[_; 2]>::from(bands.bounds(place).into_inner()).map(saturate)
+            }
         };
         let [a, b] = ends.map(|number| self.encoding.key(number));
         a.min(b)..=a.max(b)
@@ -472,21 +490,21 @@ impl SortedLists<'_> {
     pub fn doc_count(&self, rank: usize) -> u64 {
         let place = self.place(rank);
         match &self.lists {
-            Lists::Terms(terms) => terms.doc_count(Ordinal(place as u32)).into(),
-            Lists::Bands(bands) => bands.doc_count(place..place + 1),
+            PostingLists::Terms(terms) => terms.doc_count(Ordinal(place as u32)).into(),
+            PostingLists::Bands(bands) => bands.doc_count(place..place + 1),
         }
     }
 
     /// The docs of some lists, which have so many postings together.
-    pub fn docs(&self, ranks: Range<usize>, postings: u64, part: Compiler) -> Result<DocSet> {
-        let Compiler { reader, deadline, .. } = part;
+    pub fn docs(&self, ranks: Range<usize>, postings: u64, part: QueryCompiler) -> Result<DocSet> {
+        let QueryCompiler { reader, deadline, .. } = part;
         let places = ranks.map(|rank| self.place(rank));
         match &self.lists {
-            Lists::Terms(terms) => {
+            PostingLists::Terms(terms) => {
                 let ordinals = places.map(|place| Ordinal(place as u32));
                 DocSet::of_terms(reader.len(), postings, (terms, ordinals), deadline)
             }
-            Lists::Bands(bands) => {
+            PostingLists::Bands(bands) => {
                 DocSet::of_bands(reader.len(), postings, (bands, places), deadline)
             }
         }
@@ -511,13 +529,13 @@ fn each_required_range(query: &Query, of: FieldId, each: &mut impl FnMut(&snapde
 }
 
 /// The labels of some docs of one part: their values for `sort`, and then their primary keys.
-pub(super) fn labels(
+pub(super) fn ordered_keys(
     sort: &[SortKey],
-    part: Compiler,
+    part: QueryCompiler,
     docs: &[Doc],
     scores: &[f32],
-) -> Result<Vec<Label>> {
-    let mut labels = vec![Label::default(); docs.len()];
+) -> Result<Vec<OrderedKey>> {
+    let mut ordered_keys = vec![OrderedKey::default(); docs.len()];
     // Reading a column at a time lets the cache misses of different docs overlap.
     let mut values = Vec::with_capacity(docs.len());
     for sort_key in sort.iter().chain([BY_PRIMARY_KEY]) {
@@ -525,18 +543,18 @@ pub(super) fn labels(
             Some(column) => values.extend(docs.iter().map(|&doc| column.value(doc))),
             None => values.extend(scores.iter().map(|&score| SortValue::of_score(score))),
         }
-        for (label, value) in labels.iter_mut().zip(values.drain(..)) {
+        for (ordered_key, value) in ordered_keys.iter_mut().zip(values.drain(..)) {
             match value {
-                SortValue::Null => label.push_null(sort_key.nulls),
-                SortValue::Number(number) => label.push_number(number, sort_key.descending),
+                SortValue::Null => ordered_key.push_null(sort_key.nulls),
+                SortValue::Number(number) => ordered_key.push_number(number, sort_key.descending),
                 SortValue::Text(text) => {
                     part.deadline.spend_bytes(text.len())?;
-                    label.push_text(&text, sort_key.descending);
+                    ordered_key.push_text(&text, sort_key.descending);
                 }
             }
         }
     }
-    Ok(labels)
+    Ok(ordered_keys)
 }
 
 /// The keys of values lie between these two, which leaves the ends of `i64` for NULL.
@@ -548,7 +566,7 @@ const NEGATIVE_ZERO: i64 = -1;
 
 /// Turns the integers of a column into keys.
 #[derive(Clone, Copy)]
-struct Encoding {
+struct SortKeyEncoding {
     /// All ones for a descending sort, and otherwise zero.
     inversion: i64,
     /// Ordinals are multiplied by four, which leaves keys for texts that the part does not have.
@@ -556,7 +574,7 @@ struct Encoding {
     is_double: bool,
 }
 
-impl Encoding {
+impl SortKeyEncoding {
     #[inline(always)]
     fn key(self, number: i64) -> i64 {
         let number = if self.is_double && number == NEGATIVE_ZERO { 0 } else { number };
@@ -611,11 +629,11 @@ impl<'a> SortValue<'a> {
         SortValue::Number(number_of_double(score.into()))
     }
 
-    pub fn of_datum(datum: Datum) -> Self {
-        match datum {
-            Datum::Null => SortValue::Null,
-            Datum::Number(number) => SortValue::Number(number),
-            Datum::Text(text) => SortValue::Text(text.into_bytes().into()),
+    pub fn of_decoded(value: DecodedValue) -> Self {
+        match value {
+            DecodedValue::Null => SortValue::Null,
+            DecodedValue::Number(number) => SortValue::Number(number),
+            DecodedValue::Text(text) => SortValue::Text(text.into_bytes().into()),
         }
     }
 

@@ -19,7 +19,7 @@ use snapdex_segment::{Doc, vectorised};
 
 use super::pruning::ScoreCollector;
 use super::sort_column::{SortColumn, SortValue};
-use crate::matching::{Compiler, Filter};
+use crate::matching::{Filter, QueryCompiler};
 
 /// So many docs may tie with the threshold before the next column is read to tell them apart. Most
 /// ties never need that, because better docs push them out.
@@ -27,7 +27,7 @@ const MAX_UNRESOLVED_TIES: usize = 512;
 
 /// A doc or a zone, with its key in the first column.
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
+pub(super) struct TopKEntry {
     pub key: i64,
     /// For a zone, this is the zone's number.
     pub doc: Doc,
@@ -35,14 +35,14 @@ pub(super) struct Entry {
 
 /// What entries stand for.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Unit {
+pub(super) enum Granularity {
     Docs,
     Zones,
     CoarseZones,
 }
 
 /// A place in the sort order, beyond which no doc can be a hit.
-pub(super) struct Boundary<'a> {
+pub(super) struct SortBoundary<'a> {
     /// A key for each of the first few columns. The value is used only if the key is inexact.
     pub keys: SmallVec<[(i64, SortValue<'a>); 2]>,
     /// Whether a doc that ties on all of these is within the boundary.
@@ -51,20 +51,20 @@ pub(super) struct Boundary<'a> {
 
 pub(super) struct TopK<'a> {
     k: usize,
-    columns: Columns<'a>,
-    after: Option<Boundary<'a>>,
+    columns: SortColumns<'a>,
+    after: Option<SortBoundary<'a>>,
     /// At least k docs, of this part or of others, are at or before the threshold.
-    threshold: Option<Boundary<'a>>,
-    best: Vec<Entry>,
+    threshold: Option<SortBoundary<'a>>,
+    best: Vec<TopKEntry>,
     /// How long `best` may grow before it is cut back.
     capacity: usize,
     /// The lowest key in the first column of all the docs offered, hits or not.
     least_key: Option<i64>,
-    block: Vec<Entry>,
+    block: Vec<TopKEntry>,
 }
 
 /// The sort columns, of which the last is the primary key, and buffers for reading them.
-struct Columns<'a> {
+struct SortColumns<'a> {
     list: Vec<SortColumn<'a>>,
     docs: Vec<Doc>,
     keys: Vec<i64>,
@@ -74,13 +74,13 @@ impl<'a> TopK<'a> {
     pub fn new(
         k: usize,
         columns: Vec<SortColumn<'a>>,
-        after: Option<Boundary<'a>>,
-        threshold: Option<Boundary<'a>>,
+        after: Option<SortBoundary<'a>>,
+        threshold: Option<SortBoundary<'a>>,
     ) -> Self {
         assert!(k > 0 && !columns.is_empty());
         TopK {
             k,
-            columns: Columns { list: columns, docs: Vec::new(), keys: Vec::new() },
+            columns: SortColumns { list: columns, docs: Vec::new(), keys: Vec::new() },
             after,
             threshold,
             best: Vec::new(),
@@ -110,7 +110,7 @@ impl<'a> TopK<'a> {
     /// How many of some docs have a first key that is beyond `search_after`, and at most `last`.
     pub fn count_up_to(&mut self, docs: &[Doc], last: i64) -> Result<usize> {
         let after = first_key(&self.after);
-        let Columns { list, keys, .. } = &mut self.columns;
+        let SortColumns { list, keys, .. } = &mut self.columns;
         list[0].keys(docs, keys)?;
         Ok(keys.iter().filter(|&&key| after < Some(key) && key <= last).count())
     }
@@ -145,7 +145,7 @@ impl<'a> TopK<'a> {
                         bits.fold(0u32, |mask, (at, &key)| mask | u32::from(is_within(key)) << at);
                     while mask != 0 {
                         let at = mask.trailing_zeros() as usize;
-                        self.block.push(Entry { key: keys[at], doc: docs[at] });
+                        self.block.push(TopKEntry { key: keys[at], doc: docs[at] });
                         mask &= mask - 1;
                     }
                 }
@@ -158,24 +158,25 @@ impl<'a> TopK<'a> {
             return Ok(());
         }
         if let Some(threshold) = &self.threshold {
-            self.columns.retain(&mut self.block, threshold, Ordering::Less, Unit::Docs)?;
+            self.columns.retain(&mut self.block, threshold, Ordering::Less, Granularity::Docs)?;
         }
         if let Some(after) = &self.after {
-            self.columns.retain(&mut self.block, after, Ordering::Greater, Unit::Docs)?;
+            self.columns.retain(&mut self.block, after, Ordering::Greater, Granularity::Docs)?;
         }
         self.best.extend_from_slice(&self.block);
         if self.best.len() >= self.capacity {
-            self.cut_back(MAX_UNRESOLVED_TIES)?;
+            self.shrink_to_k(MAX_UNRESOLVED_TIES)?;
         }
         Ok(())
     }
 
     /// Keeps the best k docs and up to `spare` ties, and tightens the threshold to match.
-    fn cut_back(&mut self, spare: usize) -> Result<()> {
+    fn shrink_to_k(&mut self, spare: usize) -> Result<()> {
         if self.best.len() < self.k {
             return Ok(());
         }
-        let (kept, threshold) = self.columns.select(&mut self.best, self.k, spare, Unit::Docs)?;
+        let (kept, threshold) =
+            self.columns.select(&mut self.best, self.k, spare, Granularity::Docs)?;
         self.best.truncate(kept);
         self.capacity = 2 * kept;
         // The new threshold may be the old one with fewer columns, which would let more docs pass.
@@ -188,10 +189,10 @@ impl<'a> TopK<'a> {
     }
 
     /// Those of some zones that may hold a hit, each with a lower bound on its first keys.
-    pub fn zones(&mut self, zones: Vec<u32>, unit: Unit) -> Vec<Entry> {
-        let Columns { list, keys, .. } = &mut self.columns;
+    pub fn zones(&mut self, zones: Vec<u32>, granularity: Granularity) -> Vec<TopKEntry> {
+        let SortColumns { list, keys, .. } = &mut self.columns;
         let floor = first_key(&self.after).unwrap_or(i64::MIN);
-        list[0].zone_keys(&zones, unit, floor, keys);
+        list[0].zone_keys(&zones, granularity, floor, keys);
 
         // When a page ends among many ties, the next column shows which zones have none left.
         if let Some([_, (second_floor, _), ..]) = self.after.as_ref().map(|after| &after.keys[..])
@@ -199,7 +200,7 @@ impl<'a> TopK<'a> {
             && !list[1].may_have_max_key()
         {
             let mut seconds = Vec::new();
-            list[1].zone_keys(&zones, unit, *second_floor, &mut seconds);
+            list[1].zone_keys(&zones, granularity, *second_floor, &mut seconds);
             for (key, second) in keys.iter_mut().zip(seconds) {
                 *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
             }
@@ -208,10 +209,10 @@ impl<'a> TopK<'a> {
         let greatest = if list[0].may_have_max_key() { i64::MAX } else { i64::MAX - 1 };
         let last = first_key(&self.threshold).unwrap_or(i64::MAX).min(greatest);
         // No branch depends on a key, since which zones pass cannot be predicted.
-        let mut entries = vec![Entry { key: 0, doc: Doc(0) }; zones.len()];
+        let mut entries = vec![TopKEntry { key: 0, doc: Doc(0) }; zones.len()];
         let mut kept = 0;
         for (&key, zone) in keys.iter().zip(zones) {
-            entries[kept] = Entry { key, doc: Doc(zone) };
+            entries[kept] = TopKEntry { key, doc: Doc(zone) };
             kept += usize::from(key <= last);
         }
         entries.truncate(kept);
@@ -219,7 +220,7 @@ impl<'a> TopK<'a> {
     }
 
     /// A filter that every hit passes, if no first key is below `floor`.
-    pub fn filter<'p>(&self, mut floor: i64, part: Compiler<'p>) -> Result<Filter<'p>> {
+    pub fn filter<'p>(&self, mut floor: i64, part: QueryCompiler<'p>) -> Result<Filter<'p>> {
         let mut after = self.after.as_ref().map_or(&[][..], |after| &after.keys).iter();
         let threshold = self.threshold.iter().flat_map(|threshold| &threshold.keys);
         let mut clauses = Vec::new();
@@ -240,10 +241,14 @@ impl<'a> TopK<'a> {
     }
 
     /// Drops the zones that lie beyond the threshold.
-    pub fn prune_zones(&mut self, zones: &mut Vec<Entry>, unit: Unit) -> Result<()> {
-        self.cut_back(0)?;
+    pub fn prune_zones(
+        &mut self,
+        zones: &mut Vec<TopKEntry>,
+        granularity: Granularity,
+    ) -> Result<()> {
+        self.shrink_to_k(0)?;
         if let Some(threshold) = &self.threshold {
-            self.columns.retain(zones, threshold, Ordering::Less, unit)?;
+            self.columns.retain(zones, threshold, Ordering::Less, granularity)?;
         }
         Ok(())
     }
@@ -251,20 +256,20 @@ impl<'a> TopK<'a> {
     /// Removes and returns the best `count` zones.
     pub fn take_best_zones(
         &mut self,
-        zones: &mut Vec<Entry>,
+        zones: &mut Vec<TopKEntry>,
         count: usize,
-        unit: Unit,
+        granularity: Granularity,
     ) -> Result<Vec<u32>> {
         if zones.len() > count {
-            self.columns.select(zones, count, 0, unit)?;
+            self.columns.select(zones, count, 0, granularity)?;
         }
         Ok(zones.drain(..count.min(zones.len())).map(|zone| zone.doc.0).collect())
     }
 
     /// The best k docs, in ascending order of doc. There are more only if a key is visible twice.
-    pub fn finish(&mut self) -> Result<Vec<Entry>> {
+    pub fn finish(&mut self) -> Result<Vec<TopKEntry>> {
         if self.best.len() > self.k {
-            self.cut_back(0)?;
+            self.shrink_to_k(0)?;
         }
         self.best.sort_unstable_by_key(|entry| entry.doc);
         Ok(std::mem::take(&mut self.best))
@@ -280,7 +285,7 @@ impl ScoreCollector for TopK<'_> {
     fn min_score(&mut self) -> Result<Option<f32>> {
         // Waiting for a few more docs keeps the cost of cutting back constant for each doc.
         if self.best.len() + self.capacity / 3 >= self.capacity {
-            self.cut_back(MAX_UNRESOLVED_TIES)?;
+            self.shrink_to_k(MAX_UNRESOLVED_TIES)?;
         }
         Ok(first_key(&self.threshold).map(|key| self.columns.list[0].score_of_key(key)))
     }
@@ -292,7 +297,7 @@ impl ScoreCollector for TopK<'_> {
         if keys.len() >= self.k {
             let key = *keys.select_nth_unstable(self.k - 1).1;
             let keys = SmallVec::from_iter([(key, SortValue::Null)]);
-            self.threshold = Some(Boundary { keys, is_inclusive: true });
+            self.threshold = Some(SortBoundary { keys, is_inclusive: true });
         }
     }
 
@@ -306,18 +311,18 @@ impl ScoreCollector for TopK<'_> {
     }
 }
 
-fn first_key(boundary: &Option<Boundary>) -> Option<i64> {
+fn first_key(boundary: &Option<SortBoundary>) -> Option<i64> {
     Some(boundary.as_ref()?.keys.first()?.0)
 }
 
-impl<'a> Columns<'a> {
+impl<'a> SortColumns<'a> {
     /// Keeps the entries that are on one `side` of a boundary, in any order.
     fn retain(
         &mut self,
-        entries: &mut Vec<Entry>,
-        boundary: &Boundary,
+        entries: &mut Vec<TopKEntry>,
+        boundary: &SortBoundary,
         side: Ordering,
-        unit: Unit,
+        granularity: Granularity,
     ) -> Result<()> {
         // The entries before `decided` are kept. The others have tied on every column so far.
         let mut decided = 0;
@@ -325,7 +330,7 @@ impl<'a> Columns<'a> {
         let mut keeps_ties = boundary.is_inclusive;
         for (level, (key, value)) in boundary.keys.iter().enumerate() {
             if level > 0 {
-                self.load_keys(level, &mut entries[decided..], unit)?;
+                self.load_keys(level, &mut entries[decided..], granularity)?;
             }
             decided = split(entries, decided, side, |entry| entry.key.cmp(key));
             decided_by_first = decided_by_first.min(decided);
@@ -334,7 +339,7 @@ impl<'a> Columns<'a> {
                 break;
             } else if column.is_exact(*key) {
                 continue;
-            } else if unit != Unit::Docs {
+            } else if granularity != Granularity::Docs {
                 keeps_ties = true;
                 break;
             }
@@ -356,18 +361,18 @@ impl<'a> Columns<'a> {
     /// It stops reading columns as soon as no more than `spare` entries are left over.
     fn select(
         &mut self,
-        entries: &mut [Entry],
+        entries: &mut [TopKEntry],
         count: usize,
         spare: usize,
-        unit: Unit,
-    ) -> Result<(usize, Boundary<'a>)> {
-        let mut boundary = Boundary { keys: SmallVec::new(), is_inclusive: true };
+        granularity: Granularity,
+    ) -> Result<(usize, SortBoundary<'a>)> {
+        let mut boundary = SortBoundary { keys: SmallVec::new(), is_inclusive: true };
         // The entries that tie with the last of the best on every column so far.
         let mut tied = 0..entries.len();
         let mut tied_on_first = 0..0;
         for level in 0..self.list.len() {
             if level > 0 {
-                self.load_keys(level, &mut entries[tied.clone()], unit)?;
+                self.load_keys(level, &mut entries[tied.clone()], granularity)?;
             }
             tied = ties_of_nth(entries, tied, count - 1, |a, b| a.key.cmp(&b.key));
             if level == 0 {
@@ -377,8 +382,8 @@ impl<'a> Columns<'a> {
             let key = entries[count - 1].key;
             if column.is_exact(key) {
                 boundary.keys.push((key, SortValue::Null));
-            } else if unit == Unit::Docs {
-                let value = |entry: &Entry| column.value(entry.doc);
+            } else if granularity == Granularity::Docs {
+                let value = |entry: &TopKEntry| column.value(entry.doc);
                 tied = ties_of_nth(entries, tied, count - 1, |a, b| {
                     column.compare(&value(a), &value(b))
                 });
@@ -396,17 +401,22 @@ impl<'a> Columns<'a> {
     }
 
     /// Replaces the entries' keys with those of a later column. The caller puts the first ones back.
-    fn load_keys(&mut self, level: usize, entries: &mut [Entry], unit: Unit) -> Result<()> {
+    fn load_keys(
+        &mut self,
+        level: usize,
+        entries: &mut [TopKEntry],
+        granularity: Granularity,
+    ) -> Result<()> {
         let column = &mut self.list[level];
-        if column.is_score() && unit == Unit::Docs {
+        if column.is_score() && granularity == Granularity::Docs {
             entries.sort_unstable_by_key(|entry| entry.doc);
         }
         self.docs.clear();
         self.docs.extend(entries.iter().map(|entry| entry.doc));
-        match unit {
-            Unit::Docs => column.keys(&self.docs, &mut self.keys)?,
-            Unit::Zones | Unit::CoarseZones => {
-                column.zone_keys(cast_slice(&self.docs), unit, i64::MIN, &mut self.keys)
+        match granularity {
+            Granularity::Docs => column.keys(&self.docs, &mut self.keys)?,
+            Granularity::Zones | Granularity::CoarseZones => {
+                column.zone_keys(cast_slice(&self.docs), granularity, i64::MIN, &mut self.keys)
             }
         }
         entries.iter_mut().zip(&self.keys).for_each(|(entry, &key)| entry.key = key);
@@ -418,10 +428,10 @@ impl<'a> Columns<'a> {
 /// before those that tie. Returns where the ties begin.
 #[inline]
 fn split(
-    entries: &mut Vec<Entry>,
+    entries: &mut Vec<TopKEntry>,
     start: usize,
     side: Ordering,
-    compare: impl Fn(&Entry) -> Ordering,
+    compare: impl Fn(&TopKEntry) -> Ordering,
 ) -> usize {
     let mut ties_start = start;
     let mut end = start;
@@ -442,10 +452,10 @@ fn split(
 /// Partitions a `range` of the entries in three around the one that belongs at `nth`, and returns
 /// the range of those that tie with it.
 fn ties_of_nth(
-    entries: &mut [Entry],
+    entries: &mut [TopKEntry],
     range: Range<usize>,
     nth: usize,
-    compare: impl Fn(&Entry, &Entry) -> Ordering,
+    compare: impl Fn(&TopKEntry, &TopKEntry) -> Ordering,
 ) -> Range<usize> {
     let pivot = *entries[range.clone()].select_nth_unstable_by(nth - range.start, &compare).1;
     let mut ties = nth..nth + 1;

@@ -8,67 +8,74 @@ use snapdex_query::{
 };
 use snapdex_schema::{FieldType, Mapping};
 
-use crate::figures::Figure;
-use crate::label::Datum;
-use crate::merging::{Bucket, Tally};
-use crate::steps::{key_of, key_type};
-use crate::text::{Json, figure_text, number_text};
+use crate::histogram_steps::{key_of, key_type};
+use crate::json_writer::{JsonWriter, metric_value_text, number_text};
+use crate::metric_state::MetricValue;
+use crate::ordered_key::DecodedValue;
+use crate::reduce::{Bucket, ReduceState};
 
 /// The keys of histograms' steps, as a number and in its format. A histogram inside a thousand
 /// buckets has the same ones in all of them.
-type Keys = RefCell<HashMap<(*const Histogram, i128), (String, Option<String>)>>;
+type HistogramKeyCache = RefCell<HashMap<(*const Histogram, i128), (String, Option<String>)>>;
 
 /// Writes a member for each aggregation.
 pub(super) fn write_all(
-    json: &mut Json,
-    tallies: &[Tally],
+    json: &mut JsonWriter,
+    states: &[ReduceState],
     aggregations: &[Aggregation],
     mapping: &Mapping,
 ) {
-    write_level(json, tallies, aggregations, mapping, &Keys::default());
+    write_level(json, states, aggregations, mapping, &HistogramKeyCache::default());
 }
 
 fn write_level(
-    json: &mut Json,
-    tallies: &[Tally],
+    json: &mut JsonWriter,
+    states: &[ReduceState],
     of: &[Aggregation],
     mapping: &Mapping,
-    keys: &Keys,
+    keys: &HistogramKeyCache,
 ) {
-    for (tally, aggregation) in tallies.iter().zip(of) {
+    for (state, aggregation) in states.iter().zip(of) {
         json.name(&aggregation.name)
-            .object(|json| Writer { tally, aggregation, mapping, keys }.write(json));
+            .object(|json| AggregationWriter { state, aggregation, mapping, keys }.write(json));
     }
 }
 
 /// Writes a value of a field, as a string if it is a number with a format.
-fn write_datum(json: &mut Json, datum: &Datum, field: FieldType, format: Option<&Format>) {
-    match (datum, format) {
-        (Datum::Null, _) => json.text("null"),
-        (Datum::Text(text), _) => json.string(text),
-        (&Datum::Number(it), Some(format)) => json.string(&format.print(&number_text(it, field))),
-        (&Datum::Number(it), None) => json.number(&number_text(it, field)),
+fn write_value(
+    json: &mut JsonWriter,
+    value: &DecodedValue,
+    field: FieldType,
+    format: Option<&Format>,
+) {
+    match (value, format) {
+        (DecodedValue::Null, _) => json.text("null"),
+        (DecodedValue::Text(text), _) => json.string(text),
+        (&DecodedValue::Number(it), Some(format)) => {
+            json.string(&format.print(&number_text(it, field)))
+        }
+        (&DecodedValue::Number(it), None) => json.number(&number_text(it, field)),
     }
 }
 
 /// One aggregation, in one bucket.
 #[derive(Clone, Copy)]
-struct Writer<'a> {
-    tally: &'a Tally,
+struct AggregationWriter<'a> {
+    state: &'a ReduceState,
     aggregation: &'a Aggregation,
     mapping: &'a Mapping,
-    keys: &'a Keys,
+    keys: &'a HistogramKeyCache,
 }
 
-impl Writer<'_> {
-    fn write(self, json: &mut Json) {
+impl AggregationWriter<'_> {
+    fn write(self, json: &mut JsonWriter) {
         if let Some(meta) = &self.aggregation.meta {
             json.name("meta").raw(meta);
         }
         match &self.aggregation.kind {
             AggregationKind::Metric(metric) => self.metric(json, metric),
             AggregationKind::Filter(_) => {
-                self.tally.buckets().iter().for_each(|bucket| self.contents(json, bucket));
+                self.state.buckets().iter().for_each(|bucket| self.contents(json, bucket));
             }
             AggregationKind::Filters(filters) => {
                 let names =
@@ -82,7 +89,7 @@ impl Writer<'_> {
         }
     }
 
-    fn metric(self, json: &mut Json, metric: &Metric) {
+    fn metric(self, json: &mut JsonWriter, metric: &Metric) {
         use MetricKind::{Avg, Cardinality, Max, Min, Stats, Sum, ValueCount};
         let members = match metric.kind {
             Stats => {
@@ -91,37 +98,43 @@ impl Writer<'_> {
             kind @ (ValueCount | Cardinality | Sum | Min | Max | Avg) => &[("value", kind)][..],
         };
         let field = self.mapping.field(metric.values.field).kind;
-        let figure = |kind| self.tally.figure(kind, self.aggregation, self.mapping);
+        let metric_value = |kind| self.state.metric_value(kind, self.aggregation, self.mapping);
         for &(name, kind) in members {
-            match figure(kind) {
-                Some(figure) => json.name(name).number(&figure_text(&figure, field)),
+            match metric_value(kind) {
+                Some(metric_value) => {
+                    json.name(name).number(&metric_value_text(&metric_value, field))
+                }
                 None => json.name(name).text("null"),
             }
         }
-        let is_empty = metric.kind == Stats && figure(ValueCount) == Some(Figure::Count(0));
+        let is_empty =
+            metric.kind == Stats && metric_value(ValueCount) == Some(MetricValue::Count(0));
         let Some(format) = metric.format.as_ref().filter(|_| !is_empty) else { return };
         for &(name, kind) in members {
-            if let Some(figure @ (Figure::Exact(_) | Figure::Double(_))) = figure(kind) {
-                let text = format.print(&figure_text(&figure, field));
+            if let Some(metric_value @ (MetricValue::Exact(_) | MetricValue::Double(_))) =
+                metric_value(kind)
+            {
+                let text = format.print(&metric_value_text(&metric_value, field));
                 json.name(&format!("{name}_as_string")).string(&text);
             }
         }
     }
 
-    fn terms(self, json: &mut Json, terms: &Terms) {
+    fn terms(self, json: &mut JsonWriter, terms: &Terms) {
         let field = self.mapping.field(terms.values.field).kind;
-        let others = if let Tally::Chosen { others, .. } = self.tally { *others } else { 0 };
+        let others =
+            if let ReduceState::Selected { others, .. } = self.state { *others } else { 0 };
         json.name("doc_count_error_upper_bound").text("0");
         json.name("sum_other_doc_count").integer(others);
         let mut buffer = Vec::new();
         self.buckets(json, UNNAMED, |json, _, bucket| {
-            let key = || bucket.label.values().next().unwrap_or(Datum::Null);
-            match bucket.label.first_text(&mut buffer) {
+            let key = || bucket.ordered_key.values().next().unwrap_or(DecodedValue::Null);
+            match bucket.ordered_key.first_text(&mut buffer) {
                 Some(text) => json.name("key").string(text),
-                None => write_datum(json.name("key"), &key(), field, None),
+                None => write_value(json.name("key"), &key(), field, None),
             }
             if let Some(format) = &terms.format {
-                write_datum(json.name("key_as_string"), &key(), field, Some(format));
+                write_value(json.name("key_as_string"), &key(), field, Some(format));
             }
             if terms.shows_errors {
                 json.name("doc_count_error_upper_bound").text("0");
@@ -129,7 +142,7 @@ impl Writer<'_> {
         });
     }
 
-    fn ranges(self, json: &mut Json, ranges: &Ranges) {
+    fn ranges(self, json: &mut JsonWriter, ranges: &Ranges) {
         let names = ranges.keyed.then_some(|at: usize, _: &_| ranges.buckets[at].key.clone());
         self.buckets(json, names, |json, at, _| {
             if !ranges.keyed {
@@ -139,8 +152,8 @@ impl Writer<'_> {
         });
     }
 
-    fn histogram(self, json: &mut Json, histogram: &Histogram) {
-        let step = |bucket: &Bucket| bucket.label.first_number().unwrap_or_default();
+    fn histogram(self, json: &mut JsonWriter, histogram: &Histogram) {
+        let step = |bucket: &Bucket| bucket.ordered_key.first_number().unwrap_or_default();
         let key = |step| number_text(key_of(&histogram.steps, step), key_type(&histogram.steps));
         let both = |key: String| (key.clone(), histogram.format.as_ref().map(|it| it.print(&key)));
         let name = |_: usize, bucket: &Bucket| histogram.bucket_name(&key(step(bucket)));
@@ -155,8 +168,8 @@ impl Writer<'_> {
         });
     }
 
-    fn composite(self, json: &mut Json, composite: &Composite) {
-        if let Some(last) = self.tally.buckets().last() {
+    fn composite(self, json: &mut JsonWriter, composite: &Composite) {
+        if let Some(last) = self.state.buckets().last() {
             json.name("after_key").object(|json| self.composite_key(json, composite, last));
         }
         self.buckets(json, UNNAMED, |json, _, bucket| {
@@ -164,16 +177,16 @@ impl Writer<'_> {
         });
     }
 
-    fn composite_key(self, json: &mut Json, composite: &Composite, bucket: &Bucket) {
-        for (source, value) in composite.sources.iter().zip(bucket.label.values()) {
+    fn composite_key(self, json: &mut JsonWriter, composite: &Composite, bucket: &Bucket) {
+        for (source, value) in composite.sources.iter().zip(bucket.ordered_key.values()) {
             let field = self.mapping.field(source.values.field).kind;
             let field = source.steps.as_ref().map_or(field, key_type);
             match (value, field, &source.format) {
-                (Datum::Number(flag), FieldType::Boolean, None) => {
+                (DecodedValue::Number(flag), FieldType::Boolean, None) => {
                     json.name(&source.name).raw(flag != 0);
                 }
                 (value, ..) => {
-                    write_datum(json.name(&source.name), &value, field, source.format.as_ref());
+                    write_value(json.name(&source.name), &value, field, source.format.as_ref());
                 }
             }
         }
@@ -183,12 +196,12 @@ impl Writer<'_> {
     /// before a bucket's `doc_count`.
     fn buckets(
         self,
-        json: &mut Json,
+        json: &mut JsonWriter,
         names: Option<impl Fn(usize, &Bucket) -> String>,
-        mut head: impl FnMut(&mut Json, usize, &Bucket),
+        mut head: impl FnMut(&mut JsonWriter, usize, &Bucket),
     ) {
-        let write_each = |json: &mut Json| {
-            for (at, bucket) in self.tally.buckets().iter().enumerate() {
+        let write_each = |json: &mut JsonWriter| {
+            for (at, bucket) in self.state.buckets().iter().enumerate() {
                 if let Some(name) = &names {
                     json.name(&name(at, bucket));
                 }
@@ -204,7 +217,7 @@ impl Writer<'_> {
         }
     }
 
-    fn contents(self, json: &mut Json, bucket: &Bucket) {
+    fn contents(self, json: &mut JsonWriter, bucket: &Bucket) {
         json.name("doc_count").integer(bucket.count);
         if !bucket.subs.is_empty() {
             write_level(json, &bucket.subs, &self.aggregation.subs, self.mapping, self.keys);

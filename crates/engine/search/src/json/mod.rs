@@ -3,4 +3,4 @@
 mod aggregations;
 mod response;
 
-pub use response::{Answer, Envelope};
+pub use response::{ResponseMetadata, SearchResult};

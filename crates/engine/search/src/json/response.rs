@@ -7,21 +7,21 @@ use snapdex_schema::Mapping;
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
-use crate::label::Datum;
-use crate::merging::Tally;
-use crate::round::{Hit, Hits};
-use crate::text::{Json, number_text, score_text};
+use crate::json_writer::{JsonWriter, number_text, score_text};
+use crate::messages::{Hit, TopHits};
+use crate::ordered_key::DecodedValue;
+use crate::reduce::ReduceState;
 
 /// The whole result of a search.
 #[derive(Debug)]
-pub struct Answer {
-    pub(crate) hits: Hits,
-    pub(crate) tallies: Vec<Tally>,
+pub struct SearchResult {
+    pub(crate) hits: TopHits,
+    pub(crate) states: Vec<ReduceState>,
 }
 
 /// What a response says that does not come from the rows.
 #[derive(Clone, Copy, Debug)]
-pub struct Envelope<'a> {
+pub struct ResponseMetadata<'a> {
     /// The index's name.
     pub index: &'a str,
     /// How many shards it has.
@@ -32,37 +32,42 @@ pub struct Envelope<'a> {
     pub pit_id: Option<&'a str>,
 }
 
-impl Answer {
+impl SearchResult {
     /// How many rows match the query and the `post_filter`.
     pub fn total(&self) -> u64 {
         self.hits.total
     }
 
     /// The `_search` response. The request and the mapping must be those that were searched with.
-    pub fn to_json(&self, request: &Request, mapping: &Mapping, envelope: &Envelope) -> String {
+    pub fn to_json(
+        &self,
+        request: &Request,
+        mapping: &Mapping,
+        metadata: &ResponseMetadata,
+    ) -> String {
         let hits_bytes: usize = self.hits.best.iter().map(|hit| hit.source.len() + 128).sum();
-        let mut json = Json::with_capacity(hits_bytes + 256 + 1024 * self.tallies.len());
+        let mut json = JsonWriter::with_capacity(hits_bytes + 256 + 1024 * self.states.len());
         json.object(|json| {
-            if let Some(pit_id) = envelope.pit_id {
+            if let Some(pit_id) = metadata.pit_id {
                 json.name("pit_id").string(pit_id);
             }
-            json.name("took").raw(envelope.took.as_millis());
+            json.name("took").raw(metadata.took.as_millis());
             json.name("timed_out").raw(false);
             json.name("_shards").raw(format_args!(
                 r#"{{"total":{0},"successful":{0},"skipped":0,"failed":0}}"#,
-                envelope.shards
+                metadata.shards
             ));
             json.name("hits")
-                .object(|json| self.write_hits(json, request, mapping, envelope.index));
+                .object(|json| self.write_hits(json, request, mapping, metadata.index));
             if !request.aggregations.is_empty() {
                 json.name("aggregations")
-                    .object(|json| write_all(json, &self.tallies, &request.aggregations, mapping));
+                    .object(|json| write_all(json, &self.states, &request.aggregations, mapping));
             }
         });
         json.finish()
     }
 
-    fn write_hits(&self, json: &mut Json, request: &Request, mapping: &Mapping, index: &str) {
+    fn write_hits(&self, json: &mut JsonWriter, request: &Request, mapping: &Mapping, index: &str) {
         json.name("total").raw(format_args!(r#"{{"value":{},"relation":"eq"}}"#, self.total()));
         write_score(json.name("max_score"), self.hits.max_score);
         json.name("hits").array(|json| {
@@ -73,24 +78,24 @@ impl Answer {
     }
 }
 
-fn write_hit(json: &mut Json, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
+fn write_hit(json: &mut JsonWriter, hit: &Hit, request: &Request, mapping: &Mapping, index: &str) {
     json.name("_index").string(index);
-    write_key(json.name("_id"), hit.label.values().last().unwrap_or(Datum::Null));
+    write_key(json.name("_id"), hit.ordered_key.values().last().unwrap_or(DecodedValue::Null));
     write_score(json.name("_score"), request.scores.then_some(hit.score));
     if request.source.is_some() {
         json.name("_source").text(&hit.source);
     }
     if request.sort_values {
         json.name("sort").array(|json| {
-            let values = request.sort.iter().zip(hit.label.values());
+            let values = request.sort.iter().zip(hit.ordered_key.values());
             values.for_each(|(key, value)| write_sort_value(json, value, key, mapping));
         });
     }
 }
 
-fn write_sort_value(json: &mut Json, value: Datum, key: &SortKey, mapping: &Mapping) {
+fn write_sort_value(json: &mut JsonWriter, value: DecodedValue, key: &SortKey, mapping: &Mapping) {
     match (&key.by, value) {
-        (SortBy::Field { values, .. }, Datum::Number(number)) => {
+        (SortBy::Field { values, .. }, DecodedValue::Number(number)) => {
             let field = mapping.field(values.field).kind;
             let number = number_text(number, field);
             match key.as_string(&number, field) {
@@ -98,22 +103,22 @@ fn write_sort_value(json: &mut Json, value: Datum, key: &SortKey, mapping: &Mapp
                 None => json.number(&number),
             }
         }
-        (SortBy::Score, Datum::Number(score)) => {
+        (SortBy::Score, DecodedValue::Number(score)) => {
             write_score(json, Some(number_to_double(score as i64) as f32));
         }
         (_, value) => write_key(json, value),
     }
 }
 
-fn write_key(json: &mut Json, key: Datum) {
+fn write_key(json: &mut JsonWriter, key: DecodedValue) {
     match key {
-        Datum::Number(key) => json.string(itoa::Buffer::new().format(key)),
-        Datum::Text(key) => json.string(&key),
-        Datum::Null => json.text("null"),
+        DecodedValue::Number(key) => json.string(itoa::Buffer::new().format(key)),
+        DecodedValue::Text(key) => json.string(&key),
+        DecodedValue::Null => json.text("null"),
     }
 }
 
-fn write_score(json: &mut Json, score: Option<f32>) {
+fn write_score(json: &mut JsonWriter, score: Option<f32>) {
     match score {
         Some(score) => json.number(&score_text(score)),
         None => json.text("null"),

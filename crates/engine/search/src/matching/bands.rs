@@ -16,10 +16,10 @@ use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{ColumnSketch, Doc, Postings, RangePostings};
 
-use super::lead::COST_TO_READ_VALUE;
-use crate::bitmap::Bitmap;
+use super::planner::COST_TO_READ_VALUE;
+use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
+use crate::doc_set::DocSet;
 
 /// In the time that it takes to add one posting to a set, a sketch is read for this many docs.
 pub(super) const SKETCH_DOCS_PER_COST: u64 = 16;
@@ -128,7 +128,7 @@ impl<'a> BandLookup<'a> {
         let mut matches = match self.nearest_bins(reach) {
             Some((NearestBins { sketch, bins, differences }, cost)) => {
                 deadline.spend(cost as usize)?;
-                let mut bits = Bitmap::of_bins(&sketch, bins, reach.clone());
+                let mut bits = DocBitmap::of_bins(&sketch, bins, reach.clone());
                 self.bands.each_chunk(differences.into_iter().flatten(), |piece| {
                     bits.toggle(piece);
                     deadline.spend(Postings::BLOCK_DOCS)

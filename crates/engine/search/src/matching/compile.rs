@@ -9,40 +9,40 @@ use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
 use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::{Filter, overlaps};
-use super::lexicon::Lexicon;
-use super::phrase::Phrase;
-use super::postings::Cursor;
-use super::values::{KeywordSet, NumberRange, NumberSet};
-use crate::column::{numbers_equal_to, numbers_in};
+use super::phrase::PhraseMatcher;
+use super::postings_cursor::PostingsCursor;
+use super::term_states::TermStates;
+use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
+use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
+use crate::doc_set::DocSet;
 
 /// Looking up a term or a key costs about as much as testing so many docs.
 const LOOKUP_WORK: usize = 8;
 
 /// The cache misses of so many keys overlap.
-const KEYS_AT_ONCE: usize = 64;
+const KEYS_PER_BATCH: usize = 64;
 
 /// Up to so many numbers are each tested as a range, which a sketch or a band answers.
 const MAX_NUMBERS_AS_RANGES: usize = 6;
 
 /// Makes filters for one part.
 #[derive(Clone, Copy)]
-pub(crate) struct Compiler<'a> {
+pub(crate) struct QueryCompiler<'a> {
     pub mapping: &'a Mapping,
     pub reader: &'a PartReader<'a>,
     pub deadline: &'a Deadline,
-    lexicon: Option<&'a Lexicon<'a>>,
+    term_states: Option<&'a TermStates<'a>>,
 }
 
-impl<'a> Compiler<'a> {
+impl<'a> QueryCompiler<'a> {
     pub fn new(mapping: &'a Mapping, reader: &'a PartReader<'a>, deadline: &'a Deadline) -> Self {
-        Compiler { mapping, reader, deadline, lexicon: None }
+        QueryCompiler { mapping, reader, deadline, term_states: None }
     }
 
     /// The same, with some words looked up already.
-    pub fn knowing(self, lexicon: &'a Lexicon<'a>) -> Self {
-        Compiler { lexicon: Some(lexicon), ..self }
+    pub fn with_term_states(self, term_states: &'a TermStates<'a>) -> Self {
+        QueryCompiler { term_states: Some(term_states), ..self }
     }
 
     pub fn filter(self, query: &Query) -> Result<Filter<'a>> {
@@ -73,17 +73,18 @@ impl<'a> Compiler<'a> {
 
     /// A word's postings, if the part has any.
     pub fn postings(self, field: FieldId, word: &str) -> Option<Postings<'a>> {
-        let ordinal = self.lexicon.unwrap_or(&Lexicon::default()).find(self.reader, field, word)?;
+        let ordinal =
+            self.term_states.unwrap_or(&TermStates::default()).find(self.reader, field, word)?;
         Some(self.reader.terms(field).postings(ordinal))
     }
 
-    pub fn word(self, field: FieldId, word: &str) -> Option<Box<Cursor<'a>>> {
-        self.postings(field, word).map(|postings| Box::new(Cursor::new(postings)))
+    pub fn word(self, field: FieldId, word: &str) -> Option<Box<PostingsCursor<'a>>> {
+        self.postings(field, word).map(|postings| Box::new(PostingsCursor::new(postings)))
     }
 
     /// `None` if the part lacks one of the words.
-    pub fn phrase(self, field: FieldId, words: &[String]) -> Option<Phrase<'a>> {
-        Phrase::new(words, |word| self.postings(field, word))
+    pub fn phrase(self, field: FieldId, words: &[String]) -> Option<PhraseMatcher<'a>> {
+        PhraseMatcher::new(words, |word| self.postings(field, word))
     }
 
     fn filters(self, queries: &[Query]) -> Result<Vec<Filter<'a>>> {
@@ -149,7 +150,7 @@ impl<'a> Compiler<'a> {
 
     fn keys(self, keys: &[Key]) -> Result<Filter<'a>> {
         let mut docs = DocSet::new(self.reader.len());
-        for keys in keys.chunks(KEYS_AT_ONCE) {
+        for keys in keys.chunks(KEYS_PER_BATCH) {
             self.deadline.spend(LOOKUP_WORK * keys.len())?;
             keys.iter().for_each(|key| self.reader.prefetch(key));
             keys.iter().for_each(|key| self.reader.find(key, |doc| docs.extend(&[doc])));
@@ -165,7 +166,7 @@ impl<'a> Compiler<'a> {
         let bands = self.reader.bands(field);
         let filter = |range| {
             let filter = RangeFilter::new(column, range);
-            Filter::Range(Box::new(NumberRange::new(filter, bands)))
+            Filter::Range(Box::new(NumberRangeFilter::new(filter, bands)))
         };
         match &ranges[..] {
             _ if bounds.is_empty() || !overlaps(&ranges, &bounds) => Filter::None,
@@ -173,7 +174,7 @@ impl<'a> Compiler<'a> {
             _ if ranges.len() <= MAX_NUMBERS_AS_RANGES => {
                 Filter::at_least(1, ranges.into_iter().map(filter).collect())
             }
-            _ => Filter::Numbers(Box::new(NumberSet::new(column, bands, ranges))),
+            _ => Filter::Numbers(Box::new(NumberSetFilter::new(column, bands, ranges))),
         }
     }
 
@@ -181,7 +182,7 @@ impl<'a> Compiler<'a> {
         let terms = self.reader.terms(field);
         Ok(match ordinals[..] {
             [] => Filter::None,
-            [only] => Filter::Term(Box::new(Cursor::new(terms.postings(only)))),
+            [only] => Filter::Term(Box::new(PostingsCursor::new(terms.postings(only)))),
             // Text has no column to check a doc on.
             _ if self.mapping.field(field).kind == FieldType::Text => {
                 let docs = ordinals.len() as u64;
@@ -192,7 +193,7 @@ impl<'a> Compiler<'a> {
                 ordinals.sort_unstable();
                 let docs = self.doc_count(field, &ordinals)?;
                 let runs = ordinals.chunk_by(|a, b| a.0 + 1 == b.0);
-                Filter::Keywords(Box::new(KeywordSet {
+                Filter::Keywords(Box::new(KeywordSetFilter {
                     column: self.reader.keywords(field),
                     terms,
                     ordinals: runs.map(|run| run[0].0..=run[run.len() - 1].0).collect(),

@@ -3,7 +3,7 @@
 //! A total must be exact, but a page needs only a few of the matches. An index already knows how
 //! many docs a term or a range of numbers has, and only the hidden ones must be taken off. Unions
 //! and complements follow by inclusion and exclusion. The hits are then picked from a
-//! [`MatchSet`](super::MatchSet) that is never listed.
+//! [`LazyMatches`](super::LazyMatches) that is never listed.
 
 #![allow(clippy::wildcard_enum_match_arm, reason = "any other filter is counted by finding it")]
 
@@ -11,8 +11,8 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, View};
 
 use super::filter::Filter;
-use super::lead::{COST_TO_READ_VALUE, find};
-use super::postings::Cursor;
+use super::planner::{COST_TO_READ_VALUE, find};
+use super::postings_cursor::PostingsCursor;
 use crate::deadline::Deadline;
 
 /// With fewer matches than one doc in so many, listing them is the quickest way to the hits.
@@ -28,7 +28,7 @@ pub(crate) fn is_worth_counting(filter: &Filter, view: &View) -> bool {
         Filter::All => true,
         // Docs that lie side by side are found at once.
         Filter::Term(cursor) => {
-            cursor.len() >= min_matches && Cursor::new(cursor.restart()).as_run().is_none()
+            cursor.len() >= min_matches && PostingsCursor::new(cursor.restart()).as_run().is_none()
         }
         Filter::Range(range) => range.lookup().is_some_and(|lookup| {
             let hidden = u64::from(part_docs) - view.count();

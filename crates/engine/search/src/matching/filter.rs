@@ -15,12 +15,12 @@ use std::ops::RangeInclusive;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, LengthColumn, push_bits, set_bits};
 
-use super::phrase::Phrase;
-use super::postings::Cursor;
-use super::values::{KeywordSet, NumberRange, NumberSet};
+use super::phrase::PhraseMatcher;
+use super::postings_cursor::PostingsCursor;
+use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
 use crate::bitmap::{and_not, count_bits};
 use crate::deadline::Deadline;
-use crate::docs::DocSet;
+use crate::doc_set::DocSet;
 
 /// With fewer docs than one in so many, reading their numbers beats reading those of all.
 const MAX_SPARSENESS_TO_MASK: u64 = 16;
@@ -29,14 +29,14 @@ const MAX_SPARSENESS_TO_MASK: u64 = 16;
 pub(crate) enum Filter<'a> {
     All,
     None,
-    Term(Box<Cursor<'a>>),
+    Term(Box<PostingsCursor<'a>>),
     /// Reads positions, and so comes last, after clauses for the phrase's words.
-    Phrase(Phrase<'a>),
+    Phrase(PhraseMatcher<'a>),
     /// The docs have been worked out already, and there are so many.
     Set(Cow<'a, DocSet>, u64),
-    Keywords(Box<KeywordSet<'a>>),
-    Numbers(Box<NumberSet<'a>>),
-    Range(Box<NumberRange<'a>>),
+    Keywords(Box<KeywordSetFilter<'a>>),
+    Numbers(Box<NumberSetFilter<'a>>),
+    Range(Box<NumberRangeFilter<'a>>),
     /// A text that is not NULL.
     HasText(LengthColumn<'a>),
     /// A keyword with a value.
@@ -111,14 +111,14 @@ impl<'a> Filter<'a> {
     /// An estimate of the share of a part's docs that match, if the clauses are independent.
     pub fn selectivity(&self, part_docs: u32) -> f64 {
         const UNKNOWN: f64 = 0.5;
-        let share = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
+        let fraction = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
         let each = |clause: &Filter| clause.selectivity(part_docs);
         match self {
             Filter::All => 1.0,
             Filter::None | Filter::Term(_) | Filter::Set(..) | Filter::Keywords(_) => {
-                share(self.cost())
+                fraction(self.cost())
             }
-            Filter::Range(range) => share(range.max_docs(part_docs)),
+            Filter::Range(range) => fraction(range.max_docs(part_docs)),
             Filter::Not(filter) => 1.0 - each(filter),
             Filter::And(clauses) => clauses.iter().map(each).product(),
             Filter::AtLeast(least, clauses) => {
@@ -271,16 +271,16 @@ fn retain_at_least(
     let mut is_accepted = vec![false; docs.len()];
     let mut undecided = docs.clone();
     // For each undecided doc, its place in `docs` and how many clauses it has matched.
-    let mut tallies = Vec::from_iter((0..docs.len() as u32).map(|place| (place, 0u32)));
+    let mut match_counts = Vec::from_iter((0..docs.len() as u32).map(|place| (place, 0u32)));
     for (clauses_left, clause) in (0..clauses.len()).rev().zip(clauses) {
-        clause.each_place(&undecided, |at| tallies[at].1 += 1, deadline)?;
+        clause.each_place(&undecided, |at| match_counts[at].1 += 1, deadline)?;
         let mut kept = 0;
         for at in 0..undecided.len() {
-            let place = tallies[at].0 as usize;
-            let matched = tallies[at].1 as usize;
+            let place = match_counts[at].0 as usize;
+            let matched = match_counts[at].1 as usize;
             is_accepted[place] = matched >= least;
             undecided[kept] = undecided[at];
-            tallies[kept] = tallies[at];
+            match_counts[kept] = match_counts[at];
             kept += usize::from((matched < least) & (matched + clauses_left >= least));
         }
         undecided.truncate(kept);

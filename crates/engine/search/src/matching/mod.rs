@@ -13,23 +13,23 @@
 //! A request that wants only a page and a total may not need the matches at all: see [`mod@count`].
 
 mod bands;
-mod census;
 mod compile;
 mod count;
 mod filter;
-mod lead;
-mod lexicon;
-mod match_set;
+mod lazy_matches;
 mod phrase;
-mod postings;
-mod values;
+mod planner;
+mod postings_cursor;
+mod term_states;
+mod term_visibility;
+mod value_filters;
 
-pub(crate) use census::{Census, visible_docs};
-pub(crate) use compile::Compiler;
+pub(crate) use compile::QueryCompiler;
 pub(crate) use count::{count, is_worth_counting};
 pub(crate) use filter::Filter;
-pub(crate) use lead::{find, find_all, find_among};
-pub(crate) use lexicon::{Lexicon, Ordinals};
-pub(crate) use match_set::MatchSet;
-pub(crate) use phrase::Phrase;
-pub(crate) use postings::Cursor;
+pub(crate) use lazy_matches::LazyMatches;
+pub(crate) use phrase::PhraseMatcher;
+pub(crate) use planner::{find, find_all, find_among};
+pub(crate) use postings_cursor::PostingsCursor;
+pub(crate) use term_states::{TermOrdinals, TermStates};
+pub(crate) use term_visibility::{TermVisibility, visible_docs};

@@ -13,7 +13,7 @@
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings};
 
-use super::postings::{Cursor, Occurrences};
+use super::postings_cursor::{PostingsCursor, TermOccurrences};
 use crate::deadline::Deadline;
 
 /// About how many starts are thinned out together.
@@ -22,11 +22,11 @@ const STARTS_PER_PASS: usize = 2048;
 const MAX_REPEATS_WITH_PASSES: usize = 2;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
-pub(crate) struct Phrase<'a> {
+pub(crate) struct PhraseMatcher<'a> {
     /// The words that get a pass, each with its place in the phrase, the rarest first.
-    words: Vec<(Cursor<'a>, u32)>,
+    words: Vec<(PostingsCursor<'a>, u32)>,
     /// The rarest word's occurrences that may yet be in the phrase.
-    starts: Occurrences,
+    starts: TermOccurrences,
     /// Present if some places get no pass.
     repeats: Option<Box<KnuthMorrisPratt<'a>>>,
 }
@@ -34,14 +34,14 @@ pub(crate) struct Phrase<'a> {
 /// Counts a phrase in one reading of the positions of its words.
 struct KnuthMorrisPratt<'a> {
     /// Each distinct word with its first place in the phrase, which also serves as its name.
-    words: Vec<(Cursor<'a>, u32)>,
+    words: Vec<(PostingsCursor<'a>, u32)>,
     /// The phrase, as those names.
     pattern: Vec<u32>,
     /// For each prefix of the pattern, the length of its longest proper suffix that is also a prefix.
     fallbacks: Vec<usize>,
 }
 
-impl<'a> Phrase<'a> {
+impl<'a> PhraseMatcher<'a> {
     /// `None` if there are no words, or if one of them has no postings.
     pub fn new(phrase: &[String], postings: impl Fn(&str) -> Option<Postings<'a>>) -> Option<Self> {
         let mut words = Vec::new();
@@ -49,7 +49,7 @@ impl<'a> Phrase<'a> {
         for (place, word) in phrase.iter().enumerate() {
             let first_place = phrase[..place].iter().position(|it| it == word).unwrap_or(place);
             if first_place == place {
-                words.push((Cursor::new(postings(word)?), place as u32));
+                words.push((PostingsCursor::new(postings(word)?), place as u32));
             }
             pattern.push(first_place as u32);
         }
@@ -58,20 +58,20 @@ impl<'a> Phrase<'a> {
             Some(Box::new(KnuthMorrisPratt::new(&words, pattern)))
         } else {
             for (place, _) in (0..).zip(pattern).filter(|(place, first)| place != first) {
-                words.push((Cursor::new(postings(&phrase[place as usize])?), place));
+                words.push((PostingsCursor::new(postings(&phrase[place as usize])?), place));
             }
             None
         };
         words.sort_by_key(|(cursor, _)| cursor.len());
-        Some(Phrase { words, starts: Occurrences::default(), repeats })
+        Some(PhraseMatcher { words, starts: TermOccurrences::default(), repeats })
     }
 
     /// New cursors for the words that are worth asking about before any positions are read: the
     /// two rarest, and any with a bitmap.
-    pub fn approximation(&self) -> impl Iterator<Item = Cursor<'a>> {
+    pub fn approximation(&self) -> impl Iterator<Item = PostingsCursor<'a>> {
         let cursors = self.words.iter().map(|(cursor, _)| cursor).enumerate();
         let chosen = cursors.filter(|(rank, it)| *rank < 2 || it.postings.bitmap().is_some());
-        chosen.map(|(_, cursor)| Cursor::new(cursor.restart()))
+        chosen.map(|(_, cursor)| PostingsCursor::new(cursor.restart()))
     }
 
     /// Keeps the docs that have the phrase.
@@ -127,8 +127,9 @@ impl<'a> Phrase<'a> {
 }
 
 impl<'a> KnuthMorrisPratt<'a> {
-    fn new(words: &[(Cursor<'a>, u32)], pattern: Vec<u32>) -> Self {
-        let words = words.iter().map(|(cursor, name)| (Cursor::new(cursor.restart()), *name));
+    fn new(words: &[(PostingsCursor<'a>, u32)], pattern: Vec<u32>) -> Self {
+        let words =
+            words.iter().map(|(cursor, name)| (PostingsCursor::new(cursor.restart()), *name));
         let mut search = KnuthMorrisPratt { words: words.collect(), pattern, fallbacks: vec![0] };
         // The fallbacks are what searching the pattern itself, without its first word, would match.
         let mut matched = 0;
@@ -150,7 +151,7 @@ impl<'a> KnuthMorrisPratt<'a> {
     /// At how many positions of the doc the phrase starts.
     fn count(&mut self, doc: Doc, deadline: &Deadline) -> Result<u32> {
         let mut text = Vec::new();
-        let mut found = Occurrences::default();
+        let mut found = TermOccurrences::default();
         for (cursor, name) in &mut self.words {
             cursor.occurrences(&[doc], usize::MAX, &mut found);
             deadline.spend(Postings::BLOCK_DOCS + found.docs.len())?;

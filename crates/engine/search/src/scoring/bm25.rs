@@ -17,7 +17,7 @@
 
 use snapdex_segment::{BlockMax, Doc, Impact, LengthColumn, vectorised};
 
-use crate::round::WordStatistics;
+use crate::messages::TermStatistics;
 
 const K1: f32 = 1.2;
 const B: f32 = BlockMax::B;
@@ -36,12 +36,12 @@ pub(crate) struct Bm25 {
 
 impl Bm25 {
     /// For a word, or for the words of a phrase, which are all in one field.
-    pub fn new(boost: f32, words: impl Iterator<Item = WordStatistics>) -> Self {
+    pub fn new(boost: f32, words: impl Iterator<Item = TermStatistics>) -> Self {
         let mut idfs = 0.0;
         let mut mean_length = 0.0;
         for word in words {
             let all = word.field_docs as f64;
-            let with_word = word.word_docs as f64;
+            let with_word = word.term_docs as f64;
             idfs += f64::from((1.0 + (all - with_word + 0.5) / (with_word + 0.5)).ln() as f32);
             // If no visible doc has the field, no score matters, but none should be NaN.
             mean_length = if all > 0.0 { (word.field_length as f64 / all) as f32 } else { 1.0 };
@@ -55,13 +55,13 @@ impl Bm25 {
     }
 
     /// Whether the two mean lengths differ by at most this share.
-    pub fn is_close_to(self, other: Bm25, share: f32) -> bool {
-        (self.mean_length - other.mean_length).abs() <= share * self.mean_length
+    pub fn is_close_to(self, other: Bm25, fraction: f32) -> bool {
+        (self.mean_length - other.mean_length).abs() <= fraction * self.mean_length
     }
 
     /// The most that a doc of a block can score if it has the word so often.
     #[inline]
-    pub fn ceiling(self, impact: Impact, frequency: u32) -> f32 {
+    pub fn block_bound_for_frequency(self, impact: Impact, frequency: u32) -> f32 {
         self.score(
             frequency,
             if frequency > 1 { impact.shortest_repeating } else { impact.shortest },
@@ -70,8 +70,9 @@ impl Bm25 {
 
     /// The most that any doc of a block can score.
     #[inline]
-    pub fn ceiling_of(self, impact: Impact) -> f32 {
-        self.ceiling(impact, impact.most_frequent).max(self.ceiling(impact, 1))
+    pub fn block_bound(self, impact: Impact) -> f32 {
+        self.block_bound_for_frequency(impact, impact.most_frequent)
+            .max(self.block_bound_for_frequency(impact, 1))
     }
 
     /// The exact score of the best of some postings, or more, but for 16 roundings. Nothing cancels
@@ -82,7 +83,7 @@ impl Bm25 {
     }
 
     /// What no frequency or length scores more than.
-    pub fn most(self) -> f32 {
+    pub fn weight(self) -> f32 {
         self.weight
     }
 
@@ -100,15 +101,15 @@ impl Bm25 {
 }
 
 /// The same over one part, for a block of docs at a time.
-pub(crate) struct Formula<'a> {
+pub(crate) struct Bm25Scorer<'a> {
     pub(super) bm25: Bm25,
     column: LengthColumn<'a>,
     lengths: Vec<u32>,
 }
 
-impl<'a> Formula<'a> {
+impl<'a> Bm25Scorer<'a> {
     pub fn new(bm25: Bm25, column: LengthColumn<'a>) -> Self {
-        Formula { bm25, column, lengths: Vec::new() }
+        Bm25Scorer { bm25, column, lengths: Vec::new() }
     }
 
     /// Appends the scores of docs with these frequencies.
@@ -163,7 +164,7 @@ mod tests {
         ) {
             let bm25 = Bm25 { weight, mean_length: mean_length as f32 };
             let score = bm25.score(frequency, length);
-            prop_assert!((0.0..=bm25.most()).contains(&score));
+            prop_assert!((0.0..=bm25.weight()).contains(&score));
             for step in [1, step] {
                 prop_assert!(bm25.score(frequency + step, length) >= score);
                 prop_assert!(bm25.score(frequency, length + step) <= score);
@@ -192,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_lone_row_scores_as_in_opensearch() {
-        let word = WordStatistics { field_docs: 1, field_length: 2, word_docs: 1 };
+        let word = TermStatistics { field_docs: 1, field_length: 2, term_docs: 1 };
         assert_eq!(Bm25::new(1.0, [word].into_iter()).score(1, 2), 0.130_764_57);
     }
 }

@@ -34,16 +34,16 @@ use snapdex_query::{Bool, Query};
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings, View};
 
-use super::bm25::{Formula, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
-use super::statistics::Weights;
+use super::bm25::{Bm25Scorer, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
+use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
-use crate::matching::{Compiler, Cursor, MatchSet};
+use crate::matching::{LazyMatches, PostingsCursor, QueryCompiler};
 
 /// Probing costs more than reading, so words are non-essential only while their maxima add up to
 /// this share of the threshold.
-const NON_ESSENTIAL_SHARE: f32 = 0.6;
+const NON_ESSENTIAL_FRACTION: f32 = 0.6;
 /// The share is higher for a word with [`COMMON_RATIO`] times the docs of those before it.
-const COMMON_NON_ESSENTIAL_SHARE: f32 = 0.98;
+const COMMON_NON_ESSENTIAL_FRACTION: f32 = 0.98;
 const COMMON_RATIO: u64 = 3;
 /// Probing a word for one match costs about as much as reading so many postings.
 const POSTINGS_PER_PROBE: u64 = 2;
@@ -59,14 +59,14 @@ const MIN_BATCH_DOCS: usize = 32;
 const MATCHES_PER_BATCH: usize = 256;
 
 /// Finds one part's competitive docs, in ascending order.
-pub(crate) struct MaxScore<'a> {
+pub(crate) struct BlockMaxScorer<'a> {
     /// By descending maximum.
-    words: Vec<Word<'a>>,
+    words: Vec<TermScorer<'a>>,
     /// The most that a doc can score by constants.
     constants: f32,
     /// The most by which rounding can leave a bound below the score that it bounds.
     margin: f32,
-    matches: &'a MatchSet<'a>,
+    matches: &'a LazyMatches<'a>,
     /// Present if every visible doc of every word matches, so that the matches need not be listed.
     view: Option<&'a View>,
     match_count: u64,
@@ -77,33 +77,33 @@ pub(crate) struct MaxScore<'a> {
     /// The scores so far of the docs of a window, and which docs those are.
     window: Vec<f32>,
     touched: Vec<Doc>,
-    block: Block,
+    block: ScoredPostings,
 }
 
-struct Word<'a> {
-    cursor: Box<Cursor<'a>>,
-    formula: Formula<'a>,
+struct TermScorer<'a> {
+    cursor: Box<PostingsCursor<'a>>,
+    formula: Bm25Scorer<'a>,
     max_score: f32,
 }
 
 /// Some postings of one word.
 #[derive(Default)]
-struct Block {
+struct ScoredPostings {
     docs: Vec<Doc>,
     frequencies: Vec<u32>,
     scores: Vec<f32>,
 }
 
-impl<'a> MaxScore<'a> {
+impl<'a> BlockMaxScorer<'a> {
     pub fn new(
         query: &Query,
-        weights: &Weights,
-        part: Compiler<'a>,
-        matches: &'a MatchSet<'a>,
+        weights: &QueryWeights,
+        part: QueryCompiler<'a>,
+        matches: &'a LazyMatches<'a>,
         view: Option<&'a View>,
         match_count: u64,
     ) -> Self {
-        let mut clauses = Clauses::default();
+        let mut clauses = ScoringClauses::default();
         clauses.add(query);
         let mut words = Vec::with_capacity(clauses.boosts.len());
         let mut total_weight = clauses.constants;
@@ -113,13 +113,13 @@ impl<'a> MaxScore<'a> {
             let rarest = cursors.min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
             let Some(cursor) = rarest.flatten() else { continue };
             let bm25 = weights.bm25(field, phrase, boost);
-            total_weight += bm25.most();
+            total_weight += bm25.weight();
             let max_score = bm25.max_score(cursor.postings.best());
-            let formula = Formula::new(bm25, part.reader.lengths(field));
-            words.push(Word { cursor, formula, max_score });
+            let formula = Bm25Scorer::new(bm25, part.reader.lengths(field));
+            words.push(TermScorer { cursor, formula, max_score });
         }
         words.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
-        MaxScore {
+        BlockMaxScorer {
             words,
             constants: clauses.constants,
             margin: rounding_margin(clauses.count, total_weight),
@@ -130,7 +130,7 @@ impl<'a> MaxScore<'a> {
             scores: Vec::new(),
             window: Vec::new(),
             touched: Vec::new(),
-            block: Block::default(),
+            block: ScoredPostings::default(),
         }
     }
 
@@ -185,7 +185,7 @@ impl<'a> MaxScore<'a> {
         // What a doc must score by words. The margin is infinite if scores might overflow.
         let threshold = threshold.filter(|it| it.is_normal()).unwrap_or(0.0);
         let needed = threshold - self.margin - self.constants;
-        let essential = self.essential_words(needed);
+        let essential = self.essential_terms(needed);
         docs.clear();
         while docs.is_empty()
             && let Some(first) = self.position
@@ -216,11 +216,11 @@ impl<'a> MaxScore<'a> {
     }
 
     /// How many of the first words are to be read, or `None` if the matches are better candidates.
-    fn essential_words(&self, needed: f32) -> Option<usize> {
+    fn essential_terms(&self, needed: f32) -> Option<usize> {
         if needed.is_nan() || needed <= 0.0 {
             // Any match may be a hit. A lone word's postings are the matches, without listing them.
-            let is_lone_word = self.view.is_some() && self.words.len() == 1;
-            return (is_lone_word && needed.is_finite()).then_some(1);
+            let is_single_term = self.view.is_some() && self.words.len() == 1;
+            return (is_single_term && needed.is_finite()).then_some(1);
         }
         if self.max_score_from(0) < needed {
             return Some(0);
@@ -230,9 +230,10 @@ impl<'a> MaxScore<'a> {
         let mut non_essential_score = 0.0;
         for word in self.words.iter().rev() {
             let is_common = word.cursor.len() > COMMON_RATIO * (postings - word.cursor.len());
-            let share = if is_common { COMMON_NON_ESSENTIAL_SHARE } else { NON_ESSENTIAL_SHARE };
+            let fraction =
+                if is_common { COMMON_NON_ESSENTIAL_FRACTION } else { NON_ESSENTIAL_FRACTION };
             non_essential_score += word.max_score;
-            if non_essential_score >= share * needed {
+            if non_essential_score >= fraction * needed {
                 break;
             }
             essential -= 1;
@@ -256,26 +257,26 @@ impl<'a> MaxScore<'a> {
         docs: &mut Vec<Doc>,
         deadline: &Deadline,
     ) -> Result<Option<Doc>> {
-        let by_essential_words = needed - self.max_score_from(essential);
+        let by_essential_terms = needed - self.max_score_from(essential);
         let total = self.max_score_from(0);
         // What a doc needs by one word, if it has all the others at their maxima.
-        let by_word = |word: &Word| needed - (total - word.max_score);
-        let MaxScore { words, block, scores, window, touched, .. } = self;
+        let by_term = |word: &TermScorer| needed - (total - word.max_score);
+        let BlockMaxScorer { words, block, scores, window, touched, .. } = self;
         deadline.spend(essential)?;
         let starts =
-            words[..essential].iter_mut().filter_map(|word| word.seek(first, by_word(word)));
+            words[..essential].iter_mut().filter_map(|word| word.seek(first, by_term(word)));
         let Some(first) = starts.min() else { return Ok(None) };
 
         if let [word] = &mut words[..essential] {
             deadline.spend(Postings::BLOCK_DOCS)?;
-            let next = word.score_block(first..Doc(u32::MAX), by_essential_words, block);
+            let next = word.score_block(first..Doc(u32::MAX), by_essential_terms, block);
             let mut kept = docs.len();
             docs.resize(kept + block.docs.len(), Doc(0));
             scores.resize(docs.len(), 0.0);
             for (&doc, &score) in block.docs.iter().zip(&block.scores) {
                 docs[kept] = doc;
                 scores[kept] = score;
-                kept += usize::from(score >= by_essential_words);
+                kept += usize::from(score >= by_essential_terms);
             }
             docs.truncate(kept);
             scores.truncate(kept);
@@ -288,9 +289,9 @@ impl<'a> MaxScore<'a> {
         touched.clear();
         for word in &mut words[..essential] {
             let mut from = first;
-            while from < end && word.seek(from, by_word(word)).is_some_and(|doc| doc < end) {
+            while from < end && word.seek(from, by_term(word)).is_some_and(|doc| doc < end) {
                 deadline.spend(Postings::BLOCK_DOCS)?;
-                from = word.score_block(from..end, by_word(word), block);
+                from = word.score_block(from..end, by_term(word), block);
                 for (doc, score) in block.docs.iter().zip(&block.scores) {
                     window[doc.index() % WINDOW_DOCS] += score;
                 }
@@ -299,11 +300,11 @@ impl<'a> MaxScore<'a> {
         }
         // Few docs score enough, so a branch for each is well predicted. One that was touched twice
         // has a score of 0 the second time, which is never enough.
-        assert!(by_essential_words > 0.0, "a doc without any essential word could be a hit");
+        assert!(by_essential_terms > 0.0, "a doc without any essential word could be a hit");
         let mut found = Vec::new();
         for &doc in &*touched {
             let score = std::mem::take(&mut window[doc.index() % WINDOW_DOCS]);
-            if score >= by_essential_words {
+            if score >= by_essential_terms {
                 found.push((doc, score));
             }
         }
@@ -328,8 +329,8 @@ impl<'a> MaxScore<'a> {
                 break;
             }
             deadline.spend(docs.len())?;
-            let Word { cursor, formula, max_score } = &mut self.words[word];
-            let Block { frequencies, scores, .. } = &mut self.block;
+            let TermScorer { cursor, formula, max_score } = &mut self.words[word];
+            let ScoredPostings { frequencies, scores, .. } = &mut self.block;
             cursor.frequencies(docs, frequencies);
             scores.clear();
             formula.apply(docs, frequencies, scores);
@@ -372,7 +373,7 @@ fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
 
 /// The scoring clauses of a query, taken as if all their scores were added up.
 #[derive(Default)]
-struct Clauses<'q> {
+struct ScoringClauses<'q> {
     /// The sum of the boosts of each word or phrase.
     boosts: BTreeMap<(FieldId, &'q [String]), f32>,
     constants: f32,
@@ -380,7 +381,7 @@ struct Clauses<'q> {
     count: usize,
 }
 
-impl<'q> Clauses<'q> {
+impl<'q> ScoringClauses<'q> {
     fn add(&mut self, query: &'q Query) {
         self.count += 1;
         match query {
@@ -406,7 +407,7 @@ impl<'q> Clauses<'q> {
     }
 }
 
-impl Word<'_> {
+impl TermScorer<'_> {
     /// The first doc from `from` on that is in a block where some doc may score what is `needed`.
     ///
     /// No doc that is skipped can be a hit, now or at any higher threshold. So it does no harm that
@@ -423,7 +424,12 @@ impl Word<'_> {
     /// Scores those docs of the present block that are in `range` and may score what is `needed`.
     /// Returns the doc after the last that it has considered.
     #[inline]
-    fn score_block(&mut self, range: std::ops::Range<Doc>, needed: f32, block: &mut Block) -> Doc {
+    fn score_block(
+        &mut self,
+        range: std::ops::Range<Doc>,
+        needed: f32,
+        block: &mut ScoredPostings,
+    ) -> Doc {
         const MAX_FREQUENCY_TRIED: u32 = 4;
         let bm25 = self.formula.bm25;
         let impact = self.cursor.postings.impact();
@@ -433,7 +439,8 @@ impl Word<'_> {
             docs.partition_point(|&doc| doc < range.start)..docs.partition_point(|&doc| doc < next);
 
         // In short texts, the frequency alone rules most docs out, and their lengths are not read.
-        let is_too_low = |&frequency: &u32| bm25.ceiling(impact, frequency) < needed;
+        let is_too_low =
+            |&frequency: &u32| bm25.block_bound_for_frequency(impact, frequency) < needed;
         let too_low = (1..=MAX_FREQUENCY_TRIED).take_while(is_too_low).last().unwrap_or(0);
         docs[places.clone()].clone_into(&mut block.docs);
         frequencies[places].clone_into(&mut block.frequencies);

@@ -4,16 +4,16 @@
 //! them up, and only then is a doc's true score known.
 
 mod bm25;
-mod champions;
+mod champion_list;
 mod max_score;
 mod rescoring;
+mod score_tiers;
 mod scorer;
 mod statistics;
-mod tiers;
 
-pub(crate) use champions::CHAMPION_MARGIN;
-pub(crate) use max_score::MaxScore;
+pub(crate) use champion_list::CHAMPION_MARGIN;
+pub(crate) use max_score::BlockMaxScorer;
 pub(crate) use rescoring::{ScoreInputs, read_inputs, rescore, upper_bound};
+pub(crate) use score_tiers::{ScoreTiers, TopScoreTier, clauses_with_terms, max_score};
 pub(crate) use scorer::Scorer;
-pub(crate) use statistics::{Weights, Words, needs_scores};
-pub(crate) use tiers::{Tiers, TopTier, clauses_with_words, max_score};
+pub(crate) use statistics::{QueryWeights, ScoredTerms, needs_scores};

@@ -16,10 +16,10 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::Doc;
 
 use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
-use super::statistics::Weights;
-use crate::docs::BLOCK_DOCS;
-use crate::matching::Compiler;
-use crate::round::WordStatistics;
+use super::statistics::QueryWeights;
+use crate::doc_set::BLOCK_DOCS;
+use crate::matching::QueryCompiler;
+use crate::messages::TermStatistics;
 
 /// The most that rounding moves a score, as a share of the query's [`top_score`]. The words' scores
 /// have the error that [`super::bm25`] works out. Their weights, mean lengths and the bound itself
@@ -33,7 +33,11 @@ const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
 pub(crate) struct ScoreInputs(Vec<u32>);
 
 /// The inputs of some ascending docs that match `query`.
-pub(crate) fn read_inputs(query: &Query, part: Compiler, docs: &[Doc]) -> Result<Vec<ScoreInputs>> {
+pub(crate) fn read_inputs(
+    query: &Query,
+    part: QueryCompiler,
+    docs: &[Doc],
+) -> Result<Vec<ScoreInputs>> {
     let mut inputs = vec![ScoreInputs::default(); docs.len()];
     for (docs, inputs) in docs.chunks(BLOCK_DOCS).zip(inputs.chunks_mut(BLOCK_DOCS)) {
         read_clause(query, false, part, docs, inputs)?;
@@ -44,7 +48,7 @@ pub(crate) fn read_inputs(query: &Query, part: Compiler, docs: &[Doc]) -> Result
 fn read_clause(
     query: &Query,
     is_optional: bool,
-    part: Compiler,
+    part: QueryCompiler,
     docs: &[Doc],
     inputs: &mut [ScoreInputs],
 ) -> Result<()> {
@@ -86,7 +90,7 @@ fn read_clause(
 }
 
 fn push_frequencies(
-    part: Compiler,
+    part: QueryCompiler,
     field: FieldId,
     docs: &[Doc],
     frequencies: &[u32],
@@ -100,7 +104,7 @@ fn push_frequencies(
 }
 
 /// The score of a doc with these inputs, or `None` if they are not of this query.
-pub(crate) fn rescore(query: &Query, weights: &Weights, inputs: &ScoreInputs) -> Option<f32> {
+pub(crate) fn rescore(query: &Query, weights: &QueryWeights, inputs: &ScoreInputs) -> Option<f32> {
     let mut inputs = inputs.0.iter().copied();
     let score = score_clause(query, false, weights, &mut inputs)?;
     inputs.next().is_none().then_some(score)
@@ -109,7 +113,7 @@ pub(crate) fn rescore(query: &Query, weights: &Weights, inputs: &ScoreInputs) ->
 fn score_clause(
     query: &Query,
     is_optional: bool,
-    weights: &Weights,
+    weights: &QueryWeights,
     inputs: &mut impl Iterator<Item = u32>,
 ) -> Option<f32> {
     let passes = !(is_optional && needs_a_filter(query)) || inputs.next()? == 1;
@@ -149,12 +153,17 @@ fn score_clause(
 /// in proportion. So each word has a ratio by which its score can rise. A phrase sums idfs, and the
 /// rest of a query only takes sums and maxima of scores that are not negative. The whole score
 /// therefore rises by no more than the largest of those ratios.
-pub(crate) fn upper_bound(query: &Query, score: f32, leaf: &Weights, whole: &Weights) -> f32 {
-    let idf = |word: &WordStatistics| f64::from(Bm25::new(1.0, [*word].into_iter()).most());
-    let mean_length = |word: &WordStatistics| word.field_length as f64 / word.field_docs as f64;
+pub(crate) fn upper_bound(
+    query: &Query,
+    score: f32,
+    leaf: &QueryWeights,
+    whole: &QueryWeights,
+) -> f32 {
+    let idf = |word: &TermStatistics| f64::from(Bm25::new(1.0, [*word].into_iter()).weight());
+    let mean_length = |word: &TermStatistics| word.field_length as f64 / word.field_docs as f64;
     let ratios = (leaf.statistics().iter().zip(whole.statistics()))
         // A word that the leaf lacks adds nothing to the score of any of its docs.
-        .filter(|(leaf, _)| leaf.word_docs > 0)
+        .filter(|(leaf, _)| leaf.term_docs > 0)
         .map(|(leaf, whole)| {
             idf(whole) / idf(leaf) * (mean_length(whole) / mean_length(leaf)).max(1.0)
         });
@@ -168,10 +177,10 @@ pub(crate) fn upper_bound(query: &Query, score: f32, leaf: &Weights, whole: &Wei
 }
 
 /// The sum of the weights and the constants of a query, which no doc's score exceeds.
-fn top_score(query: &Query, weights: &Weights) -> f32 {
+fn top_score(query: &Query, weights: &QueryWeights) -> f32 {
     match query {
-        Query::Word { field, word, boost } => weights.bm25(*field, from_ref(word), *boost).most(),
-        Query::Phrase { field, words, boost } => weights.bm25(*field, words, *boost).most(),
+        Query::Word { field, word, boost } => weights.bm25(*field, from_ref(word), *boost).weight(),
+        Query::Phrase { field, words, boost } => weights.bm25(*field, words, *boost).weight(),
         Query::Constant { score, .. } => *score,
         Query::All
         | Query::None

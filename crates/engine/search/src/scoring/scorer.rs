@@ -7,34 +7,34 @@ use snapdex_query::Query;
 use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
-use super::bm25::Formula;
-use super::statistics::Weights;
+use super::bm25::Bm25Scorer;
+use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
-use crate::matching::{Compiler, Cursor, Filter, Phrase};
+use crate::matching::{Filter, PhraseMatcher, PostingsCursor, QueryCompiler};
 
 /// Scores docs, which must ascend from call to call.
 pub(crate) enum Scorer<'a> {
     Constant(f32),
-    Word(Box<Cursor<'a>>, Formula<'a>, Vec<u32>),
-    Phrase(Phrase<'a>, Formula<'a>),
+    Term(Box<PostingsCursor<'a>>, Bm25Scorer<'a>, Vec<u32>),
+    Phrase(PhraseMatcher<'a>, Bm25Scorer<'a>),
     Sum(Vec<Scorer<'a>>),
     /// The best, and this share of the others.
-    Best(Vec<Scorer<'a>>, f32),
+    DisMax(Vec<Scorer<'a>>, f32),
     /// A scorer that is only right for the docs that pass the filter.
-    If(Filter<'a>, Box<Scorer<'a>>),
+    Filtered(Filter<'a>, Box<Scorer<'a>>),
 }
 
 impl<'a> Scorer<'a> {
     /// A scorer for docs that are known to match `query`.
-    pub fn new(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
+    pub fn new(query: &Query, weights: &QueryWeights, part: QueryCompiler<'a>) -> Result<Self> {
         part.deadline.spend(64)?;
         let formula = |field, words, boost| {
-            Formula::new(weights.bm25(field, words, boost), part.reader.lengths(field))
+            Bm25Scorer::new(weights.bm25(field, words, boost), part.reader.lengths(field))
         };
         let optional = |query| Scorer::optional(query, weights, part);
         Ok(match query {
             Query::Word { field, word, boost } => match part.word(*field, word) {
-                Some(cursor) => Scorer::Word(
+                Some(cursor) => Scorer::Term(
                     cursor,
                     formula(*field, std::slice::from_ref(word), *boost),
                     Vec::new(),
@@ -54,7 +54,7 @@ impl<'a> Scorer<'a> {
                 Scorer::Sum(must.chain(bool.should.iter().map(optional)).collect::<Result<_>>()?)
             }
             Query::DisMax { queries, tie_breaker } => {
-                Scorer::Best(queries.iter().map(optional).collect::<Result<_>>()?, *tie_breaker)
+                Scorer::DisMax(queries.iter().map(optional).collect::<Result<_>>()?, *tie_breaker)
             }
             Query::All
             | Query::None
@@ -66,11 +66,11 @@ impl<'a> Scorer<'a> {
     }
 
     /// A scorer for docs that may or may not match `query`.
-    fn optional(query: &Query, weights: &Weights, part: Compiler<'a>) -> Result<Self> {
+    fn optional(query: &Query, weights: &QueryWeights, part: QueryCompiler<'a>) -> Result<Self> {
         let scorer = Scorer::new(query, weights, part)?;
         Ok(match query {
             Query::Constant { .. } | Query::Bool(_) => {
-                Scorer::If(part.filter(query)?, Box::new(scorer))
+                Scorer::Filtered(part.filter(query)?, Box::new(scorer))
             }
             // These score 0 by themselves where they do not match.
             Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => scorer,
@@ -94,7 +94,7 @@ impl<'a> Scorer<'a> {
         scores.clear();
         match self {
             Scorer::Constant(score) => scores.resize(docs.len(), *score),
-            Scorer::Word(cursor, formula, frequencies) => {
+            Scorer::Term(cursor, formula, frequencies) => {
                 cursor.frequencies(docs, frequencies);
                 formula.apply(docs, frequencies, scores);
             }
@@ -102,10 +102,10 @@ impl<'a> Scorer<'a> {
                 formula.apply(docs, &phrase.frequencies(docs, deadline)?, scores);
             }
             Scorer::Sum(clauses) => sum(clauses, docs, scores, deadline)?,
-            Scorer::Best(clauses, tie_breaker) => {
+            Scorer::DisMax(clauses, tie_breaker) => {
                 best(clauses, *tie_breaker, docs, scores, deadline)?
             }
-            Scorer::If(filter, scorer) => {
+            Scorer::Filtered(filter, scorer) => {
                 let mut places = Vec::new();
                 let matches = filter.each_place(docs, |place| places.push(place), deadline)?;
                 let mut theirs = Vec::new();

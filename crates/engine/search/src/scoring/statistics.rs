@@ -8,10 +8,10 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::View;
 
 use super::bm25::Bm25;
-use super::champions::Contest;
-use crate::cache::Cache;
-use crate::matching::{Compiler, Lexicon, Ordinals, visible_docs};
-use crate::round::{WordStatistics, malformed};
+use super::champion_list::SingleTermWeight;
+use crate::cache::CacheHandle;
+use crate::matching::{QueryCompiler, TermOrdinals, TermStates, visible_docs};
+use crate::messages::{TermStatistics, malformed};
 
 /// Whether the hits' order or their printing depends on scores.
 pub(crate) fn needs_scores(request: &Request) -> bool {
@@ -20,17 +20,17 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
 }
 
 /// The words whose statistics a request needs, in an order that every node agrees on.
-pub(crate) struct Words<'a>(Vec<(FieldId, &'a str)>);
+pub(crate) struct ScoredTerms<'a>(Vec<(FieldId, &'a str)>);
 
 /// Those words with their statistics over the whole index.
-pub(crate) struct Weights<'a> {
-    words: &'a Words<'a>,
-    statistics: Vec<WordStatistics>,
+pub(crate) struct QueryWeights<'a> {
+    words: &'a ScoredTerms<'a>,
+    statistics: Vec<TermStatistics>,
 }
 
-impl<'a> Words<'a> {
+impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut words = Words(Vec::new());
+        let mut words = ScoredTerms(Vec::new());
         if needs_scores(request) {
             words.collect(&request.query);
         }
@@ -68,35 +68,38 @@ impl<'a> Words<'a> {
     }
 
     /// Looks the words up in the part of each view.
-    pub fn lexicons<'v>(&self, views: impl Iterator<Item = &'v View>) -> Vec<Lexicon<'_>> {
-        Lexicon::of_each(&self.0, views.map(View::part))
+    pub fn all_term_states<'v>(
+        &self,
+        views: impl Iterator<Item = &'v View>,
+    ) -> Vec<TermStates<'_>> {
+        TermStates::of_each(&self.0, views.map(View::part))
     }
 
     /// One of those lexicons, from what was kept of it.
-    pub fn lexicon(&self, ordinals: &Ordinals) -> Lexicon<'_> {
-        Lexicon::again(&self.0, ordinals)
+    pub fn term_states(&self, ordinals: &TermOrdinals) -> TermStates<'_> {
+        TermStates::from_ordinals(&self.0, ordinals)
     }
 
     /// Statistics of no docs.
-    pub fn nothing(&self) -> Vec<WordStatistics> {
-        vec![WordStatistics::default(); self.0.len()]
+    pub fn empty_statistics(&self) -> Vec<TermStatistics> {
+        vec![TermStatistics::default(); self.0.len()]
     }
 
     /// Adds one part to the statistics. If the word's visible docs are `known`, they are not counted.
     pub fn count(
         &self,
-        part: Compiler,
+        part: QueryCompiler,
         view: &View,
         known: Option<u64>,
-        cache: Cache,
-        statistics: &mut [WordStatistics],
+        cache: CacheHandle,
+        statistics: &mut [TermStatistics],
     ) -> Result<()> {
         for (&(field, word), sum) in self.0.iter().zip(statistics) {
             part.deadline.spend(64)?;
             let totals = view.totals(field);
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
-            sum.word_docs +=
+            sum.term_docs +=
                 known.map_or_else(|| visible_docs(part, (field, word), view, cache), Ok)?;
         }
         Ok(())
@@ -105,39 +108,43 @@ impl<'a> Words<'a> {
     /// Adds up the statistics of all the shares.
     pub fn add_up(
         &self,
-        shares: impl Iterator<Item = Vec<WordStatistics>>,
-    ) -> Result<Vec<WordStatistics>> {
-        let mut sums = self.nothing();
-        for share in shares {
-            if share.len() != sums.len() {
+        leaves: impl Iterator<Item = Vec<TermStatistics>>,
+    ) -> Result<Vec<TermStatistics>> {
+        let mut sums = self.empty_statistics();
+        for leaf in leaves {
+            if leaf.len() != sums.len() {
                 return Err(malformed());
             }
-            for (sum, more) in sums.iter_mut().zip(share) {
+            for (sum, more) in sums.iter_mut().zip(leaf) {
                 sum.field_docs = sum.field_docs.saturating_add(more.field_docs);
                 sum.field_length = sum.field_length.saturating_add(more.field_length);
-                sum.word_docs = sum.word_docs.saturating_add(more.word_docs);
+                sum.term_docs = sum.term_docs.saturating_add(more.term_docs);
             }
         }
         Ok(sums)
     }
 
-    pub fn weigh(&self, statistics: Vec<WordStatistics>) -> Result<Weights<'_>> {
+    pub fn weights(&self, statistics: Vec<TermStatistics>) -> Result<QueryWeights<'_>> {
         if statistics.len() != self.0.len() {
             return Err(malformed());
         }
-        Ok(Weights { words: self, statistics })
+        Ok(QueryWeights { words: self, statistics })
     }
 }
 
-impl Weights<'_> {
-    pub(super) fn statistics(&self) -> &[WordStatistics] {
+impl QueryWeights<'_> {
+    pub(super) fn statistics(&self) -> &[TermStatistics] {
         &self.statistics
     }
 
     /// The word, if a query is just one.
-    pub fn contest<'q>(&self, query: &'q Query) -> Option<Contest<'q>> {
+    pub fn term_weight<'q>(&self, query: &'q Query) -> Option<SingleTermWeight<'q>> {
         let &Query::Word { field, ref word, boost } = query else { return None };
-        Some(Contest { field, word, bm25: self.bm25(field, std::slice::from_ref(word), boost) })
+        Some(SingleTermWeight {
+            field,
+            term: word,
+            bm25: self.bm25(field, std::slice::from_ref(word), boost),
+        })
     }
 
     /// The formula for a word or a phrase of the request's query.

@@ -8,12 +8,12 @@ use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_schema::{Key, KeyType, Result, Row, Value};
-use snapdex_search::{CacheLimits, Caches, Pace};
+use snapdex_search::{CacheLimits, SearchCaches, YieldCheck};
 
 use crate::cache::changed;
-use crate::layout::{EAGER, Layout, NO_CACHES};
-use crate::requests::Requests;
-use crate::rows::{SPRING_MILLIS, Table, mapping, pick, row_with, skewed};
+use crate::request_generator::RequestGenerator;
+use crate::row_generator::{RowGenerator, SPRING_MILLIS, mapping, pick, row_with, skewed};
+use crate::test_index::{EAGER, NO_CACHES, TestIndex};
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..Default::default() })]
@@ -23,7 +23,7 @@ proptest! {
     #[test]
     fn any_tree_gives_the_oracle_s_answer_with_any_memory_and_after_any_changes(seed: u64) {
         let random = &mut Random::new(seed);
-        let table = Table {
+        let table = RowGenerator {
             key_type: KeyType::Int,
             null_percent: pick(random, &[0, 15, 90]),
             extreme_percent: pick(random, &[0, 1, 20]),
@@ -32,13 +32,13 @@ proptest! {
         let size = pick(random, &[30, 300, 300, 2500]);
         let rows: Vec<_> = (0..size + size / 10).map(|id| table.row(id, random)).collect();
         let (rows, hidden) = rows.split_at(size as usize);
-        let mut layout = Layout::random(&mapping, rows, hidden, random);
-        layout.caches = Caches::new(CacheLimits {
+        let mut layout = TestIndex::random(&mapping, rows, hidden, random);
+        layout.caches = SearchCaches::new(CacheLimits {
             ordinal_bytes: pick(random, &[EAGER.ordinal_bytes, EAGER.ordinal_bytes, 0]),
             group_bytes: pick(random, &[EAGER.group_bytes, 0, 2000, 30_000]),
             ..EAGER
         });
-        let mut requests = Requests(random.fork(0));
+        let mut requests = RequestGenerator(random.fork(0));
         let body = |number| {
             let query = if number % 2 == 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
             json!({"size": 0, "query": query, "aggs": requests.aggregations(3, true)}).to_string()
@@ -49,19 +49,19 @@ proptest! {
                 let Ok(request) = layout.request(body) else { continue };
                 let scanned = layout.scan(&request).map_err(|it| it.kind);
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
-                let gathered = layout.gather(&request).map(|it| it.json).map_err(|it| it.kind);
+                let gathered = layout.search_in_rounds(&request).map(|it| it.json).map_err(|it| it.kind);
                 assert_eq!(gathered, scanned, "in rounds: {body}");
             }
-            layout.shares = changed(&layout.shares, &table, 3, random);
+            layout.leaves = changed(&layout.leaves, &table, 3, random);
         }
     }
 }
 
-fn sealed(rows: &[Row]) -> Layout {
-    Layout::sealed(&Arc::new(mapping(KeyType::Int, None)), rows)
+fn sealed(rows: &[Row]) -> TestIndex {
+    TestIndex::sealed(&Arc::new(mapping(KeyType::Int, None)), rows)
 }
 
-fn hide(layout: &mut Layout, id: i64) {
+fn hide(layout: &mut TestIndex, id: i64) {
     layout.each_view(|view| view.part().clone().find(&Key::Int(id), |doc| view.hide(doc)));
 }
 
@@ -100,13 +100,13 @@ fn a_top_that_was_corrected_and_saved_again_still_knows_that_it_left_groups_out(
 fn a_state_that_is_partitioned_or_flushed_can_join_a_query_s_two_entries() {
     let row = |id: i64| row_with(id, "count", Value::Int((id % 300) << 40));
     let mut layout = sealed(&Vec::from_iter((0..6000).map(row)));
-    let original = layout.shares.clone();
+    let original = layout.leaves.clone();
     let by_key = json!({"terms": {"field": "count", "size": 3, "order": {"_key": "asc"}}});
     let latecomers = [by_key, json!({"terms": {"field": "count", "size": 3}})];
     for group_bytes in [0, 3000, 1 << 20] {
         for latecomer in &latecomers {
-            layout.shares = original.clone();
-            layout.caches = Caches::new(CacheLimits { group_bytes, ..EAGER });
+            layout.leaves = original.clone();
+            layout.caches = SearchCaches::new(CacheLimits { group_bytes, ..EAGER });
             let sum = &json!({"sum": {"field": "count"}});
             for (hidden, aggregation) in
                 [(0..0, sum), (0..20, sum), (0..0, latecomer), (0..0, latecomer)]
@@ -148,7 +148,7 @@ fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
 }
 
 /// Rows like a log's: in the order of their dates, with many distinct values and a few outliers.
-fn log_rows(table: &Table, size: i64, random: &mut Random) -> Vec<Row> {
+fn log_rows(table: &RowGenerator, size: i64, random: &mut Random) -> Vec<Row> {
     let micros_per_row = pick(random, &[1_000_000, 20_000_000, 3_600_000_000]);
     let distinct = pick(random, &[5, 300, 5000]);
     let scale = pick(random, &[1, 1, 1 << 20, 1 << 50]);
@@ -212,7 +212,7 @@ proptest! {
     #[test]
     fn large_parts_give_the_oracle_s_answer_with_and_without_the_cache(seed: u64) {
         let random = &mut Random::new(seed);
-        let table = Table {
+        let table = RowGenerator {
             key_type: KeyType::Int,
             null_percent: pick(random, &[0, 0, 30]),
             extreme_percent: pick(random, &[0, 50]),
@@ -220,11 +220,11 @@ proptest! {
         let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, None, Some(3), Some(10)])));
         let rows = log_rows(&table, 16_000, random);
         let (old, recent) = rows.split_at(pick(random, &[9000, 15_500]));
-        let mut layout = Layout::plain(&mapping, &[recent]);
-        layout.shares.insert(0, Layout::sealed(&mapping, old).shares.concat());
+        let mut layout = TestIndex::plain(&mapping, &[recent]);
+        layout.leaves.insert(0, TestIndex::sealed(&mapping, old).leaves.concat());
         // With less memory, a top leaves its metrics to a later round, and counts in partitions.
-        layout.caches = Caches::new(CacheLimits { group_bytes: pick(random, &[1 << 30, 4 << 20]), ..EAGER });
-        let mut requests = Requests(random.fork(0));
+        layout.caches = SearchCaches::new(CacheLimits { group_bytes: pick(random, &[1 << 30, 4 << 20]), ..EAGER });
+        let mut requests = RequestGenerator(random.fork(0));
         let body = |number| {
             let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
             json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()
@@ -238,34 +238,34 @@ proptest! {
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "cached: {body}");
                 request.uses_cache = false;
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
-                let gathered = layout.gather(&request).map(|it| it.json).map_err(|it| it.kind);
+                let gathered = layout.search_in_rounds(&request).map(|it| it.json).map_err(|it| it.kind);
                 assert_eq!(gathered, scanned, "in rounds: {body}");
             }
-            layout.shares = changed(&layout.shares, &table, 3, random);
+            layout.leaves = changed(&layout.leaves, &table, 3, random);
         }
     }
 }
 
 /// A search checks its deadline once for each fixed amount of work.
-struct CountChecks(Rc<Cell<usize>>);
+struct CheckCounter(Rc<Cell<usize>>);
 
-impl Pace for CountChecks {
+impl YieldCheck for CheckCounter {
     fn check(&self) -> Result<()> {
         self.0.set(self.0.get() + 1);
         Ok(())
     }
 }
 
-fn work(layout: &mut Layout, aggregations: &Json) -> usize {
-    layout.caches = Caches::new(NO_CACHES);
+fn work(layout: &mut TestIndex, aggregations: &Json) -> usize {
+    layout.caches = SearchCaches::new(NO_CACHES);
     let request = layout.request(&json!({"size": 0, "aggs": aggregations}).to_string()).unwrap();
     let checks = Rc::new(Cell::new(0));
-    layout.answer_by(&request, CountChecks(checks.clone())).unwrap();
+    layout.answer_by(&request, CheckCounter(checks.clone())).unwrap();
     checks.get()
 }
 
 fn many_rows() -> Vec<Row> {
-    let table = Table { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
+    let table = RowGenerator { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
     let random = &mut Random::new(1);
     (0..30_000).map(|id| table.row(id, random)).collect()
 }
@@ -300,10 +300,10 @@ fn hidden_outliers_add_no_work() {
 fn metrics_come_with_their_groups_in_the_same_round() {
     let rows = many_rows();
     let layout =
-        Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows[..500], &rows[500..999]]);
+        TestIndex::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows[..500], &rows[500..999]]);
     let rounds = |aggregation: Json| {
         let request = layout.request(&json!({"size": 0, "aggs": {"a": aggregation}}).to_string());
-        layout.gather(&request.unwrap()).unwrap().rounds
+        layout.search_in_rounds(&request.unwrap()).unwrap().rounds
     };
     let sum = json!({"s": {"sum": {"field": "price"}}});
     let days = json!({"date_histogram": {"field": "at", "calendar_interval": "day"}, "aggs": sum});
@@ -337,11 +337,11 @@ proptest! {
 
     /// There are groups enough for every share to leave some out.
     #[test]
-    fn the_first_groups_by_a_metric_are_true_however_the_shares_disagree(seed: u64) {
+    fn the_first_groups_by_a_metric_are_true_however_the_leaves_disagree(seed: u64) {
         let random = &mut Random::new(seed);
         let rows = rows_with_skewed_values(3000, random);
-        let shares: Vec<_> = rows.chunks(pick(random, &[300, 1000, 1500])).collect();
-        let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &shares);
+        let leaves: Vec<_> = rows.chunks(pick(random, &[300, 1000, 1500])).collect();
+        let layout = TestIndex::plain(&Arc::new(mapping(KeyType::Int, None)), &leaves);
         for figure in ["sum", "avg", "min", "max", "value_count"] {
             for direction in ["asc", "desc"] {
                 let order = pick(random, &[json!({"m": direction}), json!([{"m": direction}, {"_count": "asc"}])]);
@@ -352,14 +352,14 @@ proptest! {
                 let request = layout.request(&body.to_string()).unwrap();
                 let scanned = layout.scan(&request);
                 assert_eq!(layout.answer(&request), scanned, "in one share: {body}");
-                assert_eq!(layout.gather(&request).map(|it| it.json), scanned, "in rounds: {body}");
+                assert_eq!(layout.search_in_rounds(&request).map(|it| it.json), scanned, "in rounds: {body}");
             }
         }
     }
 }
 
 #[test]
-fn a_group_that_no_share_names_may_have_the_greatest_sum() {
+fn a_group_that_no_leaf_names_may_have_the_greatest_sum() {
     // Each share has 200 groups of its own that sum to 10, and 9 in group 0. Only one has group −1.
     let rounds_and_winner = |rival: i64| {
         let row = |id: i64, group, value| {
@@ -367,20 +367,20 @@ fn a_group_that_no_share_names_may_have_the_greatest_sum() {
             row.values[6] = Value::Int(value);
             row
         };
-        let share = |share: i64| {
-            let own = (1..=200).map(|at| row(1000 * share + at, 1000 * share + at, 10));
-            let mut rows = Vec::from_iter(own.chain([row(1000 * share, 0, 9)]));
-            rows.extend((share == 0).then(|| row(999, -1, rival)));
+        let leaf = |leaf: i64| {
+            let own = (1..=200).map(|at| row(1000 * leaf + at, 1000 * leaf + at, 10));
+            let mut rows = Vec::from_iter(own.chain([row(1000 * leaf, 0, 9)]));
+            rows.extend((leaf == 0).then(|| row(999, -1, rival)));
             rows
         };
-        let shares = [0, 1, 2].map(share);
-        let layout = Layout::plain(
+        let leaves = [0, 1, 2].map(leaf);
+        let layout = TestIndex::plain(
             &Arc::new(mapping(KeyType::Int, None)),
-            &shares.each_ref().map(Vec::as_slice),
+            &leaves.each_ref().map(Vec::as_slice),
         );
         let terms = json!({"field": "count", "size": 1, "order": {"s": "desc"}});
         let body = json!({"size": 0, "aggs": {"a": {"terms": terms, "aggs": {"s": {"sum": {"field": "small"}}}}}});
-        let outcome = layout.gather(&layout.request(&body.to_string()).unwrap()).unwrap();
+        let outcome = layout.search_in_rounds(&layout.request(&body.to_string()).unwrap()).unwrap();
         let response: Json = outcome.json.parse().unwrap();
         (outcome.rounds, response["aggregations"]["a"]["buckets"][0]["key"].as_i64().unwrap())
     };
@@ -390,7 +390,7 @@ fn a_group_that_no_share_names_may_have_the_greatest_sum() {
 }
 
 #[test]
-fn a_group_that_no_share_names_may_have_the_greatest_mean() {
+fn a_group_that_no_leaf_names_may_have_the_greatest_mean() {
     let row = |id: i64, group, value| {
         let mut row = row_with(id, "count", Value::Int(group));
         row.values[6] = Value::Int(value);
@@ -401,10 +401,10 @@ fn a_group_that_no_share_names_may_have_the_greatest_mean() {
     let low = Vec::from_iter((1..200).map(|group| row(1000 + group, group, 0)));
     let terms = json!({"field": "count", "size": 1, "order": {"m": "desc"}});
     let aggs = json!({"a": {"terms": terms, "aggs": {"m": {"avg": {"field": "small"}}}}});
-    for shares in [[&high[..], &low], [&low, &high]] {
-        let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &shares);
+    for leaves in [[&high[..], &low], [&low, &high]] {
+        let layout = TestIndex::plain(&Arc::new(mapping(KeyType::Int, None)), &leaves);
         let request = layout.request(&json!({"size": 0, "aggs": aggs}).to_string()).unwrap();
-        let response: Json = layout.gather(&request).unwrap().json.parse().unwrap();
+        let response: Json = layout.search_in_rounds(&request).unwrap().json.parse().unwrap();
         assert_eq!(response["aggregations"]["a"]["buckets"][0]["key"], 0);
     }
 }
@@ -413,8 +413,8 @@ fn a_group_that_no_share_names_may_have_the_greatest_mean() {
 fn rows_are_never_taken_out_of_a_page_that_has_been_flushed() {
     let row = |id: i64, group| row_with(id, "count", Value::Int(group));
     let mut layout = sealed(&Vec::from_iter((0..3000).map(|id| row(id, id / 750))));
-    layout.caches = Caches::new(CacheLimits { group_bytes: 0, ..EAGER });
-    let check = |layout: &Layout, size: usize| {
+    layout.caches = SearchCaches::new(CacheLimits { group_bytes: 0, ..EAGER });
+    let check = |layout: &TestIndex, size: usize| {
         let sources = json!([{"x": {"terms": {"field": "count"}}}]);
         let body =
             json!({"size": 0, "aggs": {"a": {"composite": {"sources": sources, "size": size}}}});
@@ -425,7 +425,7 @@ fn rows_are_never_taken_out_of_a_page_that_has_been_flushed() {
     check(&layout, 2);
     // The corrections bring enough groups for a flush, and then take a row out.
     let newer = Vec::from_iter((3000..3050).map(|id| row(id, id)));
-    layout.shares.extend(Layout::plain(&layout.mapping, &[&newer]).shares);
+    layout.leaves.extend(TestIndex::plain(&layout.mapping, &[&newer]).leaves);
     hide(&mut layout, 0);
     check(&layout, 2);
     // A page of one is flushed while it is collected over the entry's docs, which include that row.

@@ -6,29 +6,33 @@ use proptest::prelude::*;
 use snapdex_larkspur::Random;
 use snapdex_query::Request;
 use snapdex_schema::{KeyType, Row, Value};
-use snapdex_search::Caches;
+use snapdex_search::SearchCaches;
 
-use crate::layout::{Layout, NO_CACHES};
-use crate::requests::Requests;
-use crate::rows::{Table, edge, long_text, mapping, pick, words};
+use crate::request_generator::RequestGenerator;
+use crate::row_generator::{RowGenerator, edge, long_text, mapping, pick, words};
+use crate::test_index::{NO_CACHES, TestIndex};
 
 const REQUESTS: usize = 40;
 
 /// The same visible rows, three ways.
-struct World {
+struct EquivalentIndexes {
     rows: Vec<Row>,
-    clean: Layout,
-    spread: Layout,
+    clean: TestIndex,
+    spread: TestIndex,
 }
 
-impl World {
-    fn new(size: u64, random: &mut Random) -> World {
-        World::with(size, random, |_, _| {})
+impl EquivalentIndexes {
+    fn new(size: u64, random: &mut Random) -> EquivalentIndexes {
+        EquivalentIndexes::with(size, random, |_, _| {})
     }
 
     /// A world in which `change` has been applied to the visible rows, and to the hidden.
-    fn with(size: u64, random: &mut Random, change: impl Fn(&mut [Row], &mut Random)) -> World {
-        let table = Table {
+    fn with(
+        size: u64,
+        random: &mut Random,
+        change: impl Fn(&mut [Row], &mut Random),
+    ) -> EquivalentIndexes {
+        let table = RowGenerator {
             key_type: pick(random, &[KeyType::Int, KeyType::Text]),
             null_percent: pick(random, &[0, 15]),
             extreme_percent: pick(random, &[0, 0, 4]),
@@ -39,14 +43,17 @@ impl World {
         let mut hidden: Vec<_> = hidden.map(|id| table.row(id as i64, random)).collect();
         change(&mut rows, random);
         change(&mut hidden, random);
-        let spread = Layout::random(&mapping, &rows, &hidden, random);
-        let clean = Layout { caches: Caches::new(NO_CACHES), ..Layout::plain(&mapping, &[&rows]) };
-        World { clean, spread, rows }
+        let spread = TestIndex::random(&mapping, &rows, &hidden, random);
+        let clean = TestIndex {
+            caches: SearchCaches::new(NO_CACHES),
+            ..TestIndex::plain(&mapping, &[&rows])
+        };
+        EquivalentIndexes { clean, spread, rows }
     }
 
     /// Some requests that the parser accepts, with their bodies.
     fn requests(&self, random: Random) -> impl Iterator<Item = (Request, String)> {
-        let mut requests = Requests(random);
+        let mut requests = RequestGenerator(random);
         let bodies = (0..2 * REQUESTS).map(move |_| requests.body().to_string());
         let valid = bodies.filter_map(|body| Some((self.clean.request(&body).ok()?, body)));
         let valid: Vec<_> = valid.take(REQUESTS).collect();
@@ -58,7 +65,7 @@ impl World {
         for (request, body) in self.requests(random) {
             let clean = self.clean.answer(&request);
             assert_eq!(self.spread.answer(&request), clean, "in one share: {body}");
-            let gathered = self.spread.gather(&request).map(|outcome| outcome.json);
+            let gathered = self.spread.search_in_rounds(&request).map(|outcome| outcome.json);
             assert_eq!(gathered, clean, "in rounds: {body}");
             let scanned = snapdex_oracle::scan(&request, &self.clean.mapping, "things", self);
             assert_eq!(clean.map_err(|it| it.kind), scanned.map_err(|it| it.kind), "scan: {body}");
@@ -66,7 +73,7 @@ impl World {
     }
 }
 
-impl snapdex_oracle::Rows for World {
+impl snapdex_oracle::TableRows for EquivalentIndexes {
     fn chunks(&self) -> usize {
         1
     }
@@ -87,7 +94,7 @@ proptest! {
     #[test]
     fn any_layout_gives_one_answer(seed: u64, size in 0..300u64) {
         let mut random = Random::new(seed);
-        World::new(size, &mut random).check(random);
+        EquivalentIndexes::new(size, &mut random).check(random);
     }
 
     /// A column's width and range choose the code that reads it. So here each column has only a few
@@ -95,7 +102,7 @@ proptest! {
     #[test]
     fn numbers_at_the_edges_of_their_widths_give_one_answer(seed: u64, size in 1..300u64) {
         let mut random = Random::new(seed);
-        let world = World::with(size, &mut random, |rows, random| {
+        let world = EquivalentIndexes::with(size, &mut random, |rows, random| {
             for (field, bits) in [(5, 64), (6, 32), (8, 128)] {
                 let edges: Vec<_> = (0..random.within(1..=2)).map(|_| edge(bits, random)).collect();
                 let percent = pick(random, &[2, 50, 100]);
@@ -114,18 +121,18 @@ proptest! {
     }
 
     #[test]
-    fn a_damaged_partial_causes_no_panic(seed: u64) {
+    fn a_damaged_response_causes_no_panic(seed: u64) {
         let mut random = Random::new(seed);
-        let world = World::new(60, &mut random);
+        let world = EquivalentIndexes::new(60, &mut random);
         for (request, _) in world.requests(random.fork(0)) {
             let victim = random.within(1..=3) as usize;
-            let _ = world.spread.gather_with(&request, |round, partial| {
-                let mut bytes = postcard::to_stdvec(&partial).unwrap();
+            let _ = world.spread.search_in_rounds_with(&request, |round, response| {
+                let mut bytes = postcard::to_stdvec(&response).unwrap();
                 if round == victim {
                     let at = random.below(bytes.len() as u64) as usize;
                     bytes[at] ^= 1 << random.below(8);
                 }
-                Some(postcard::from_bytes(&bytes).unwrap_or(partial))
+                Some(postcard::from_bytes(&bytes).unwrap_or(response))
             });
         }
     }
@@ -137,7 +144,7 @@ proptest! {
     #[test]
     fn very_long_texts_give_one_answer(seed: u64) {
         let mut random = Random::new(seed);
-        let world = World::with(2000, &mut random, |rows, random| {
+        let world = EquivalentIndexes::with(2000, &mut random, |rows, random| {
             for row in rows.iter_mut().take(2) {
                 let stretch = words(random, 4);
                 row.values[random.below(2) as usize] = Value::Text(long_text(&stretch, random));
@@ -150,6 +157,6 @@ proptest! {
     #[test]
     fn large_parts_give_one_answer(seed: u64) {
         let mut random = Random::new(seed);
-        World::new(12_000, &mut random).check(random);
+        EquivalentIndexes::new(12_000, &mut random).check(random);
     }
 }

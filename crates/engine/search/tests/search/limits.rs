@@ -8,28 +8,28 @@ use snapdex_larkspur::Random;
 use snapdex_query::limits::MAX_BUCKETS;
 use snapdex_schema::{ErrorKind, KeyType, Row, Value};
 
-use crate::layout::Layout;
-use crate::rows::{mapping, row_with};
+use crate::row_generator::{mapping, row_with};
+use crate::test_index::TestIndex;
 
 fn counts(counts: impl IntoIterator<Item = i64>) -> Vec<Row> {
     counts.into_iter().map(|count| row_with(count, "count", Value::Int(count))).collect()
 }
 
-fn layout(rows: &[Row], hidden: &[Row]) -> Layout {
-    Layout::random(&Arc::new(mapping(KeyType::Int, None)), rows, hidden, &mut Random::new(3))
+fn layout(rows: &[Row], hidden: &[Row]) -> TestIndex {
+    TestIndex::random(&Arc::new(mapping(KeyType::Int, None)), rows, hidden, &mut Random::new(3))
 }
 
 /// The aggregation's response, which must be the same in one share and in rounds.
-fn aggregate(layout: &Layout, aggregation: Json) -> Result<Json, ErrorKind> {
+fn aggregate(layout: &TestIndex, aggregation: Json) -> Result<Json, ErrorKind> {
     let request =
         layout.request(&json!({"size": 0, "aggs": {"a": aggregation}}).to_string()).unwrap();
     let response = layout.answer(&request);
-    assert_eq!(layout.gather(&request).map(|outcome| outcome.json), response);
+    assert_eq!(layout.search_in_rounds(&request).map(|outcome| outcome.json), response);
     let response: Json = serde_json::from_str(&response.map_err(|error| error.kind)?).unwrap();
     Ok(response["aggregations"]["a"].clone())
 }
 
-fn buckets(layout: &Layout, aggregation: Json) -> Result<usize, ErrorKind> {
+fn buckets(layout: &TestIndex, aggregation: Json) -> Result<usize, ErrorKind> {
     Ok(aggregate(layout, aggregation)?["buckets"].as_array().unwrap().len())
 }
 
@@ -83,7 +83,7 @@ fn a_composite_of_arrays_does_not_try_every_combination() {
 fn buckets_that_hold_millions_of_rows_between_them_are_entered_a_few_at_a_time() {
     let tags = Value::Texts((0..8).map(|tag| Some(tag.to_string())).collect());
     let rows: Vec<_> = (0..9000).map(|id| row_with(id, "tags", tags.clone())).collect();
-    let layout = Layout::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows]);
+    let layout = TestIndex::plain(&Arc::new(mapping(KeyType::Int, None)), &[&rows]);
     let sources = ["x", "y", "z"].map(|name| json!({name: {"terms": {"field": "tags"}}}));
     let composite = json!({"composite": {"sources": sources, "size": 512},
         "aggs": {"n": {"value_count": {"field": "count", "missing": 0}}}});
@@ -96,8 +96,8 @@ fn buckets_that_hold_millions_of_rows_between_them_are_entered_a_few_at_a_time()
 fn a_search_past_its_deadline_is_unavailable() {
     let layout = layout(&counts(0..10), &[]);
     let request = layout.request("{}").unwrap();
-    let views = layout.shares.concat();
-    let late = snapdex_search::answer(
+    let views = layout.leaves.concat();
+    let late = snapdex_search::search_locally(
         &request,
         &layout.mapping,
         &views,

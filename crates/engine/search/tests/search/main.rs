@@ -2,15 +2,15 @@
 
 mod aggregation;
 mod agreement;
-mod bounds;
 mod cache;
-mod counting;
-mod extremes;
-mod layout;
+mod cached_hits;
+mod edge_cases;
+mod hit_pruning;
 mod limits;
-mod notes;
 mod provisional;
-mod requests;
+mod request_generator;
 mod rounds;
-mod rows;
+mod row_generator;
 mod sorting;
+mod test_index;
+mod total_hits;

@@ -9,23 +9,23 @@ use snapdex_larkspur::Random;
 use snapdex_schema::{KeyType, Value};
 use snapdex_segment::Doc;
 
-use crate::layout::Layout;
-use crate::rows::{mapping, row_with, skewed};
+use crate::row_generator::{mapping, row_with, skewed};
+use crate::test_index::TestIndex;
 
 const WORDS: [&str; 8] = ["red", "hat", "coat", "wool", "blue", "silk", "old", "new"];
 
 /// One segment for each leaf, with these titles. Keys are in no order.
-fn layout(leaves: &[Vec<String>], random: &mut Random) -> Layout {
+fn layout(leaves: &[Vec<String>], random: &mut Random) -> TestIndex {
     let mapping = Arc::new(mapping(KeyType::Int, None));
     let mut serials = 0..;
-    let mut layout = Layout::plain(&mapping, &[]);
+    let mut layout = TestIndex::plain(&mapping, &[]);
     for titles in leaves {
         let row = |title: &String| {
             let id = random.below(1000) as i64 * 1_000_000 + serials.next().unwrap();
             row_with(id, "title", Value::Text(title.as_str().into()))
         };
         let rows: Vec<_> = titles.iter().map(row).collect();
-        layout.shares.extend(Layout::sealed(&mapping, &rows).shares);
+        layout.leaves.extend(TestIndex::sealed(&mapping, &rows).leaves);
     }
     layout
 }
@@ -94,7 +94,7 @@ proptest! {
             }
             let request = layout.request(&body.to_string()).unwrap();
             // A word's champions are used from its second search on.
-            let gathered = [(); 2].map(|()| layout.gather(&request).unwrap().json);
+            let gathered = [(); 2].map(|()| layout.search_in_rounds(&request).unwrap().json);
             let expected = layout.answer(&request).unwrap();
             prop_assert_eq!(gathered, [expected.clone(), expected], "{}", body);
         }
@@ -107,7 +107,7 @@ fn a_page_that_ends_among_thousands_of_ties_takes_one_round() {
     let layout = layout(&vec![titles(3000, 0, 3, random); 6], random);
     for query in &queries()[..6] {
         let request = layout.request(&json!({"query": query}).to_string()).unwrap();
-        assert_eq!(layout.gather(&request).unwrap().rounds, 1, "{query}");
+        assert_eq!(layout.search_in_rounds(&request).unwrap().rounds, 1, "{query}");
     }
 }
 
@@ -121,7 +121,7 @@ fn only_a_leaf_whose_estimate_was_poor_is_asked_again() {
     let layout = layout(&leaves, &mut Random::new(1));
     let body = r#"{"size": 2, "query": {"match": {"title": "red hat"}}}"#;
     let request = layout.request(body).unwrap();
-    let outcome = layout.gather(&request).unwrap();
+    let outcome = layout.search_in_rounds(&request).unwrap();
     assert_eq!(outcome.json, layout.answer(&request).unwrap());
     assert_eq!(outcome.asked[1..], [[0]]);
 }

@@ -10,16 +10,16 @@ use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_schema::{Key, KeyType, Row, Value};
 
-use crate::bounds::{Rows, row, words};
-use crate::layout::Layout;
-use crate::notes::{flip_a_few, hide_hits};
-use crate::rows::{NAMES, Table, mapping, pick};
+use crate::cached_hits::{flip_a_few, hide_hits};
+use crate::hit_pruning::{OracleRows, row, words};
+use crate::row_generator::{NAMES, RowGenerator, mapping, pick};
+use crate::test_index::TestIndex;
 
 const ROWS: u64 = 5000;
 const FIELDS: [&str; 11] =
     ["name", "code", "tags", "count", "small", "ratio", "price", "sold", "at", "_score", "_id"];
 
-fn rows(table: &Table, count: u64, key_prefixes: &[&str], random: &mut Random) -> Vec<Row> {
+fn rows(table: &RowGenerator, count: u64, key_prefixes: &[&str], random: &mut Random) -> Vec<Row> {
     let make = |id: u64| {
         let mut row = row(table, id as i64, random);
         if let Key::Text(key) = &mut row.key {
@@ -68,9 +68,9 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..ProptestConfig::default() })]
 
     #[test]
-    fn every_page_of_every_order_is_that_of_the_scan(seed: u64) {
+    fn every_page_of_every_order_is_that_of_the_oracle(seed: u64) {
         let random = &mut Random::new(seed);
-        let table = Table {
+        let table = RowGenerator {
             key_type: pick(random, &[KeyType::Int, KeyType::Text]),
             null_percent: pick(random, &[0, 1, 40]),
             extreme_percent: pick(random, &[0, 5]),
@@ -78,11 +78,11 @@ proptest! {
         let prefixes: [&[&str]; 4] = [&[""], &["product-"], &["sku-000000-", "sku-1"], &["a long prefix", "b"]];
         let prefixes = pick(random, &prefixes);
         let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2), Some(5)])));
-        let visible = Rows(rows(&table, ROWS, prefixes, random));
+        let visible = OracleRows(rows(&table, ROWS, prefixes, random));
         let hidden = rows(&table, ROWS / 5, prefixes, random);
         let layouts = [
-            Layout::plain(&mapping, &[&visible.0]),
-            Layout::random(&mapping, &visible.0, &hidden, random),
+            TestIndex::plain(&mapping, &[&visible.0]),
+            TestIndex::random(&mapping, &visible.0, &hidden, random),
         ];
         let check = |body: &Json| {
             let request = layouts[0].request(&body.to_string()).unwrap();
@@ -90,7 +90,7 @@ proptest! {
             for layout in &layouts {
                 assert_eq!(layout.answer(&request).unwrap(), scanned, "{body}");
             }
-            assert_eq!(layouts[1].gather(&request).unwrap().json, scanned, "in rounds: {body}");
+            assert_eq!(layouts[1].search_in_rounds(&request).unwrap().json, scanned, "in rounds: {body}");
             scanned
         };
         for _ in 0..25 {
@@ -131,13 +131,13 @@ proptest! {
     /// The requests differ little, so that a cache which took one for another would be found out. Their
     /// hits are hidden again and again, and older snapshots then show them once more.
     #[test]
-    fn a_page_that_is_asked_for_again_is_that_of_the_scan_at_any_snapshot(seed: u64) {
+    fn a_page_that_is_asked_for_again_is_that_of_the_oracle_at_any_snapshot(seed: u64) {
         let random = &mut Random::new(seed);
-        let table = Table { key_type: KeyType::Int, null_percent: pick(random, &[1, 40]), extreme_percent: 0 };
+        let table = RowGenerator { key_type: KeyType::Int, null_percent: pick(random, &[1, 40]), extreme_percent: 0 };
         let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2)])));
         let visible = rows(&table, 1500, &[], random);
         let hidden = rows(&table, 300, &[], random);
-        let mut layout = Layout::random(&mapping, &visible, &hidden, random);
+        let mut layout = TestIndex::random(&mapping, &visible, &hidden, random);
         let queries = [query(random), query(random)];
         let fields = [pick(random, &FIELDS[..9]), pick(random, &FIELDS)];
         let draw = |_| {
@@ -151,22 +151,22 @@ proptest! {
             body.to_string()
         };
         let bodies: Vec<_> = (0..12).map(draw).collect();
-        let mut snapshots = vec![layout.shares.clone()];
+        let mut snapshots = vec![layout.leaves.clone()];
         for _ in 0..20 {
             if random.percent(20) {
-                layout.shares = pick(random, &snapshots);
+                layout.leaves = pick(random, &snapshots);
             }
             layout.each_view(|view| flip_a_few(view, random));
             for body in &bodies {
                 let request = layout.request(body).unwrap();
                 let scanned = layout.scan(&request).unwrap();
                 assert_eq!(layout.answer(&request).unwrap(), scanned, "{body}");
-                assert_eq!(layout.gather(&request).unwrap().json, scanned, "in rounds: {body}");
+                assert_eq!(layout.search_in_rounds(&request).unwrap().json, scanned, "in rounds: {body}");
                 if random.percent(50) {
                     layout.each_view(|view| hide_hits(view, &scanned));
                 }
             }
-            snapshots.push(layout.shares.clone());
+            snapshots.push(layout.leaves.clone());
         }
     }
 }

@@ -19,7 +19,7 @@ struct OracleRowSource {
     abandoned: CancellationToken,
 }
 
-impl snapdex_oracle::Rows for OracleRowSource {
+impl snapdex_oracle::TableRows for OracleRowSource {
     fn chunks(&self) -> usize {
         self.pieces.len()
     }

@@ -1,0 +1,245 @@
+//! Reading a field's values for a block of rows.
+//!
+//! What comes back has one row for each value: a row with no value is left out unless it is to get
+//! a stand-in, and a row with several is repeated.
+
+use bytemuck::cast_slice;
+use snapdex_schema::{FieldId, FieldType};
+use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
+
+use super::part_scan::PartScan;
+use super::row_block::{BucketOrdinal, RowBlock, RowSelection};
+
+/// What a column holds for −0.
+const NEGATIVE_ZERO: i64 = -1;
+
+/// The numbers of a block.
+#[derive(Default)]
+pub(super) struct BlockNumbers {
+    /// One for each row. Where a row is among the `wide`, this has any number.
+    pub narrow: Vec<i64>,
+    /// The rows whose numbers do not fit 64 bits, in order. Only decimals and stand-ins can be so.
+    pub wide: Vec<(usize, i128)>,
+}
+
+impl BlockNumbers {
+    /// Each row's number, the slow way.
+    pub fn iter(&self) -> impl Iterator<Item = i128> {
+        let mut wide = self.wide.iter().peekable();
+        self.narrow.iter().enumerate().map(move |(row, &narrow)| {
+            wide.next_if(|it| it.0 == row).map_or(narrow.into(), |it| it.1)
+        })
+    }
+}
+
+/// The bounds of the zones that a block's docs lie in, which can make it needless to read them.
+///
+/// They include rows that nobody can see. Such a row can only cause its own zone to be read.
+#[derive(Default)]
+pub(super) struct ZoneMapBounds {
+    /// Every zone from that of the first doc to that of the last.
+    pub zones: Vec<u32>,
+    pub least: Vec<i64>,
+    pub greatest: Vec<i64>,
+}
+
+impl ZoneMapBounds {
+    /// Reads them, unless there are fewer docs than zones.
+    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScan) -> bool {
+        let &[first, .., last] = docs else { return false };
+        let zones = first.0 / NumericColumn::ZONE_DOCS..last.0 / NumericColumn::ZONE_DOCS + 1;
+        if zones.len() > docs.len() {
+            return false;
+        }
+        self.zones.clear();
+        self.zones.extend(zones);
+        let map = scan.reader.numbers(field).zone_map();
+        map.gather_least(&self.zones, &mut self.least);
+        map.gather_greatest(&self.zones, &mut self.greatest);
+        if scan.context.mapping.field(field).kind == FieldType::Double {
+            self.greatest.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
+        }
+        true
+    }
+}
+
+/// Reads any field that is not text.
+#[derive(Default)]
+pub(super) struct NumberColumnReader {
+    values: BlockNumbers,
+    selection: RowSelection,
+    present: Vec<u32>,
+    highs: Vec<i64>,
+}
+
+impl NumberColumnReader {
+    /// The rows that are not NULL.
+    pub fn present<'a>(
+        &'a mut self,
+        field: FieldId,
+        mut block: RowBlock<'a>,
+        scan: &PartScan,
+    ) -> RowBlock<'a> {
+        let column = scan.reader.numbers(field);
+        if !column.is_full() {
+            column.gather_present(block.docs, &mut self.present);
+            self.selection.select(&self.present, |flag| flag != 0);
+            block = self.selection.rows(block);
+        }
+        block
+    }
+
+    /// The rows and their numbers, with `missing` in place of NULL and 0 in place of −0.
+    pub fn read<'a>(
+        &'a mut self,
+        field: FieldId,
+        missing: Option<i128>,
+        mut block: RowBlock<'a>,
+        scan: &PartScan,
+    ) -> (RowBlock<'a>, &'a mut BlockNumbers) {
+        let NumberColumnReader { values, selection, present, highs } = self;
+        let column = scan.reader.numbers(field);
+        let mut stand_in = None;
+        if !column.is_full() {
+            column.gather_present(block.docs, present);
+            if missing.is_some() {
+                stand_in = missing;
+            } else {
+                selection.select(present, |flag| flag != 0);
+                block = selection.rows(block);
+            }
+        }
+        column.gather(block.docs, &mut values.narrow);
+        let is_double = scan.context.mapping.field(field).kind == FieldType::Double;
+        vectorised(
+            #[inline(always)]
+            || {
+                let numbers = &mut values.narrow[..];
+                if is_double {
+                    numbers.iter_mut().for_each(|it| *it += i64::from(*it == NEGATIVE_ZERO));
+                }
+                if let Some(stand_in) = stand_in {
+                    for (number, &flag) in numbers.iter_mut().zip(&*present) {
+                        *number = if flag == 0 { stand_in as i64 } else { *number };
+                    }
+                }
+            },
+        );
+
+        values.wide.clear();
+        let has_wide_values = !column.is_narrow() && {
+            column.gather_highs(block.docs, highs);
+            count_where(highs, |high| high != 0) > 0
+        };
+        if has_wide_values || stand_in.is_some_and(|it| i64::try_from(it).is_err()) {
+            let numbers = block.docs.iter().map(|&doc| column.get(doc).or(missing).unwrap_or(0));
+            values.wide.extend(numbers.enumerate().filter(|it| i64::try_from(it.1).is_err()));
+        }
+        (block, values)
+    }
+}
+
+/// Reads a keyword field.
+#[derive(Default)]
+pub(super) struct KeywordColumnReader {
+    ordinals: Vec<Ordinal>,
+    selection: RowSelection,
+    /// For an array, the position in the block of the row that each ordinal came from.
+    owners: Vec<u32>,
+    docs: Vec<u32>,
+    buckets: Vec<BucketOrdinal>,
+}
+
+impl KeywordColumnReader {
+    /// The ordinals of all the rows, among which there may be any number of NULLs.
+    pub fn read_any(
+        &mut self,
+        field: FieldId,
+        block: RowBlock,
+        scan: &PartScan,
+    ) -> &mut Vec<Ordinal> {
+        let column = scan.reader.keywords(field);
+        if column.is_array() {
+            column.gather_all(block.docs, &mut self.ordinals, None);
+        } else {
+            gather_single_values(field, block.docs, &mut self.ordinals, scan);
+        }
+        &mut self.ordinals
+    }
+
+    /// The rows and their ordinals. If it `keeps_nulls`, a row with no value has [`Ordinal::NULL`].
+    pub fn read<'a>(
+        &'a mut self,
+        field: FieldId,
+        keeps_nulls: bool,
+        block: RowBlock<'a>,
+        scan: &PartScan,
+    ) -> (RowBlock<'a>, &'a mut Vec<Ordinal>) {
+        let KeywordColumnReader { ordinals, selection, owners, docs, buckets } = self;
+        let column = scan.reader.keywords(field);
+        if !column.is_array() {
+            gather_single_values(field, block.docs, ordinals, scan);
+            if keeps_nulls || count_where(ordinals, |it| it == Ordinal::NULL) == 0 {
+                return (block, ordinals);
+            }
+            selection.select(ordinals, |it| it != Ordinal::NULL);
+            selection.compact(ordinals);
+            return (selection.rows(block), ordinals);
+        }
+
+        column.gather_all(block.docs, ordinals, Some(owners));
+        selection.select(ordinals, |it| it != Ordinal::NULL);
+        selection.compact(ordinals);
+        selection.compact(owners);
+        if keeps_nulls {
+            add_nulls(block.docs.len(), ordinals, owners);
+        }
+        look_up(cast_slice(block.docs), owners, docs);
+        if let Some(parents) = block.buckets {
+            look_up(parents, owners, buckets);
+        }
+        (RowBlock { docs: cast_slice(docs), buckets: block.buckets.and(Some(buckets)) }, ordinals)
+    }
+}
+
+/// Replaces `ordinals` with those of a field that is not an array.
+fn gather_single_values(
+    field: FieldId,
+    docs: &[Doc],
+    ordinals: &mut Vec<Ordinal>,
+    scan: &PartScan,
+) {
+    let column = scan.reader.keywords(field);
+    // In the field that a segment is sorted by, a block's ends often show that it is one run.
+    if let [first, _, .., last] = *docs
+        && scan.context.mapping.sort.first().is_some_and(|by| by.field == field)
+        && scan.reader.is_sorted()
+        && let Some(only) = column.first(first).filter(|&it| column.first(last) == Some(it))
+    {
+        ordinals.clear();
+        return ordinals.resize(docs.len(), only);
+    }
+    column.gather(docs, ordinals);
+}
+
+/// Gives a NULL to each of `rows` rows that owns no ordinal.
+fn add_nulls(rows: usize, ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
+    // Each value moves back by the number of rows before its own that get a NULL.
+    let mut nulls_before = vec![1; rows + 1];
+    nulls_before[0] = 0;
+    owners.iter().for_each(|&owner| nulls_before[owner as usize + 1] = 0);
+    (0..rows).for_each(|row| nulls_before[row + 1] += nulls_before[row]);
+    let len = ordinals.len() + nulls_before[rows];
+    let old_ordinals = std::mem::replace(ordinals, vec![Ordinal::NULL; len]);
+    let old_owners = std::mem::replace(owners, vec![u32::MAX; len]);
+    for (place, (ordinal, owner)) in old_ordinals.into_iter().zip(old_owners).enumerate() {
+        ordinals[place + nulls_before[owner as usize]] = ordinal;
+        owners[place + nulls_before[owner as usize]] = owner;
+    }
+    // A place that is still empty belongs to the row after that of the place before it.
+    let mut next = 0;
+    for owner in owners {
+        *owner = if *owner == u32::MAX { next } else { *owner };
+        next = *owner + 1;
+    }
+}

@@ -1,0 +1,345 @@
+//! The states of aggregations, which outlive writes and merges.
+//!
+//! An entry holds some docs, its [`BaselineDocs`], and what was counted over exactly those docs. A search
+//! compares its matches with the base:
+//!
+//! ```text
+//!   counts of the matches = counts of the base + counts of the added − counts of the removed
+//! ```
+//!
+//! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
+//! without a writer's own changes, and a wrong entry could only be a slow one.
+//!
+//! An entry is lost when one of its segments is merged away. One that covers more segments needs fewer
+//! corrections, but is lost sooner. So a query has up to two, like a full and a differential backup:
+//!
+//! ```text
+//!   segments   ████████ ████████ ████████ ████   ▆▆ ▄   ▂ ▁ tail
+//!              ├──────────── full ────────────┤                    counted; lasts for hours
+//!              ├──────────────── recent ─────────────┤             the full entry, corrected
+//! ```
+//!
+//! The full entry need not be the query's own. It may be of only some of the leaf's shards, from when
+//! other nodes were given the rest. A query for any of several words uses that of its commonest word.
+//!
+//! Either entry is made anew once the corrections that this would have saved have cost as much as making
+//! it does. That is the usual rule for the ski rental problem.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use snapdex_query::Query;
+use snapdex_segment::View;
+
+use super::baseline::{BaselineDocs, DocCorrections};
+use super::entry_table::CacheSlot;
+use super::{CacheHandle, CacheKey, key};
+use crate::doc_set::{LazyDocSet, LeafDocs};
+
+/// A full entry covers the largest segments, and leaves out at most one in so many of the matches.
+const MATCHES_PER_LEFT_OUT: u64 = 8;
+/// A recent entry covers a segment if the largest is no more than so many times its size.
+const MAX_SIZE_RATIO: u32 = 64;
+/// A full entry is used if it has at least one in so many of the matches.
+const MATCHES_PER_BASELINE_DOC: u64 = 3;
+/// For how many sets of shards a query has full entries. The oldest gives way.
+const MAX_FULL_ENTRIES: usize = 4;
+/// The most aggregations that an entry has states for. The oldest gives way.
+const MAX_STATES: usize = 24;
+
+/// A base, and the states that were counted over it.
+#[derive(Clone)]
+struct AggregationCacheEntry {
+    baseline: Arc<BaselineDocs>,
+    /// How many rows were counted to make it.
+    cost: u64,
+    /// How many corrections a new entry would have saved so far.
+    avoidable_corrections: Arc<AtomicU64>,
+    /// The newest first.
+    states: Vec<Arc<(CacheKey, SavedAggregationState)>>,
+}
+
+/// A query's full entries, the newest first.
+#[derive(Default)]
+struct FullCacheEntries(Vec<Arc<AggregationCacheEntry>>);
+
+/// What is known of one aggregation over a base.
+pub(crate) enum SavedAggregationState {
+    /// What the bytes mean is the business of the collectors that wrote them.
+    Bytes(Box<[u8]>),
+    /// Its state could not be saved, so it is not worth trying again.
+    Uncacheable,
+}
+
+/// Names one of a search's two entries.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum EntryLevel {
+    Full,
+    Recent,
+}
+
+/// One or both of a query's entries, and how one search's matches differ from them.
+pub(crate) struct AggregationCache<'a> {
+    cache: CacheHandle<'a>,
+    views: &'a [View],
+    full_slot: CacheSlot<'a, FullCacheEntries>,
+    recent_slot: CacheSlot<'a, AggregationCacheEntry>,
+    /// By level. There is at least one.
+    entries: [Option<Arc<AggregationCacheEntry>>; 2],
+    has_changed: [bool; 2],
+    /// From the [last](Self::last_level) entry to the matches.
+    pub corrections: DocCorrections<'a>,
+}
+
+impl<'a> AggregationCache<'a> {
+    /// Finds or begins the entries, if counts are kept and these are worth keeping.
+    pub fn open(
+        cache: CacheHandle<'a>,
+        query: &Query,
+        matches: &LeafDocs<'a>,
+        views: &'a [View],
+    ) -> Option<Self> {
+        let min_matches = cache.limits().min_matches;
+        if !cache.is_worth_caching(matches.len()) {
+            return None;
+        }
+        let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
+        let is_recent = |view: &View| segment_docs(view) > largest / MAX_SIZE_RATIO;
+        let in_recent = || matches.parts().filter(|(view, _)| is_recent(view));
+        let recent_docs: u64 = in_recent().map(|(_, docs)| docs.len()).sum();
+        let small_docs = matches.len() - recent_docs;
+        if recent_docs < min_matches.max(small_docs) {
+            return None;
+        }
+        let min_full_size = min_full_size(in_recent(), recent_docs);
+        let in_full = || in_recent().filter(|(view, _)| segment_docs(view) >= min_full_size);
+
+        let word = commonest_term(query, in_full());
+        let full_rows = || -> Box<dyn Iterator<Item = (&View, &LazyDocSet)>> {
+            match &word {
+                Some((_, rows)) => Box::new(rows.parts()),
+                None => Box::new(in_full()),
+            }
+        };
+        let query_key = key::of_query(query);
+        let full_key = word.as_ref().map_or(query_key, |&(key, _)| key);
+        let shards = in_full().fold(0, |key, (view, _)| key::hash((key, view.part().address())));
+        let mut opened = AggregationCache {
+            cache,
+            views,
+            full_slot: cache.slot((cache.index, full_key), recent_docs)?,
+            recent_slot: cache.slot((query_key, shards), recent_docs)?,
+            entries: [None, None],
+            has_changed: [false; 2],
+            corrections: DocCorrections::default(),
+        };
+
+        // This is looked up even if the recent entry will do, so that it stays in the cache.
+        let full = opened.full_slot.find(|_| true).and_then(|entries| {
+            let usable = entries.0.iter().filter(|entry| entry.baseline.is_within(views));
+            usable.max_by_key(|entry| entry.baseline.len()).cloned()
+        });
+        // With more corrections than this, it is quicker to count the matches.
+        let max_corrections =
+            (matches.len() - recent_docs / (MATCHES_PER_BASELINE_DOC + 1)) as usize;
+        let correct = |entry: &AggregationCacheEntry| {
+            entry.baseline.corrections(matches, views, max_corrections)
+        };
+
+        if let Some(recent) = opened.recent_slot.find(|entry| entry.baseline.is_within(views))
+            && let Some(corrections) = correct(&recent)
+            && !recent.charge(corrections.len().saturating_sub(small_docs))
+        {
+            return Some(AggregationCache { entries: [full, Some(recent)], corrections, ..opened });
+        }
+
+        let full_docs: u64 = full_rows().map(|(_, docs)| docs.len()).sum();
+        let found = full.and_then(|full| Some((correct(&full)?, full))).filter(|(it, full)| {
+            !full.charge(it.removed.len() + full_docs.saturating_sub(full.baseline.len()))
+        });
+        let Some((corrections, full)) = found else {
+            let full = AggregationCacheEntry::new(BaselineDocs::new(full_rows()), full_docs);
+            opened.corrections = full.baseline.corrections(matches, views, usize::MAX)?;
+            return Some(AggregationCache { entries: [Some(full.into()), None], ..opened });
+        };
+        if corrections.len().saturating_sub(small_docs) < min_matches {
+            return Some(AggregationCache { entries: [Some(full), None], corrections, ..opened });
+        }
+
+        let cost = corrections.len().saturating_sub(small_docs) + min_matches;
+        let recent = AggregationCacheEntry::new(BaselineDocs::new(in_recent()), cost);
+        opened.corrections = recent.baseline.corrections(matches, views, usize::MAX)?;
+        Some(AggregationCache { entries: [Some(full), Some(recent.into())], ..opened })
+    }
+
+    /// The entry in which an aggregation that has no state is counted.
+    pub fn first_level(&self) -> EntryLevel {
+        if self.entries[EntryLevel::Full as usize].is_some() {
+            EntryLevel::Full
+        } else {
+            EntryLevel::Recent
+        }
+    }
+
+    /// The entry that is closest to the matches.
+    pub fn last_level(&self) -> EntryLevel {
+        if self.entries[EntryLevel::Recent as usize].is_some() {
+            EntryLevel::Recent
+        } else {
+            EntryLevel::Full
+        }
+    }
+
+    fn entry(&self, level: EntryLevel) -> &AggregationCacheEntry {
+        self.entries[level as usize].as_ref().expect("only the first and the last level are used")
+    }
+
+    fn entry_mut(&mut self, level: EntryLevel) -> &mut AggregationCacheEntry {
+        let entry = self.entries[level as usize].as_mut();
+        Arc::make_mut(entry.expect("only the first and the last level are used"))
+    }
+
+    /// The docs of an entry's base. Some may not be visible, but they can be read.
+    pub fn baseline(&self, level: EntryLevel) -> LeafDocs<'a> {
+        self.entry(level).baseline.rows(self.views)
+    }
+
+    /// What turns the full entry's base into the recent one's.
+    pub fn full_to_recent(&self) -> DocCorrections<'a> {
+        let full = &self.entry(EntryLevel::Full).baseline;
+        let corrections =
+            full.corrections(&self.baseline(EntryLevel::Recent), self.views, usize::MAX);
+        corrections.expect("there is no limit on the corrections")
+    }
+
+    /// An aggregation's state in the last entry that has one.
+    pub fn find(&self, key: &CacheKey) -> Option<(EntryLevel, &SavedAggregationState)> {
+        [EntryLevel::Recent, EntryLevel::Full].into_iter().find_map(|level| {
+            let states = &self.entries[level as usize].as_ref()?.states;
+            states.iter().find(|state| state.0 == *key).map(|state| (level, &state.1))
+        })
+    }
+
+    /// Notes that what was found has saved a pass.
+    pub fn record_hit(&self) {
+        self.cache.caches.hits.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Notes that an aggregation had to be counted over the whole of an entry's base.
+    pub fn record_miss(&mut self, level: EntryLevel) {
+        self.cache.caches.misses.fetch_add(1, Ordering::Relaxed);
+        let entry = self.entry_mut(level);
+        entry.cost = entry.cost.max(entry.baseline.len());
+    }
+
+    /// Keeps a state over an entry's base. Other searches see it once it is [published](Self::publish).
+    pub fn insert(&mut self, level: EntryLevel, key: &CacheKey, state: SavedAggregationState) {
+        let states = &mut self.entry_mut(level).states;
+        states.retain(|state| state.0 != *key);
+        states.truncate(MAX_STATES - 1);
+        states.insert(0, Arc::new((key.clone(), state)));
+        self.has_changed[level as usize] = true;
+    }
+
+    pub fn publish(&mut self) {
+        let [full, recent] = &self.entries;
+        let [is_full_new, is_recent_new] = std::mem::take(&mut self.has_changed);
+        if let Some(full) = full.as_ref().filter(|_| is_full_new) {
+            self.replace_full(&full.baseline, Some(full.clone()));
+        }
+        if let Some(recent) = recent.as_ref().filter(|_| is_recent_new) {
+            self.recent_slot.insert(recent.clone(), recent.size_bytes());
+        }
+    }
+
+    /// Makes the next search begin a new entry in place of the last.
+    pub fn discard(&mut self) {
+        let level = self.last_level();
+        self.has_changed[level as usize] = false;
+        match level {
+            EntryLevel::Full => self.replace_full(&self.entry(level).baseline, None),
+            EntryLevel::Recent => self.recent_slot.clear(),
+        }
+    }
+
+    /// Replaces the full entry that has the same segments as `baseline`, and drops those that are of no more use.
+    fn replace_full(&self, baseline: &BaselineDocs, new: Option<Arc<AggregationCacheEntry>>) {
+        let old = self.full_slot.find(|_| true).unwrap_or_default();
+        let others =
+            old.0.iter().filter(|it| it.baseline.exists() && !it.baseline.has_same_parts(baseline));
+        let entries: Vec<_> =
+            new.into_iter().chain(others.cloned()).take(MAX_FULL_ENTRIES).collect();
+        let size_bytes = entries.iter().map(|entry| entry.size_bytes()).sum();
+        self.full_slot.insert(FullCacheEntries(entries), size_bytes);
+    }
+}
+
+/// How many docs a view's part has, or 0 if it is a tail.
+fn segment_docs(view: &View) -> u32 {
+    view.part().segment().map_or(0, |segment| segment.len())
+}
+
+/// The size of the smallest segment that a full entry covers, of some that have so many `matches`.
+fn min_full_size<'r>(parts: impl Iterator<Item = (&'r View, &'r LazyDocSet)>, matches: u64) -> u32 {
+    let mut parts: Vec<_> = parts.map(|(view, docs)| (segment_docs(view), docs.len())).collect();
+    parts.sort_unstable();
+    let mut left_out = 0;
+    let needed = parts.iter().find(|(_, docs)| {
+        left_out += docs;
+        left_out > matches / MATCHES_PER_LEFT_OUT
+    });
+    // Segments of about that size last as long.
+    needed.map_or(0, |(size, _)| size / 2)
+}
+
+/// If a good part of a query's matches are known to be those of one word, that word's key and its docs.
+fn commonest_term<'r>(
+    query: &Query,
+    matches: impl Iterator<Item = (&'r View, &'r LazyDocSet)>,
+) -> Option<(u64, LeafDocs<'r>)> {
+    if matches!(query, Query::Word { .. }) {
+        return None;
+    }
+    let mut term_key = None;
+    let mut rows = LeafDocs::default();
+    let mut all_docs = 0;
+    for (view, docs) in matches {
+        all_docs += docs.len();
+        if let (Some(visibility), _) = docs.visibility_and_others() {
+            let (field, word) = visibility.word();
+            term_key = term_key.or_else(|| Some(key::of_term(field, word)));
+            rows.add(view, LazyDocSet::of_term(visibility.clone(), view));
+        }
+    }
+    term_key.filter(|_| MATCHES_PER_BASELINE_DOC * rows.len() >= all_docs).map(|key| (key, rows))
+}
+
+impl AggregationCacheEntry {
+    fn new(baseline: BaselineDocs, cost: u64) -> Self {
+        AggregationCacheEntry {
+            baseline: baseline.into(),
+            cost,
+            avoidable_corrections: Arc::default(),
+            states: Vec::new(),
+        }
+    }
+
+    /// Charges it for so many corrections, and says whether it is time for a new entry. Only the search
+    /// that crosses the limit is told so, and the others go on using this one meanwhile.
+    fn charge(&self, corrections: u64) -> bool {
+        let before = self.avoidable_corrections.fetch_add(corrections, Ordering::Relaxed);
+        // An entry whose renewal was cancelled crosses the next multiple in its turn.
+        let limit = self.cost.max(1);
+        (before + corrections) / limit > before / limit
+    }
+
+    fn size_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 160;
+        const STATE_BYTES: usize = 96;
+        let states = self.states.iter().map(|it| match &it.1 {
+            SavedAggregationState::Bytes(state) => STATE_BYTES + it.0.0.len() + state.len(),
+            SavedAggregationState::Uncacheable => STATE_BYTES + it.0.0.len(),
+        });
+        ENTRY_BYTES + self.baseline.size_bytes() + states.sum::<usize>()
+    }
+}

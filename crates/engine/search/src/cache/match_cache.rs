@@ -1,0 +1,179 @@
+//! A query's matches in a segment, kept so that they need not be found again.
+//!
+//! What a query matches in a segment never changes. Only what is visible does. So the matches are
+//! kept with the hidden docs among them, and each search strikes out those that its own view hides.
+//!
+//! That is done only for queries that test docs. A term's postings are such a list already.
+//!
+//! The matches of a word are not listed at all: its [`TermVisibility`] stands for them. A query for any of
+//! several words is split into its commonest word and the docs that lack it, and only those are listed.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use snapdex_query::{Bool, Query};
+use snapdex_schema::{FieldId, FieldType, Mapping, Result};
+use snapdex_segment::{Part, PartId, View};
+
+use super::compressed_doc_set::CompressedDocSet;
+use super::{CacheHandle, CacheKey, key};
+use crate::doc_set::LazyDocSet;
+use crate::matching::{QueryCompiler, TermVisibility, count, find, find_all, is_worth_counting};
+
+/// A disjunction with more clauses than this is not split, since no one of them is likely to dominate.
+const MAX_CLAUSES_TO_SPLIT: usize = 8;
+
+/// Finds the matches of one query, part by part.
+pub(crate) struct CachingMatcher<'a> {
+    query: Cow<'a, Query>,
+    cache: CacheHandle<'a>,
+    /// A word whose docs all match.
+    word: Option<(FieldId, &'a str)>,
+    /// Finds the matches that lack the word, if there can be any.
+    others: Option<Box<CachingMatcher<'a>>>,
+    /// The query in full, and a hash of that, if its matches are to be kept.
+    query_key: Option<(Arc<[u8]>, u64)>,
+    /// Whether the matches may be only [counted](LazyDocSet::counted).
+    may_count: bool,
+}
+
+struct MatchCacheEntry {
+    part: PartId,
+    query_key: Arc<[u8]>,
+    docs: CompressedDocSet,
+}
+
+impl<'a> CachingMatcher<'a> {
+    pub fn new(
+        query: &'a Query,
+        mapping: &Mapping,
+        views: &[View],
+        cache: CacheHandle<'a>,
+    ) -> Self {
+        let mut matcher = CachingMatcher::without_splitting(Cow::Borrowed(query), mapping, cache);
+        if let Query::Word { field, word, .. } = query {
+            matcher.word = Some((*field, word));
+        } else if let Some((word, others)) = split(query, views).filter(|_| cache.is_enabled) {
+            matcher.word = Some(word);
+            matcher.others =
+                Some(CachingMatcher::without_splitting(Cow::Owned(others), mapping, cache).into());
+        }
+        matcher
+    }
+
+    fn without_splitting(query: Cow<'a, Query>, mapping: &Mapping, cache: CacheHandle<'a>) -> Self {
+        let query_key = (cache.is_enabled && !has_postings_already(&query, mapping)).then(|| {
+            let mut query_key = CacheKey::default();
+            query_key.add_query(&query);
+            query_key
+        });
+        let query_key = query_key.filter(CacheKey::is_short).map(|key| key.0);
+        let query_key = query_key.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
+        CachingMatcher { query, cache, word: None, others: None, query_key, may_count: false }
+    }
+
+    /// The same, but it only counts the matches of a part if `may_count` and that is much cheaper.
+    pub fn counting(self, may_count: bool) -> Self {
+        CachingMatcher { may_count, ..self }
+    }
+
+    /// The visible matches of a part.
+    pub fn find(&self, part: QueryCompiler, view: &View) -> Result<LazyDocSet> {
+        if let Some((field, word)) = self.word
+            && let Some(postings) = part.postings(field, word)
+            && let Some(visibility) =
+                TermVisibility::take(part, (field, word), &postings, view, self.cache)?
+        {
+            return Ok(match &self.others {
+                Some(others) => LazyDocSet::of_term_or(visibility, view, others.list(part, view)?),
+                None => LazyDocSet::of_term(visibility, view),
+            });
+        }
+        self.list(part, view)
+    }
+
+    fn list(&self, part: QueryCompiler, view: &View) -> Result<LazyDocSet> {
+        let address = view.part().address();
+        let docs = u64::from(part.reader.len());
+        // Where most docs are hidden, it is cheaper not to test them.
+        let is_fit = matches!(view.part(), Part::Segment(_)) && 2 * view.count() >= docs;
+        let query_key = self.query_key.as_ref().filter(|_| is_fit);
+        let slot = |work| self.cache.slot::<MatchCacheEntry>((address, query_key?.1), work);
+        let fits = |entry: &MatchCacheEntry| {
+            entry.part.address() == address && query_key.is_some_and(|it| entry.query_key == it.0)
+        };
+        if let Some(entry) = slot(docs).and_then(|slot| slot.find(fits)) {
+            part.deadline.spend(entry.docs.size_bytes())?;
+            return Ok(entry.docs.visible(view).into());
+        }
+        let filter = part.filter(&self.query)?;
+        if self.may_count && is_worth_counting(&filter, view) {
+            return count(filter, view, part.deadline).map(LazyDocSet::counted);
+        }
+        let Some((query_key, _)) = query_key else {
+            return find(filter, view, part.deadline).map(LazyDocSet::from);
+        };
+        let before = part.deadline.spent();
+        let mut matches = find_all(filter, part.reader.len(), part.deadline)?.compact();
+        if let Some(slot) = slot(part.deadline.spent() - before) {
+            let docs = CompressedDocSet::new(&matches);
+            let heap_bytes = docs.size_bytes() + query_key.len();
+            slot.insert(
+                MatchCacheEntry { part: view.part().id(), query_key: query_key.clone(), docs },
+                heap_bytes,
+            );
+        }
+        matches.keep_visible(view);
+        Ok(matches.into())
+    }
+}
+
+/// A disjunction's commonest word, and a query for its matches that lack that word.
+fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Query)> {
+    let clauses = if let Query::DisMax { queries, .. } = query {
+        queries
+    } else if let Query::Bool(Bool { must, filter, should, must_not, minimum_should_match: 1 }) =
+        query
+        && [must, filter, must_not].iter().all(|clauses| clauses.is_empty())
+    {
+        should
+    } else {
+        return None;
+    };
+    if !(2..=MAX_CLAUSES_TO_SPLIT).contains(&clauses.len()) {
+        return None;
+    }
+    let largest = views.iter().map(View::part).max_by_key(|part| part.len())?.reader();
+    let words = clauses.iter().enumerate().filter_map(|(place, clause)| {
+        let Query::Word { field, word, .. } = clause else { return None };
+        let terms = largest.terms(*field);
+        Some((terms.doc_count(terms.find(word)?), place, (*field, word.as_str())))
+    });
+    let (_, place, word) = words.max()?;
+    let mut should = clauses.clone();
+    let must_not = vec![should.remove(place)];
+    Some((word, Query::Bool(Bool { should, must_not, minimum_should_match: 1, ..Bool::default() })))
+}
+
+/// Whether a query's matches are just those of some lists that every segment has.
+fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
+    match query {
+        Query::All | Query::None | Query::Word { .. } | Query::Ids(_) => true,
+        Query::Terms { field, values } => {
+            let kind = mapping.field(*field).kind;
+            values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword { .. })
+        }
+        Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
+        Query::Constant { filter, .. } => has_postings_already(filter, mapping),
+        Query::DisMax { queries, .. } => queries.iter().all(|it| has_postings_already(it, mapping)),
+        Query::Bool(bool) => {
+            let required: Vec<_> = bool.must.iter().chain(&bool.filter).collect();
+            match (&required[..], bool.minimum_should_match) {
+                _ if !bool.must_not.is_empty() => false,
+                ([], 1) => bool.should.iter().all(|it| has_postings_already(it, mapping)),
+                ([only], 0) => has_postings_already(only, mapping),
+                _ => false,
+            }
+        }
+    }
+}

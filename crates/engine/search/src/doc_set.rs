@@ -1,0 +1,592 @@
+//! Sets of docs, handed out a block at a time.
+//!
+//! Every loop over docs in this crate takes an ascending block, so that choosing what to do costs
+//! once a block, and the loads of scattered docs overlap. A set is a list while it is sparse and a
+//! bitmap after that, so none takes much more than a bit for each doc of its part.
+
+use std::cell::OnceCell;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use snapdex_schema::Result;
+use snapdex_segment::{
+    Doc, Ordinal, Part, Postings, PostingsChunk, RangePostings, TermDictionary, View, push_bits,
+    set_bits,
+};
+
+use crate::bitmap::{DocBitmap, and, and_not};
+use crate::deadline::Deadline;
+use crate::matching::TermVisibility;
+
+/// About how many docs a block has.
+pub(crate) const BLOCK_DOCS: usize = 1024;
+pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
+
+/// How many words of a bitmap a filter masks at once.
+pub(crate) const WINDOW_WORDS: usize = 256;
+pub(crate) type WindowWords = SmallVec<[u64; WINDOW_WORDS]>;
+
+/// Sorting a doc costs as much as clearing and reading so many bits of a bitmap.
+const DOCS_PER_SORTED_DOC: u32 = 512;
+
+/// Some docs of one part.
+#[derive(Clone)]
+pub(crate) enum DocSet {
+    List { docs: Vec<Doc>, max_len: usize },
+    Bits(DocBitmap),
+}
+
+impl DocSet {
+    pub fn new(part_docs: u32) -> Self {
+        DocSet::List { docs: Vec::new(), max_len: BLOCK_DOCS.max(part_docs as usize / 16) }
+    }
+
+    /// A set for about so many docs that will come out of order, but for a `last_run`.
+    pub fn for_union(part_docs: u32, docs: u64, last_run: u64) -> Self {
+        let unsorted = docs.saturating_sub(last_run) + last_run / 8;
+        if unsorted > u64::from(part_docs / DOCS_PER_SORTED_DOC) {
+            return DocSet::Bits(DocBitmap::with_room(part_docs));
+        }
+        let mut set = DocSet::new(part_docs);
+        set.reserve(docs as usize);
+        set
+    }
+
+    /// What it costs to make the union of so many postings, in units of the time to read one.
+    pub fn union_cost(part_docs: u32, postings: u64) -> u64 {
+        postings + (8 * postings).min(u64::from(part_docs) / 32)
+    }
+
+    /// The docs of some bands, which have so many together.
+    pub fn of_bands(
+        part_docs: u32,
+        postings: u64,
+        (bands, chosen): (&RangePostings, impl Iterator<Item = usize>),
+        deadline: &Deadline,
+    ) -> Result<Self> {
+        let is_one_list = chosen.size_hint().1.is_some_and(|lists| lists <= 1);
+        let mut docs =
+            DocSet::for_union(part_docs, postings, if is_one_list { postings } else { 0 });
+        bands.each_chunk(chosen, |piece| deadline.spend(docs.add_piece(piece)))?;
+        docs.sort();
+        Ok(docs)
+    }
+
+    /// The docs of some terms, which have at least so many postings together.
+    pub fn of_terms(
+        part_docs: u32,
+        postings: u64,
+        (terms, ordinals): (&TermDictionary, impl Iterator<Item = Ordinal>),
+        deadline: &Deadline,
+    ) -> Result<Self> {
+        let mut docs = DocSet::for_union(part_docs, postings, 0);
+        if let DocSet::List { max_len, .. } = &mut docs {
+            *max_len = (part_docs / DOCS_PER_SORTED_DOC) as usize;
+        }
+        docs.add_terms(terms, ordinals, deadline)?;
+        docs.sort();
+        Ok(docs)
+    }
+
+    /// The same docs, as a list if they are too few to be worth a bitmap.
+    pub fn of_bits(bits: DocBitmap) -> Self {
+        if bits.len() >= 2 * bits.span().len() as u64 {
+            return DocSet::Bits(bits);
+        }
+        let mut docs = Vec::new();
+        bits.push_docs(&mut docs, bits.span());
+        DocSet::List { max_len: docs.len(), docs }
+    }
+
+    /// The same docs, as a bitmap if they lie close enough together for one.
+    pub fn compact(self) -> Self {
+        let Range { start, end } = self.reach();
+        match self {
+            DocSet::List { docs, .. }
+                if docs.len() > BLOCK_DOCS.max((end.index() - start.index()) / 16) =>
+            {
+                let mut bits = DocBitmap::default();
+                bits.extend(&docs);
+                DocSet::Bits(bits)
+            }
+            set @ (DocSet::List { .. } | DocSet::Bits(_)) => set,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            DocSet::List { docs, .. } => size_of::<Doc>() * docs.capacity(),
+            DocSet::Bits(bits) => bits.size_bytes(),
+        }
+    }
+
+    /// Makes room for so many more.
+    pub fn reserve(&mut self, more: usize) {
+        if let DocSet::List { docs, max_len } = self {
+            docs.reserve(more.min(*max_len));
+        }
+    }
+
+    /// Adds docs. Unless they all came in order, [`sort`](Self::sort) must follow.
+    #[inline]
+    pub fn extend(&mut self, more: &[Doc]) {
+        match self {
+            DocSet::List { docs, max_len } if docs.len() + more.len() <= *max_len => {
+                docs.extend_from_slice(more);
+            }
+            DocSet::List { docs, .. } => {
+                let mut bits = DocBitmap::default();
+                bits.extend(docs);
+                bits.extend(more);
+                *self = DocSet::Bits(bits);
+            }
+            DocSet::Bits(bits) => bits.extend(more),
+        }
+    }
+
+    pub fn add_postings(&mut self, mut postings: Postings, deadline: &Deadline) -> Result<()> {
+        postings.try_each_chunk(|piece| deadline.spend(self.add_piece(piece)))
+    }
+
+    /// The same docs and those of a term, without some that are `unwanted`, which ascend.
+    pub fn with_postings(self, part_docs: u32, postings: Postings, unwanted: &[Doc]) -> Self {
+        let docs = self.len() + u64::from(postings.len());
+        let mut set = DocSet::for_union(part_docs, docs, postings.len().into());
+        match self {
+            DocSet::List { docs, .. } => set.extend(&docs),
+            bits @ DocSet::Bits(_) => set = bits,
+        }
+        postings.each_chunk(|piece| _ = set.add_piece(piece));
+        set.sort();
+        match &mut set {
+            DocSet::List { docs, .. } => remove_all(docs, unwanted),
+            DocSet::Bits(bits) => unwanted.iter().for_each(|&doc| bits.remove(doc)),
+        }
+        set
+    }
+
+    /// Adds the docs of some terms.
+    pub fn add_terms(
+        &mut self,
+        terms: &TermDictionary,
+        ordinals: impl Iterator<Item = Ordinal>,
+        deadline: &Deadline,
+    ) -> Result<()> {
+        terms.each_chunk(ordinals, |piece| deadline.spend(self.add_piece(piece)))
+    }
+
+    /// Returns about how much work it was.
+    #[inline]
+    fn add_piece(&mut self, piece: PostingsChunk) -> usize {
+        match (piece, &mut *self) {
+            (PostingsChunk::Docs(docs @ &[first, ..]), DocSet::Bits(bits)) => {
+                bits.extend_within(docs, first, docs[docs.len() - 1]);
+                docs.len()
+            }
+            (PostingsChunk::Docs(docs), _) => {
+                self.extend(docs);
+                docs.len()
+            }
+            (PostingsChunk::Bits { first, words }, DocSet::Bits(bits)) => {
+                bits.add_words(first, words);
+                words.len()
+            }
+            (piece @ PostingsChunk::Bits { .. }, DocSet::List { .. }) => {
+                let mut docs = Vec::new();
+                piece.push_to(&mut docs);
+                self.extend(&docs);
+                docs.len()
+            }
+        }
+    }
+
+    /// Its docs that another set lacks.
+    pub fn without(&self, other: &DocSet) -> DocSet {
+        match self.clone() {
+            DocSet::List { mut docs, max_len } => {
+                Doc::retain(&mut docs, |doc| !other.contains(doc));
+                DocSet::List { docs, max_len }
+            }
+            DocSet::Bits(mut bits) => {
+                for (first, words) in bits.pieces_mut(WINDOW_WORDS) {
+                    let mut common = WindowWords::from_slice(words);
+                    other.mask(first, &mut common);
+                    and_not(words, &common);
+                }
+                DocSet::of_bits(bits)
+            }
+        }
+    }
+
+    /// Adds the docs of another set of the same part. [`sort`](Self::sort) must follow.
+    pub fn add_set(&mut self, other: &DocSet, deadline: &Deadline) -> Result<()> {
+        if let (DocSet::Bits(bits), DocSet::Bits(more)) = (&mut *self, other) {
+            bits.add_bitmap(more);
+            return deadline.spend(more.span().len());
+        }
+        other.each_block(deadline, |block| {
+            self.extend(block);
+            Ok(())
+        })
+    }
+
+    /// Takes out the docs that a view does not show.
+    pub fn keep_visible(&mut self, view: &View) {
+        match self {
+            DocSet::List { docs, .. } => view.retain(docs),
+            DocSet::Bits(bits) => bits.keep_visible(view),
+        }
+    }
+
+    pub fn sort(&mut self) {
+        if let DocSet::List { docs, .. } = self {
+            sort_runs(docs);
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        match self {
+            DocSet::List { docs, .. } => docs.len() as u64,
+            DocSet::Bits(bits) => bits.len(),
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, doc: Doc) -> bool {
+        match self {
+            DocSet::List { docs, .. } => docs.binary_search(&doc).is_ok(),
+            DocSet::Bits(bits) => bits.contains(doc),
+        }
+    }
+
+    /// Keeps those of some ascending docs that are in the set.
+    pub fn retain(&self, docs: &mut Vec<Doc>) {
+        match (self, &docs[..]) {
+            (DocSet::List { docs: own, .. }, &[first, .., last]) => {
+                let own = &own[own.partition_point(|&doc| doc < first)..];
+                let own = &own[..own.partition_point(|&doc| doc <= last)];
+                Doc::retain(docs, |doc| own.binary_search(&doc).is_ok());
+            }
+            _ => Doc::retain(docs, |doc| self.contains(doc)),
+        }
+    }
+
+    /// The same for words of a bitmap whose first bit is `first`, a multiple of 64.
+    pub fn mask(&self, first: Doc, words: &mut [u64]) {
+        match self {
+            DocSet::List { docs, .. } => {
+                let docs = &docs[docs.partition_point(|&doc| doc < first)..];
+                let docs = &docs[..docs.len().min(64 * words.len())];
+                let end = first.index() + 64 * words.len();
+                let mut own = WindowWords::from_elem(0, words.len());
+                set_bits(&mut own, first, &docs[..docs.partition_point(|doc| doc.index() < end)]);
+                and(words, &own);
+            }
+            DocSet::Bits(bits) => bits.mask(first.index() / 64, words),
+        }
+    }
+
+    /// A range that holds all the docs.
+    pub fn reach(&self) -> Range<Doc> {
+        match self {
+            DocSet::List { docs, .. } => {
+                let end = docs.last().map_or(0, |last| last.0 + 1);
+                docs.first().copied().unwrap_or_default()..Doc(end)
+            }
+            DocSet::Bits(bits) => {
+                let Range { start, end } = bits.occupied();
+                Doc(64 * start as u32)..Doc(64u32.saturating_mul(end as u32))
+            }
+        }
+    }
+
+    /// Appends the docs of a range that begins and ends with whole words.
+    pub fn push_docs(&self, to: &mut Vec<Doc>, range: Range<Doc>) {
+        match self {
+            DocSet::List { docs, .. } => {
+                let docs = &docs[docs.partition_point(|&doc| doc < range.start)..];
+                let docs = &docs[..docs.len().min(range.end.index() - range.start.index())];
+                to.extend_from_slice(&docs[..docs.partition_point(|&doc| doc < range.end)]);
+            }
+            DocSet::Bits(bits) => {
+                bits.push_docs(to, range.start.index() / 64..range.end.index() / 64)
+            }
+        }
+    }
+
+    /// Replaces `to` with about `count` docs, the first from `from` on. It is empty only at the end.
+    pub fn next_docs(&self, from: Doc, count: usize, to: &mut Vec<Doc>) {
+        to.clear();
+        match self {
+            DocSet::List { docs, .. } => {
+                to.extend(docs[docs.partition_point(|&doc| doc < from)..].iter().take(count));
+            }
+            DocSet::Bits(bits) => {
+                for at in (from.index() / 64).max(bits.span().start)..bits.span().end {
+                    let before = from.index().saturating_sub(64 * at);
+                    push_bits(to, Doc(64 * at as u32), &[bits.word(at) >> before << before]);
+                    if to.len() >= count {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The docs that a test of blocks keeps.
+    pub fn filtered(
+        &self,
+        deadline: &Deadline,
+        mut retain: impl FnMut(&mut Vec<Doc>) -> Result<()>,
+    ) -> Result<Self> {
+        let mut kept = DocSet::new(self.reach().end.0);
+        let mut docs = Vec::new();
+        self.each_block(deadline, |block| {
+            block.clone_into(&mut docs);
+            retain(&mut docs)?;
+            kept.extend(&docs);
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
+    pub fn each_block(
+        &self,
+        deadline: &Deadline,
+        each: impl FnMut(&[Doc]) -> Result<()>,
+    ) -> Result<()> {
+        self.each_block_of(BLOCK_DOCS, deadline, each)
+    }
+
+    /// The same with blocks of `len` docs, or up to [`BLOCK_DOCS`] more.
+    pub fn each_block_of(
+        &self,
+        len: usize,
+        deadline: &Deadline,
+        mut each: impl FnMut(&[Doc]) -> Result<()>,
+    ) -> Result<()> {
+        let mut each = |block: &[Doc]| deadline.spend(block.len()).and_then(|()| each(block));
+        match self {
+            DocSet::List { docs, .. } => docs.chunks(len).try_for_each(each),
+            DocSet::Bits(bits) => {
+                let mut block = Vec::with_capacity(len + BLOCK_DOCS);
+                for first in bits.span().step_by(BLOCK_WORDS) {
+                    bits.push_docs(&mut block, first..first + BLOCK_WORDS);
+                    if block.len() >= len {
+                        each(&block)?;
+                        block.clear();
+                    }
+                }
+                each(&block)
+            }
+        }
+    }
+}
+
+/// Sorts docs that are a few runs, and drops those that repeat.
+fn sort_runs(docs: &mut Vec<Doc>) {
+    const SKEW: usize = 4;
+    let first = docs.windows(2).rposition(|pair| pair[0] >= pair[1]).map_or(0, |at| at + 1);
+    if first > docs.len() / SKEW {
+        // The stable sort merges the runs that are already in order.
+        docs.sort();
+        return docs.dedup();
+    }
+    // The last run has most of the docs, so it is moved in long stretches, between the others.
+    let mut others = docs[..first].to_vec();
+    if others.len() > 1 {
+        sort_runs(&mut others);
+    }
+    let mut from = first;
+    let mut to = 0;
+    for doc in others {
+        let before = count_before(&docs[from..], doc);
+        docs.copy_within(from..from + before, to);
+        (from, to) = (from + before, to + before);
+        from += usize::from(docs.get(from) == Some(&doc));
+        docs[to] = doc;
+        to += 1;
+    }
+    docs.drain(to..from);
+}
+
+/// Takes `unwanted` docs out of `docs`. Both ascend, and the stretches between them move as wholes.
+fn remove_all(docs: &mut Vec<Doc>, unwanted: &[Doc]) {
+    let mut read = 0;
+    let mut written = 0;
+    for &doc in unwanted {
+        let stretch = count_before(&docs[read..], doc);
+        docs.copy_within(read..read + stretch, written);
+        written += stretch;
+        read += stretch;
+        read += usize::from(docs.get(read) == Some(&doc));
+    }
+    docs.drain(written..read);
+}
+
+/// How many of some ascending docs are before `target`, where that is expected to be few.
+#[inline]
+pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
+    const STEP: usize = 16;
+    let steps = docs.as_chunks::<STEP>().0.iter().take_while(|it| it[STEP - 1] < target).count();
+    let rest = docs[STEP * steps..].iter().take(STEP);
+    STEP * steps + rest.filter(|&&doc| doc < target).count()
+}
+
+/// A [`DocSet`] whose size is known, and which may not have been listed yet. It is listed when it is
+/// first dereferenced. A search for a common word can often take its hits and its aggregations from the
+/// caches, and then never visits its matches.
+#[derive(Clone)]
+pub(crate) struct LazyDocSet {
+    len: u64,
+    /// If the set has all the visible docs of some word.
+    visibility: Option<(Arc<TermVisibility>, Part)>,
+    /// The docs that lack that word. If there is no census, that is all of them.
+    others: DocSet,
+    /// Both together, if there is a census.
+    all: OnceCell<DocSet>,
+    is_only_counted: bool,
+}
+
+impl LazyDocSet {
+    pub fn of_term(visibility: Arc<TermVisibility>, view: &View) -> Self {
+        LazyDocSet::of_term_or(visibility, view, DocSet::new(0).into())
+    }
+
+    /// The docs of a word, and some `others` that lack it.
+    pub fn of_term_or(visibility: Arc<TermVisibility>, view: &View, others: LazyDocSet) -> Self {
+        assert!(others.visibility.is_none() && !others.is_only_counted);
+        let len = visibility.visible() + others.len();
+        LazyDocSet {
+            len,
+            visibility: Some((visibility, view.part().clone())),
+            others: others.others,
+            all: OnceCell::new(),
+            is_only_counted: false,
+        }
+    }
+
+    /// A set of which only the size is known. It must never be dereferenced.
+    pub fn counted(len: u64) -> Self {
+        LazyDocSet { len, is_only_counted: true, ..DocSet::new(0).into() }
+    }
+
+    pub fn is_only_counted(&self) -> bool {
+        self.is_only_counted
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// The word whose docs it has without listing them, if there is one, and its other docs.
+    pub fn visibility_and_others(&self) -> (Option<&Arc<TermVisibility>>, &DocSet) {
+        assert!(!self.is_only_counted, "matches that were only counted are being read");
+        (self.visibility.as_ref().map(|(visibility, _)| visibility), &self.others)
+    }
+
+    /// The memory that it takes now.
+    pub fn held_bytes(&self) -> usize {
+        self.others.size_bytes() + self.all.get().map_or(0, DocSet::size_bytes)
+    }
+
+    /// Adds docs to a set that has no census.
+    fn extend(&mut self, more: &[Doc]) {
+        assert!(self.visibility.is_none(), "the matches of a word were added to");
+        self.others.extend(more);
+        self.len += more.len() as u64;
+    }
+}
+
+impl From<DocSet> for LazyDocSet {
+    fn from(docs: DocSet) -> Self {
+        LazyDocSet {
+            len: docs.len(),
+            visibility: None,
+            others: docs,
+            all: OnceCell::new(),
+            is_only_counted: false,
+        }
+    }
+}
+
+impl Deref for LazyDocSet {
+    type Target = DocSet;
+
+    fn deref(&self) -> &DocSet {
+        assert!(!self.is_only_counted, "matches that were only counted are being read");
+        let Some((visibility, part)) = &self.visibility else { return &self.others };
+        self.all.get_or_init(|| visibility.list(part, self.others.clone()))
+    }
+}
+
+/// Some visible docs of a share: the matches of a query, or the contents of a bucket.
+#[derive(Default)]
+pub(crate) struct LeafDocs<'a> {
+    parts: Vec<(&'a View, LazyDocSet)>,
+}
+
+impl<'a> LeafDocs<'a> {
+    /// Adds all that a view shows.
+    pub fn add_visible(&mut self, view: &'a View) {
+        self.add(view, DocSet::Bits(DocBitmap::visible(view, Doc(0)..Doc(view.part().len()))));
+    }
+
+    /// Adds some docs of another part.
+    pub fn add(&mut self, view: &'a View, docs: impl Into<LazyDocSet>) {
+        let docs = docs.into();
+        if docs.len() > 0 {
+            self.parts.push((view, docs));
+        }
+    }
+
+    /// Adds docs, which must come in order, and part by part.
+    #[inline]
+    pub fn extend(&mut self, view: &'a View, docs: &[Doc]) {
+        match self.parts.last_mut() {
+            _ if docs.is_empty() => {}
+            Some((last, set)) if std::ptr::eq(*last, view) => set.extend(docs),
+            _ => {
+                let mut set = DocSet::new(view.part().len());
+                set.extend(docs);
+                self.parts.push((view, set.into()));
+            }
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.parts.iter().map(|(_, docs)| docs.len()).sum()
+    }
+
+    pub fn into_parts(self) -> impl Iterator<Item = (&'a View, LazyDocSet)> {
+        self.parts.into_iter()
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = (&'a View, &LazyDocSet)> {
+        self.parts.iter().map(|(view, docs)| (*view, docs))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn runs_are_sorted_as_any_docs_would_be(
+            short in vec(btree_set((0..900u32).prop_map(Doc), 0..30), 0..4),
+            long in btree_set((0..900u32).prop_map(Doc), 0..400),
+        ) {
+            let mut docs: Vec<_> = short.into_iter().flatten().chain(long).collect();
+            let plain = Vec::from_iter(BTreeSet::from_iter(docs.clone()));
+            sort_runs(&mut docs);
+            prop_assert_eq!(docs, plain);
+        }
+    }
+}

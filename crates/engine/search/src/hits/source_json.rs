@@ -1,0 +1,71 @@
+//! The `_source` of hits, put together from the columns.
+
+use snapdex_query::iso_8601;
+use snapdex_schema::{FieldId, FieldType, Mapping, Result, Value};
+use snapdex_segment::{BorrowedValue, Doc, FieldValueReader, PartReader};
+
+use crate::deadline::Deadline;
+use crate::json_writer::{JsonWriter, double_text, is_plain, number_text};
+use crate::messages::Hit;
+
+/// How many rows' values are brought into the cache together.
+const ROWS_PER_PREFETCH: usize = 64;
+
+/// Gives each of some hits of one part the chosen fields of its doc.
+pub(super) fn write_sources(
+    fields: &[FieldId],
+    mapping: &Mapping,
+    reader: &PartReader,
+    docs: &[Doc],
+    hits: &mut [Hit],
+    deadline: &Deadline,
+) -> Result<()> {
+    let columns: Vec<_> = fields.iter().map(|&id| (mapping.field(id), reader.cells(id))).collect();
+    let are_names_plain = columns.iter().all(|(field, _)| is_plain(&field.name));
+    let mut buffer = Vec::new();
+    let mut size_bytes = 32 * fields.len();
+    for (docs, hits) in docs.chunks(ROWS_PER_PREFETCH).zip(hits.chunks_mut(ROWS_PER_PREFETCH)) {
+        deadline.spend(64 * docs.len())?;
+        for link in 0..FieldValueReader::LINKS {
+            columns.iter().for_each(|(_, cells)| cells.prefetch(docs, link));
+        }
+        for (&doc, hit) in docs.iter().zip(hits) {
+            let mut json = JsonWriter::with_capacity(size_bytes);
+            json.object(|json| {
+                for (field, cells) in &columns {
+                    let json = match are_names_plain {
+                        true => json.plain_name(&field.name),
+                        false => json.name(&field.name),
+                    };
+                    write_cell(json, cells.get(doc, &mut buffer), field.kind);
+                }
+            });
+            hit.source = json.finish();
+            deadline.spend_bytes(hit.source.len())?;
+            size_bytes = hit.source.len() + hit.source.len() / 2;
+        }
+    }
+    Ok(())
+}
+
+fn write_cell(
+    json: &mut JsonWriter,
+    cell: BorrowedValue<impl Iterator<Item = Option<impl AsRef<str>>>>,
+    field: FieldType,
+) {
+    match cell {
+        BorrowedValue::Text(text) => json.string(&text),
+        BorrowedValue::Array(texts) => json.array(|json| {
+            texts.for_each(|text| match text {
+                Some(text) => json.string(text.as_ref()),
+                None => json.text("null"),
+            });
+        }),
+        BorrowedValue::Plain(Value::Bool(flag)) => json.text(if flag { "true" } else { "false" }),
+        BorrowedValue::Plain(Value::Int(number)) => json.integer(number),
+        BorrowedValue::Plain(Value::Double(double)) => json.number(&double_text(double)),
+        BorrowedValue::Plain(Value::Decimal(units)) => json.text(&number_text(units, field)),
+        BorrowedValue::Plain(Value::Date(micros)) => json.string(&iso_8601(micros)),
+        BorrowedValue::Plain(_) => json.text("null"),
+    }
+}

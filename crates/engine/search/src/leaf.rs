@@ -1,0 +1,288 @@
+//! One share's side of a round.
+//!
+//! First each part's matches are found, and its words counted. Only then are the scores known, and
+//! the best hits picked from the matches. The aggregations see the same matches, before `post_filter`.
+//!
+//! With several shares the scores are known only in the next round. A share that is given back its
+//! [`SavedMatches`] goes on from where it was, and any other finds the matches again.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use snapdex_query::{Query, Request};
+use snapdex_schema::{Mapping, Result};
+use snapdex_segment::{PartReader, View};
+
+use crate::aggregation::{AggregationContext, MatchAggregator};
+use crate::cache::{CacheHandle, CachingMatcher};
+use crate::deadline::{Deadline, YieldCheck};
+use crate::doc_set::{DocSet, LazyDocSet, LeafDocs};
+use crate::hits::{PartMatches, ProvisionalCollector, ProvisionalHits, TopHitsCollector, wanted};
+use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
+use crate::messages::{
+    AggregationReply, AggregationRequests, HitsRequest, RoundRequest, RoundResponse,
+    StatisticsSource, TermStatistics, TopHits,
+};
+use crate::scoring::ScoredTerms;
+
+/// A request, and the views that it is run over.
+pub struct LeafSearch<'a> {
+    request: &'a Request,
+    mapping: &'a Mapping,
+    views: &'a [View],
+    cache: CacheHandle<'a>,
+    deadline: Deadline,
+    /// If this share has found them already.
+    matches: Option<MatchAggregator<'a>>,
+    /// One for each part of the matches, if they were found for the sake of hits.
+    candidates: Option<Vec<HitCandidates>>,
+}
+
+/// Those of one part's matches that can be hits.
+struct HitCandidates {
+    ordinals: TermOrdinals,
+    /// Which they are, if `post_filter` leaves any out.
+    narrowed: Option<LazyDocSet>,
+    count: u64,
+}
+
+/// What a share has found, to be kept until its next round.
+pub struct SavedMatches {
+    /// Each with the place of its view.
+    matches: Vec<(usize, LazyDocSet)>,
+    candidates: Vec<HitCandidates>,
+}
+
+impl SavedMatches {
+    /// About how much memory they take.
+    pub fn size_bytes(&self) -> usize {
+        let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
+        let sets = self.matches.iter().map(|(_, docs)| docs).chain(narrowed);
+        size_of_val(&self.candidates[..]) + sets.map(LazyDocSet::held_bytes).sum::<usize>()
+    }
+}
+
+impl<'a> LeafSearch<'a> {
+    /// A share that has done nothing yet. It fails as `Unavailable` once past the deadline.
+    pub fn new(
+        request: &'a Request,
+        mapping: &'a Mapping,
+        views: &'a [View],
+        cache: CacheHandle<'a>,
+        deadline: impl YieldCheck,
+    ) -> Self {
+        let deadline = Deadline::new(deadline);
+        let cache = cache.for_request(request);
+        LeafSearch { request, mapping, views, cache, deadline, matches: None, candidates: None }
+    }
+
+    /// Goes on from what a share found with the very same request and views.
+    pub fn resume(&mut self, SavedMatches { matches, candidates }: SavedMatches) {
+        let mut rows = LeafDocs::default();
+        matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
+        (self.matches, self.candidates) =
+            (Some(MatchAggregator::new(self.request, rows)), Some(candidates));
+    }
+
+    /// What it has found, if that would help it to pick its hits.
+    pub fn into_saved_matches(self) -> Option<SavedMatches> {
+        let mut places = self.views.iter().enumerate();
+        let place =
+            |(view, docs): (&View, _)| Some((places.find(|it| std::ptr::eq(it.1, view))?.0, docs));
+        let matches = self.matches?.into_rows().into_parts().map(place).collect::<Option<_>>()?;
+        Some(SavedMatches { matches, candidates: self.candidates? })
+    }
+
+    /// Works out the reply to a round.
+    pub fn reply(&mut self, round: &RoundRequest) -> Result<RoundResponse> {
+        self.deadline.check()?;
+        let terms = ScoredTerms::of(self.request);
+        let mut response = RoundResponse::default();
+        response.hits = match &round.task {
+            HitsRequest::None => None,
+            HitsRequest::Rank(..) if self.needs_only_a_total() => {
+                Some(TopHits { total: self.parts().map(View::count).sum(), ..TopHits::default() })
+            }
+            &HitsRequest::Count { provisional_hits } => {
+                response.statistics = self.find(&terms, true)?;
+                if provisional_hits > 0 {
+                    let statistics = response.statistics.clone();
+                    response.provisional =
+                        self.rank_provisionally(provisional_hits, &terms, statistics)?;
+                }
+                Some(self.rank(0..0, &terms, terms.empty_statistics())?)
+            }
+            HitsRequest::Rank(hits, StatisticsSource::Local) => {
+                let statistics = self.find(&terms, true)?;
+                // This share has all the rows, so it knows which hits come before the page.
+                Some(self.rank(self.request.from..*hits, &terms, statistics)?)
+            }
+            HitsRequest::Rank(hits, StatisticsSource::Global(statistics)) => {
+                if self.candidates.is_none() {
+                    self.find(&terms, false)?;
+                }
+                Some(self.rank(0..*hits, &terms, statistics.clone())?)
+            }
+        };
+        response.replies = self.aggregate(&round.requests)?;
+        Ok(response)
+    }
+
+    /// Finds the matches, and gives the statistics of the words if it `counts_terms`.
+    fn find(&mut self, terms: &ScoredTerms, counts_terms: bool) -> Result<Vec<TermStatistics>> {
+        let request = self.request;
+        let mut statistics = terms.empty_statistics();
+        let mut rows = LeafDocs::default();
+        let mut candidates = Vec::new();
+        // A page that is ranked by several words or clauses needs all the matches, as aggregations do.
+        let is_plain = terms.is_empty() || matches!(request.query, Query::Word { .. });
+        let may_count =
+            is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
+        let matcher = CachingMatcher::new(&request.query, self.mapping, self.views, self.cache)
+            .counting(may_count);
+        for (view, term_states) in self.parts().zip(terms.all_term_states(self.parts())) {
+            let reader = view.part().reader();
+            let part = self.compiler(&reader).with_term_states(&term_states);
+            let matches = matcher.find(part, view)?;
+            let count = matches.len();
+            if counts_terms {
+                let known = matches!(request.query, Query::Word { .. }).then_some(count);
+                terms.count(part, view, known, self.cache, &mut statistics)?;
+            }
+            if count > 0 {
+                let narrowed = self.narrow(part, &matches)?.map(LazyDocSet::from);
+                let count = narrowed.as_ref().map_or(count, LazyDocSet::len);
+                candidates.push(HitCandidates { ordinals: term_states.ordinals, narrowed, count });
+                rows.add(view, matches);
+            }
+        }
+        (self.matches, self.candidates) =
+            (Some(MatchAggregator::new(request, rows)), Some(candidates));
+        Ok(statistics)
+    }
+
+    /// The best of the matches that have been found, up to the end of `page`. Those before its start
+    /// need no `_source`.
+    fn rank(
+        &self,
+        page: Range<usize>,
+        terms: &ScoredTerms,
+        statistics: Vec<TermStatistics>,
+    ) -> Result<TopHits> {
+        let weights = terms.weights(statistics)?;
+        let k = page.end.min(wanted(self.request));
+        let mut collector = TopHitsCollector::new(self.request, &weights, self.cache, k);
+        if k > 0 {
+            self.each_part(terms, |matches| collector.collect(matches))?;
+        }
+        collector.finish(self.total(), page.start, self.mapping, &self.deadline)
+    }
+
+    /// The same by this leaf's own statistics, with what the root needs to score them again.
+    fn rank_provisionally(
+        &self,
+        hits: usize,
+        terms: &ScoredTerms,
+        statistics: Vec<TermStatistics>,
+    ) -> Result<Option<ProvisionalHits>> {
+        let hits = hits.min(wanted(self.request));
+        let weights = terms.weights(statistics)?;
+        let mut collector = ProvisionalCollector::new(self.request, hits);
+        self.each_part(terms, |matches| collector.collect(matches, &weights, self.cache))?;
+        let Some(mut candidates) = collector.finish(self.total()) else { return Ok(None) };
+        for ((view, _), HitCandidates { ordinals, .. }) in self.parts_with_candidates() {
+            if candidates.has_any_in(view) {
+                let reader = view.part().reader();
+                candidates.read(
+                    self.compiler(&reader).with_term_states(&terms.term_states(ordinals)),
+                    view,
+                )?;
+            }
+        }
+        candidates.finish(self.mapping, &self.deadline).map(Some)
+    }
+
+    /// The parts in which matches have been found that can be hits.
+    fn parts_with_candidates(
+        &self,
+    ) -> impl Iterator<Item = ((&View, &LazyDocSet), &HitCandidates)> {
+        let matches = self.matches.iter().flat_map(|matches| matches.rows().parts());
+        matches.zip(self.candidates.iter().flatten()).filter(|(_, part)| part.count > 0)
+    }
+
+    /// How many matches can be hits.
+    fn total(&self) -> u64 {
+        self.parts_with_candidates().map(|(_, part)| part.count).sum()
+    }
+
+    /// Visits those matches, a part at a time.
+    fn each_part<'s>(
+        &'s self,
+        terms: &ScoredTerms,
+        mut visit: impl FnMut(PartMatches<'s, '_>) -> Result<()>,
+    ) -> Result<()> {
+        // The largest part tightens the threshold most for the others.
+        let mut largest_first: Vec<_> = self.parts_with_candidates().collect();
+        largest_first.sort_by_key(|(_, part)| Reverse(part.count));
+        for ((view, matches), HitCandidates { ordinals, narrowed, count }) in largest_first {
+            let reader = view.part().reader();
+            let term_states = terms.term_states(ordinals);
+            let part = self.compiler(&reader).with_term_states(&term_states);
+            let docs = narrowed.as_ref().unwrap_or(matches);
+            let docs = &LazyMatches::new(part, view, docs, &self.request.query);
+            visit(PartMatches { view, part, docs, count: *count })?;
+        }
+        Ok(())
+    }
+
+    fn needs_only_a_total(&self) -> bool {
+        let Request { query, post_filter, size, .. } = self.request;
+        let unscored = if let Query::Constant { filter, .. } = query { filter } else { query };
+        *size == 0 && post_filter.is_none() && matches!(unscored, Query::All)
+    }
+
+    /// The matches that pass `post_filter`, unless that is all of them.
+    fn narrow(&self, part: QueryCompiler, matches: &LazyDocSet) -> Result<Option<DocSet>> {
+        match self.request.post_filter.as_ref().map(|query| part.filter(query)).transpose()? {
+            None | Some(Filter::All) => Ok(None),
+            Some(filter) => {
+                find_among(filter, matches, part.reader.len(), &self.deadline).map(Some)
+            }
+        }
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &'a View> + use<'a> {
+        self.views.iter().filter(|view| view.count() > 0)
+    }
+
+    fn compiler<'r>(&'r self, reader: &'r PartReader) -> QueryCompiler<'r> {
+        QueryCompiler::new(self.mapping, reader, &self.deadline)
+    }
+
+    fn aggregate(&mut self, requests: &AggregationRequests) -> Result<Vec<AggregationReply>> {
+        if requests.list.is_empty() {
+            return Ok(Vec::new());
+        }
+        let matches = match self.matches.take() {
+            Some(matches) => matches,
+            None => MatchAggregator::new(self.request, self.find_matches()?),
+        };
+        let LeafSearch { mapping, views, cache, ref deadline, .. } = *self;
+        self.matches.insert(matches).reply_to(
+            requests,
+            cache,
+            AggregationContext { mapping, views, cache, deadline },
+            views,
+        )
+    }
+
+    fn find_matches(&self) -> Result<LeafDocs<'a>> {
+        let mut matches = LeafDocs::default();
+        let matcher =
+            CachingMatcher::new(&self.request.query, self.mapping, self.views, self.cache);
+        for view in self.parts() {
+            matches.add(view, matcher.find(self.compiler(&view.part().reader()), view)?);
+        }
+        Ok(matches)
+    }
+}

@@ -1,0 +1,58 @@
+//! Where some words are in one part.
+//!
+//! A scored word is needed to match, to count its docs and to score, and looking it up is a chain of
+//! cache misses. So it is looked up once.
+
+use smallvec::SmallVec;
+use snapdex_schema::FieldId;
+use snapdex_segment::{Ordinal, Part, PartReader, TermDictionary};
+
+/// About how many lookups are made together.
+const LOOKUPS_PER_BATCH: usize = 32;
+
+/// Some words, and their ordinals in one part.
+#[derive(Default)]
+pub(crate) struct TermStates<'a> {
+    /// Ascending.
+    words: &'a [(FieldId, &'a str)],
+    pub ordinals: TermOrdinals,
+}
+
+/// A lexicon without its words, which may outlive them.
+pub(crate) type TermOrdinals = SmallVec<[Option<Ordinal>; 4]>;
+
+impl<'a> TermStates<'a> {
+    /// The lexicon that had these words and ordinals.
+    pub fn from_ordinals(words: &'a [(FieldId, &'a str)], ordinals: &TermOrdinals) -> Self {
+        TermStates { words, ordinals: ordinals.clone() }
+    }
+
+    /// The lexicons of some parts, in order. Looking in many at once overlaps the waits for memory.
+    pub fn of_each<'p>(
+        words: &'a [(FieldId, &'a str)],
+        parts: impl Iterator<Item = &'p Part>,
+    ) -> Vec<Self> {
+        let parts: Vec<_> = parts.collect();
+        let at_once = LOOKUPS_PER_BATCH.div_ceil(words.len().max(1));
+        let mut all_term_states = Vec::with_capacity(parts.len());
+        for parts in parts.chunks(at_once) {
+            let readers: Vec<_> = parts.iter().map(|part| part.reader()).collect();
+            let sought = readers
+                .iter()
+                .flat_map(|reader| words.iter().map(|&(field, word)| (reader.terms(field), word)));
+            let mut found = TermDictionary::find_all(&sought.collect::<Vec<_>>()).into_iter();
+            let next =
+                |_| TermStates { words, ordinals: found.by_ref().take(words.len()).collect() };
+            all_term_states.extend(parts.iter().map(next));
+        }
+        all_term_states
+    }
+
+    /// The ordinal of any word of the part.
+    pub fn find(&self, reader: &PartReader, field: FieldId, word: &str) -> Option<Ordinal> {
+        match self.words.binary_search(&(field, word)) {
+            Ok(place) => self.ordinals[place],
+            Err(_) => reader.terms(field).find(word),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Which docs of a segment have a word but are hidden, and so how many are visible.
+//!
+//! Running a common word's postings past the view reads most of the view's bitmap, and costs more than
+//! all the rest of a search. But such a word is also asked about often, and few docs have changed since
+//! the last time. So its hidden docs are cached with the view's [`ViewId`], and the next search looks
+//! up only the docs that have changed. Its cost then follows the writes, and not the matches.
+//!
+//! A [`TermVisibility`] gives the word's document frequency. It also stands for the matches of a query for that
+//! word, which need be [listed](TermVisibility::list) only if something has to visit them all.
+
+use std::sync::Arc;
+
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::{Doc, Part, Postings, View, ViewId};
+
+use super::{PostingsCursor, QueryCompiler};
+use crate::cache::{CacheHandle, DocSetDifference};
+use crate::doc_set::DocSet;
+
+/// Looking up a doc that has changed costs about as much as testing so many postings, if the view's
+/// bitmap is not in the processor's cache.
+const POSTINGS_PER_CHANGE: u32 = 16;
+/// A cache entry is worth its memory only for a word with so many times the docs of the least that
+/// are cached.
+const MIN_POSTINGS_FACTOR: u64 = 8;
+
+/// One word in one view of a segment.
+pub(crate) struct TermVisibility {
+    field: FieldId,
+    word: Box<str>,
+    moment: ViewId,
+    /// How many docs have the word, visible or not.
+    docs: u32,
+    /// Those of them that the view does not show, ascending.
+    hidden: Arc<[Doc]>,
+}
+
+/// How many visible docs of a part have a word.
+pub(crate) fn visible_docs(
+    part: QueryCompiler,
+    (field, word): (FieldId, &str),
+    view: &View,
+    cache: CacheHandle,
+) -> Result<u64> {
+    let Some(postings) = part.postings(field, word) else { return Ok(0) };
+    if view.count() == u64::from(part.reader.len()) {
+        return Ok(postings.len().into());
+    }
+    if cache.is_worth_caching(u64::from(postings.len()) / MIN_POSTINGS_FACTOR)
+        && let Some(visibility) = TermVisibility::take(part, (field, word), &postings, view, cache)?
+    {
+        return Ok(visibility.visible());
+    }
+    part.deadline.spend(postings.len() as usize / 4)?;
+    Ok(view.count_among(postings))
+}
+
+impl TermVisibility {
+    /// The census of a word with these postings, unless a list of its visible docs would do as well.
+    pub fn take(
+        part: QueryCompiler,
+        (field, word): (FieldId, &str),
+        postings: &Postings,
+        view: &View,
+        cache: CacheHandle,
+    ) -> Result<Option<Arc<TermVisibility>>> {
+        // Where most docs are hidden, a list of them would be longer than one of the matches.
+        let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
+        let Some(moment) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
+        let docs = postings.len();
+        // A census that is too small to be cached by itself still makes cached counts smaller.
+        if !cache.is_worth_caching(u64::from(docs) * MIN_POSTINGS_FACTOR) {
+            return Ok(None);
+        }
+        let slot = cache.slot((moment.tree(), field, word), u64::from(docs) / MIN_POSTINGS_FACTOR);
+
+        let cached =
+            slot.as_ref().and_then(|it| it.find(|it: &TermVisibility| it.word() == (field, word)));
+        if cached.as_ref().is_some_and(|cached| cached.moment == moment) {
+            return Ok(cached);
+        }
+        let hidden = match cached.and_then(|cached| cached.hidden_in(view, postings)) {
+            Some(hidden) => hidden,
+            None if view.count() == u64::from(part.reader.len()) => Arc::default(),
+            None => {
+                part.deadline.spend(docs as usize / 4)?;
+                view.hidden_among(postings.restart()).into()
+            }
+        };
+        let heap_bytes = word.len() + size_of_val(&*hidden);
+        let visibility =
+            Arc::new(TermVisibility { field, word: word.into(), moment, docs, hidden });
+        slot.inspect(|slot| slot.insert(visibility.clone(), heap_bytes));
+        Ok(Some(visibility))
+    }
+
+    /// The hidden docs in another view of the segment, unless too much has changed.
+    fn hidden_in(&self, view: &View, postings: &Postings) -> Option<Arc<[Doc]>> {
+        let max_changes = (self.docs / POSTINGS_PER_CHANGE) as usize;
+        let mut changed = view.changes_since(self.moment, max_changes)?;
+        PostingsCursor::new(postings.restart()).retain(&mut changed);
+        if changed.is_empty() {
+            return Some(self.hidden.clone());
+        }
+        // Each of those docs has either left the hidden ones or joined them.
+        let mut hidden = Vec::with_capacity(self.hidden.len() + changed.len());
+        let mut rest = &*self.hidden;
+        for doc in changed {
+            let (before, after) = rest.split_at(rest.partition_point(|&it| it < doc));
+            hidden.extend_from_slice(before);
+            let was_hidden = after.first() == Some(&doc);
+            assert_eq!(was_hidden, view.contains(doc), "a doc that has changed is as it was");
+            hidden.extend((!was_hidden).then_some(doc));
+            rest = &after[usize::from(was_hidden)..];
+        }
+        hidden.extend_from_slice(rest);
+        Some(hidden.into())
+    }
+
+    /// How many visible docs have the word.
+    pub fn visible(&self) -> u64 {
+        u64::from(self.docs) - self.hidden.len() as u64
+    }
+
+    pub fn word(&self) -> (FieldId, &str) {
+        (self.field, &self.word)
+    }
+
+    /// Those docs and some `others` that lack the word. `part` is the census's segment.
+    pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
+        let reader = part.reader();
+        let terms = reader.terms(self.field);
+        let ordinal = terms.find(&self.word).expect("a census is of a word with postings");
+        others.with_postings(reader.len(), terms.postings(ordinal), &self.hidden)
+    }
+
+    /// The docs that have become visible since an `earlier` census of the same segment, and those that
+    /// have become hidden. It is `None` if that census was of another word.
+    pub fn changes_since(&self, earlier: &TermVisibility) -> Option<DocSetDifference> {
+        if self.word() != earlier.word() {
+            return None;
+        }
+        if Arc::ptr_eq(&self.hidden, &earlier.hidden) {
+            return Some(Default::default());
+        }
+        // A doc that has left the hidden ones has joined the visible ones.
+        Some(DocSetDifference::between(&self.hidden, &earlier.hidden))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of::<TermVisibility>() + self.word.len() + size_of_val(&*self.hidden)
+    }
+}

@@ -1,0 +1,97 @@
+//! The count, extremes and exact sum of some values: all that any metric but `cardinality` needs.
+//!
+//! Figures of different shares add up with no loss. Whatever rounds is worked out last.
+
+use num_bigint::BigInt;
+use serde::{Deserialize, Serialize};
+use snapdex_query::MetricKind;
+use snapdex_schema::FieldType;
+use snapdex_segment::number_to_double;
+
+use crate::exact_sum::{DOUBLE_SHIFT, nearest_double};
+use crate::ordered_key::number_of_double;
+
+/// What is known of a field's values in some rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MetricState {
+    pub count: u64,
+    /// The least and the greatest, as a column's numbers. Of these figures, only those that the
+    /// metric needs are true. For a sum of doubles, that is any extreme that is not finite.
+    pub extremes: Option<(i128, i128)>,
+    /// In the field's own units, or for doubles those of [`ExactSums`](crate::exact_sum::ExactSums).
+    pub sum: BigInt,
+}
+
+/// One result of a metric. Those of one metric are of one variant, and order as their values do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MetricValue {
+    Count(u64),
+    /// In units of the field's last digit.
+    Exact(BigInt),
+    /// The number that stands for a double.
+    Double(i128),
+}
+
+impl MetricState {
+    pub fn add(&mut self, other: MetricState) {
+        self.count = self.count.saturating_add(other.count);
+        let extremes = self.extremes.into_iter().chain(other.extremes);
+        self.extremes = extremes.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        self.sum += other.sum;
+    }
+
+    /// One figure, of a field of this type. `None` is `null`.
+    pub fn get(&self, metric_value: MetricKind, field: FieldType) -> Option<MetricValue> {
+        let is_double = field == FieldType::Double;
+        let value = |number| {
+            if is_double { MetricValue::Double(number) } else { MetricValue::Exact(number.into()) }
+        };
+        let double = |double| MetricValue::Double(number_of_double(double));
+        match metric_value {
+            MetricKind::Min => self.extremes.map(|(least, _)| value(least)),
+            MetricKind::Max => self.extremes.map(|(_, most)| value(most)),
+            MetricKind::Sum if is_double => Some(double(self.sum_as_double(field))),
+            MetricKind::Sum => Some(MetricValue::Exact(self.sum.clone())),
+            MetricKind::Avg => {
+                (self.count > 0).then(|| double(self.sum_as_double(field) / self.count as f64))
+            }
+            MetricKind::ValueCount | MetricKind::Cardinality | MetricKind::Stats => {
+                Some(MetricValue::Count(self.count))
+            }
+        }
+    }
+
+    fn sum_as_double(&self, field: FieldType) -> f64 {
+        if field != FieldType::Double {
+            return nearest_double(&self.sum, 0) / units_in_one(field);
+        }
+        // If there is an infinity or a NaN, it is an extreme, and the two decide the sum.
+        let (least, most) = self.extremes.unwrap_or_default();
+        let least = number_to_double(least as i64);
+        let most = number_to_double(most as i64);
+        if least.is_finite() && most.is_finite() {
+            nearest_double(&self.sum, DOUBLE_SHIFT)
+        } else {
+            least + most
+        }
+    }
+}
+
+/// How many digits of a field's numbers come after the point. Dates are shown in milliseconds.
+pub(crate) fn scale(field: FieldType) -> u8 {
+    match field {
+        FieldType::ScaledFloat { scale, .. } => scale,
+        FieldType::Date => 3,
+        FieldType::Text
+        | FieldType::Keyword { .. }
+        | FieldType::Long
+        | FieldType::Integer
+        | FieldType::Double
+        | FieldType::Boolean => 0,
+    }
+}
+
+/// What an exact number is divided by to give a double.
+pub(crate) fn units_in_one(field: FieldType) -> f64 {
+    10u128.saturating_pow(scale(field).into()) as f64
+}

@@ -1,0 +1,77 @@
+//! What a `terms`, a histogram or a `composite` wants of its groups, in common terms.
+
+use snapdex_query::limits::MAX_BUCKETS;
+use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy};
+
+use super::order;
+use super::paging::PageCursor;
+use super::state::{Bucket, BucketSelection, SelectionPhase};
+use crate::messages::{GroupResult, ranking_key};
+use crate::ordered_key::OrderedKey;
+
+/// The first `size` groups, in some order, of those with at least `min_count` rows.
+pub(super) struct SelectionCriteria {
+    pub size: usize,
+    pub min_count: u64,
+    /// Whether the choice must take the order into account, or just the labels.
+    pub is_ranked: bool,
+    /// How many values a label has.
+    pub values: usize,
+}
+
+impl SelectionCriteria {
+    pub fn of(aggregation: &Aggregation) -> Self {
+        let (size, min_count, is_ranked, values) = match &aggregation.kind {
+            AggregationKind::Terms(terms) => {
+                (terms.size, terms.min_doc_count, terms.order.len() > 1, 1)
+            }
+            AggregationKind::Composite(it) => (it.size, 1, false, it.sources.len()),
+            // All of a histogram's buckets are returned, so they can be ordered at the very end.
+            AggregationKind::Histogram(it) => (usize::MAX, it.min_doc_count, false, 1),
+            AggregationKind::Metric(_)
+            | AggregationKind::Filter(_)
+            | AggregationKind::Filters(_)
+            | AggregationKind::Ranges(_) => (0, 0, false, 0),
+        };
+        // One more than the limit is as bad as any number more.
+        SelectionCriteria { size: size.min(MAX_BUCKETS + 1), min_count, is_ranked, values }
+    }
+
+    /// The groups that are large enough, as buckets.
+    pub fn buckets(&self, groups: Vec<GroupResult>, of: &Aggregation) -> Vec<Bucket> {
+        let large = groups.into_iter().filter(|group| group.count >= self.min_count);
+        large.map(|group| Bucket::new(group, of)).collect()
+    }
+
+    /// How many groups a share's page need have.
+    pub fn page_limit(&self) -> usize {
+        if self.is_ranked || self.min_count > 1 { usize::MAX } else { self.size }
+    }
+}
+
+impl BucketSelection {
+    pub(super) fn new(aggregation: &Aggregation, leaves: usize) -> Self {
+        const LARGEST_FIRST: Order = Order { by: OrderBy::Count, descending: true };
+        let phase = if let AggregationKind::Composite(composite) = &aggregation.kind {
+            SelectionPhase::Page(PageCursor::After(after(composite)))
+        } else if matches!(aggregation.kind, AggregationKind::Terms(_))
+            && order::keys(aggregation) == [LARGEST_FIRST]
+        {
+            SelectionPhase::TopByCount { is_long: false }
+        } else if ranking_key(aggregation).is_some_and(|key| leaves == 1 || key.metric.is_some()) {
+            SelectionPhase::TopByOrder
+        } else {
+            SelectionPhase::Page(PageCursor::After(None))
+        };
+        BucketSelection { phase, best: Vec::new(), total: 0 }
+    }
+}
+
+fn after(composite: &Composite) -> Option<OrderedKey> {
+    let mut ordered_key = OrderedKey::default();
+    for (source, value) in composite.sources.iter().zip(composite.after.as_ref()?) {
+        let nulls = source.missing_bucket.unwrap_or(Nulls::First);
+        ordered_key.push_scalar(value.as_ref(), source.descending, nulls);
+    }
+    Some(ordered_key)
+}

@@ -1,0 +1,48 @@
+//! Giving a histogram its empty buckets.
+
+use foldhash::HashMap;
+use snapdex_query::Histogram;
+use snapdex_schema::Result;
+
+use super::state::{Bucket, ResponseBudget};
+use crate::histogram_steps::{next_step, step_of_bound};
+use crate::ordered_key::OrderedKey;
+
+/// Which step follows which, in each histogram. That takes a calendar, and a histogram inside a
+/// thousand buckets has the same steps in all of them.
+#[derive(Default)]
+pub(super) struct EmptyBucketFiller(HashMap<(usize, i128), Option<i128>>);
+
+impl EmptyBucketFiller {
+    /// Adds a bucket for each step that has none, from the lowest step or bound to the highest.
+    pub fn fill(
+        &mut self,
+        buckets: &mut Vec<Bucket>,
+        of: &Histogram,
+        budget: &mut ResponseBudget,
+    ) -> Result<()> {
+        if buckets.is_empty() && of.extended_bounds.len() < 2 {
+            return Ok(());
+        }
+        let mut present: Vec<_> =
+            buckets.iter().filter_map(|bucket| bucket.ordered_key.first_number()).collect();
+        present.sort_unstable();
+        let bounds = of.extended_bounds.iter().filter_map(|bound| step_of_bound(&of.steps, bound));
+        let ends: Vec<_> =
+            bounds.chain(present.first().copied()).chain(present.last().copied()).collect();
+        let descending = of.order.last().is_some_and(|by_key| by_key.descending);
+
+        let address = std::ptr::from_ref(of).addr();
+        let next = |&step: &i128| {
+            *self.0.entry((address, step)).or_insert_with(|| next_step(&of.steps, step))
+        };
+        let steps = std::iter::successors(ends.iter().min().copied(), next);
+        let steps = steps.take_while(|step| Some(step) <= ends.iter().max());
+        for step in steps.filter(|step| present.binary_search(step).is_err()) {
+            budget.add_buckets(1)?;
+            let ordered_key = OrderedKey::of_number(step, descending);
+            buckets.push(Bucket { ordered_key, count: 0, subs: Vec::new() });
+        }
+        Ok(())
+    }
+}

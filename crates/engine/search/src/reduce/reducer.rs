@@ -1,0 +1,517 @@
+//! Walking the tallies: once to ask about what is open, and once more to take in the replies.
+//!
+//! The two walks must visit the same tallies in the same order, since nothing else ties a reply to
+//! its ask.
+
+use std::mem;
+
+use snapdex_query::{Aggregation, AggregationKind, MetricKind};
+use snapdex_schema::{Mapping, Result};
+
+use super::bucket_selection::SelectionCriteria;
+use super::empty_buckets::EmptyBucketFiller;
+use super::order;
+use super::paging::PageCursor;
+use super::replies::LeafReplies;
+use super::state::{Bucket, BucketSelection, ReduceState, ResponseBudget, SelectionPhase};
+use super::top_by_count::{TopGroupsProof, prove_top_groups};
+use super::top_by_metric::beats_omitted_groups;
+use crate::messages::{
+    AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, TopGroups,
+    add_up_groups, are_plain_numbers, inline_metrics, malformed,
+};
+use crate::ordered_key::OrderedKey;
+
+/// About how many groups all shares together may send in one round.
+const GROUPS_PER_ROUND: usize = 1 << 20;
+/// How many groups a sub-aggregation counts as, where groups must be weighed to be put in order.
+const GROUPS_PER_ORDERING_SUB: usize = 8;
+/// The least allowance of a reply, however many there are.
+const MIN_GROUP_LIMIT: usize = 4;
+/// The most groups that a share adds to its top, to save a second round.
+const SPARE_GROUPS: usize = 2048;
+/// How many groups a share adds to its first by a metric, so that the rest are far behind.
+const SPARE_CANDIDATES: usize = 100;
+
+/// The aggregations of one search.
+pub(crate) struct AggregationReducer<'a> {
+    aggregations: &'a [Aggregation],
+    states: Vec<ReduceState>,
+    context: ReduceContext<'a>,
+}
+
+struct ReduceContext<'a> {
+    mapping: &'a Mapping,
+    leaves: usize,
+    budget: ResponseBudget,
+    empty_buckets: EmptyBucketFiller,
+}
+
+/// One round's asks, while they are being listed.
+#[derive(Default)]
+struct RequestListBuilder {
+    list: Vec<AggregationRequest>,
+    /// Into how many portions the round's groups are divided.
+    portions: usize,
+}
+
+impl<'a> AggregationReducer<'a> {
+    pub fn new(
+        aggregations: &'a [Aggregation],
+        mapping: &'a Mapping,
+        leaves: usize,
+    ) -> Result<Self> {
+        let mut context = ReduceContext {
+            mapping,
+            leaves,
+            budget: ResponseBudget::default(),
+            empty_buckets: EmptyBucketFiller::default(),
+        };
+        Ok(AggregationReducer { aggregations, states: context.open_all(aggregations)?, context })
+    }
+
+    pub fn requests(&self) -> AggregationRequests {
+        let mut builder = RequestListBuilder::default();
+        self.context.request_all(&self.states, self.aggregations, &mut builder);
+        let group_limit = GROUPS_PER_ROUND / (builder.portions * self.context.leaves).max(1);
+        AggregationRequests { list: builder.list, group_limit: group_limit.max(MIN_GROUP_LIMIT) }
+    }
+
+    /// Takes each share's replies to the last [`requests`](Self::requests).
+    pub fn absorb(&mut self, leaves: impl Iterator<Item = Vec<AggregationReply>>) -> Result<()> {
+        let mut replies = LeafReplies::new(leaves);
+        self.context.absorb_all(&mut self.states, self.aggregations, &mut replies)?;
+        replies.finish()
+    }
+
+    /// Whether there is no more to ask.
+    pub fn is_complete(&self) -> bool {
+        self.states.iter().all(ReduceState::is_complete)
+    }
+
+    /// The tallies, once they are settled.
+    pub fn take(&mut self) -> Vec<ReduceState> {
+        order::sort_all(&mut self.states, self.aggregations, self.context.mapping);
+        mem::take(&mut self.states)
+    }
+}
+
+impl ReduceContext<'_> {
+    fn open_all(&mut self, aggregations: &[Aggregation]) -> Result<Vec<ReduceState>> {
+        self.budget.add_results(aggregations.len())?;
+        aggregations.iter().map(|aggregation| self.open(aggregation)).collect()
+    }
+
+    fn open(&mut self, aggregation: &Aggregation) -> Result<ReduceState> {
+        let count = match &aggregation.kind {
+            AggregationKind::Metric(metric) => return Ok(self.open_metric(metric.kind)),
+            AggregationKind::Filter(_) => {
+                return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
+            }
+            AggregationKind::Filters(filters) => filters.queries.len(),
+            AggregationKind::Ranges(ranges) => ranges.buckets.len(),
+            AggregationKind::Terms(_)
+            | AggregationKind::Histogram(_)
+            | AggregationKind::Composite(_) => {
+                return Ok(ReduceState::Selecting(Box::new(BucketSelection::new(
+                    aggregation,
+                    self.leaves,
+                ))));
+            }
+        };
+        self.budget.add_buckets(count)?;
+        Ok(fixed((0..count).map(|_| self.open_all(&aggregation.subs)).collect::<Result<_>>()?))
+    }
+
+    fn request_all(
+        &self,
+        states: &[ReduceState],
+        aggregations: &[Aggregation],
+        builder: &mut RequestListBuilder,
+    ) {
+        for (state, aggregation) in states.iter().zip(aggregations) {
+            self.request(state, aggregation, builder);
+        }
+    }
+
+    fn request(
+        &self,
+        state: &ReduceState,
+        aggregation: &Aggregation,
+        builder: &mut RequestListBuilder,
+    ) {
+        match state {
+            _ if state.is_complete() => builder.list.push(AggregationRequest::Skip),
+            ReduceState::Skipped | ReduceState::Metric(_) => {
+                builder.list.push(AggregationRequest::Metric)
+            }
+            ReduceState::SingleLeafDistinct => builder.list.push(AggregationRequest::Distinct),
+            ReduceState::Distinct(cursor, _) if self.is_of_numbers(aggregation) => {
+                builder.portions += 1;
+                builder
+                    .list
+                    .push(AggregationRequest::DistinctNumbers { after: cursor.last_number() });
+            }
+            ReduceState::Distinct(cursor, _) => builder.page(cursor, usize::MAX, 1),
+            ReduceState::Fixed { buckets, .. } => {
+                builder.list.push(AggregationRequest::FixedBuckets);
+                buckets
+                    .iter()
+                    .for_each(|it| self.request_all(&it.subs, &aggregation.subs, builder));
+            }
+            ReduceState::Selecting(selection) => {
+                self.request_selection(&selection.phase, aggregation, builder)
+            }
+            ReduceState::Selected { buckets, .. } => {
+                self.request_subs(buckets, aggregation, builder)
+            }
+        }
+    }
+
+    fn is_of_numbers(&self, of: &Aggregation) -> bool {
+        matches!(&of.kind, AggregationKind::Metric(it) if are_plain_numbers(&it.values, self.mapping))
+    }
+
+    fn request_selection(
+        &self,
+        phase: &SelectionPhase,
+        aggregation: &Aggregation,
+        builder: &mut RequestListBuilder,
+    ) {
+        let criteria = SelectionCriteria::of(aggregation);
+        match phase {
+            SelectionPhase::TopByCount { is_long: true } => {
+                builder.portions += 1;
+                builder.list.push(AggregationRequest::TopByCount { size: usize::MAX, spare: 0 });
+            }
+            SelectionPhase::TopByCount { is_long: false } => {
+                let spare = if self.leaves == 1 { 0 } else { SPARE_GROUPS };
+                builder.portions += 1;
+                builder.list.push(AggregationRequest::TopByCount { size: criteria.size, spare });
+            }
+            SelectionPhase::TopByOrder if self.leaves == 1 => {
+                builder.portions += 1;
+                builder.list.push(AggregationRequest::TopByOrder {
+                    size: criteria.size,
+                    min_count: criteria.min_count,
+                });
+            }
+            SelectionPhase::TopByOrder => {
+                // Every share will be asked about the groups of all.
+                builder.portions += self.leaves;
+                builder.list.push(AggregationRequest::TopByOrder {
+                    size: 2 * criteria.size + SPARE_CANDIDATES,
+                    min_count: 1,
+                });
+            }
+            SelectionPhase::Recount { to_recount: ordered_keys, .. }
+            | SelectionPhase::Verify { ordered_keys, .. } => {
+                builder.list.push(AggregationRequest::CountGroups(ordered_keys.clone()));
+            }
+            SelectionPhase::Page(cursor) => {
+                let is_inline =
+                    |path: &&[usize]| inline_metrics(aggregation).any(|it| *path == [it.0]);
+                let needs_subs =
+                    criteria.is_ranked && !order::paths(aggregation).iter().all(is_inline);
+                let subs = if needs_subs { count_all(&aggregation.subs) } else { 0 };
+                builder.page(cursor, criteria.page_limit(), 1 + GROUPS_PER_ORDERING_SUB * subs);
+            }
+            SelectionPhase::ComputeOrder(_, buckets) => {
+                self.request_subs(buckets, aggregation, builder)
+            }
+        }
+    }
+
+    fn request_subs(
+        &self,
+        buckets: &[Bucket],
+        aggregation: &Aggregation,
+        builder: &mut RequestListBuilder,
+    ) {
+        let open = buckets.iter().filter(|bucket| !bucket.is_complete());
+        builder.list.push(AggregationRequest::EnterGroups(
+            open.clone().map(|bucket| bucket.ordered_key.clone()).collect(),
+        ));
+        open.for_each(|bucket| self.request_all(&bucket.subs, &aggregation.subs, builder));
+    }
+
+    fn absorb_all(
+        &mut self,
+        states: &mut [ReduceState],
+        aggregations: &[Aggregation],
+        replies: &mut LeafReplies,
+    ) -> Result<()> {
+        let mut open = states.iter_mut().zip(aggregations).filter(|(it, _)| !it.is_complete());
+        open.try_for_each(|(state, aggregation)| self.absorb(state, aggregation, replies))
+    }
+
+    fn absorb(
+        &mut self,
+        state: &mut ReduceState,
+        of: &Aggregation,
+        replies: &mut LeafReplies,
+    ) -> Result<()> {
+        match state {
+            ReduceState::Skipped => {}
+            ReduceState::Metric(metric_state) => *metric_state = Some(replies.metric_state()?),
+            ReduceState::SingleLeafDistinct => {
+                *state = match replies.single_leaf_distinct()? {
+                    Some(count) => ReduceState::Distinct(PageCursor::Finished, count),
+                    None => ReduceState::Distinct(PageCursor::After(None), 0),
+                };
+            }
+            ReduceState::Distinct(cursor, count) if self.is_of_numbers(of) => {
+                *count += cursor.absorb_numbers(replies.number_pages()?)?;
+            }
+            ReduceState::Distinct(cursor, count) => {
+                *count += cursor.absorb(replies.pages()?)?.len() as u64
+            }
+            ReduceState::Fixed { buckets, counted } => {
+                *counted = true;
+                for bucket in buckets {
+                    bucket.count = replies.count()?;
+                    self.absorb_all(&mut bucket.subs, &of.subs, replies)?;
+                }
+            }
+            ReduceState::Selecting(selection) => {
+                match self.advance_selection(selection, of, replies)? {
+                    Some(phase) => selection.phase = phase,
+                    None => *state = self.finish_selection(selection, of)?,
+                }
+            }
+            ReduceState::Selected { buckets, .. } => self.absorb_subs(buckets, of, replies)?,
+        }
+        Ok(())
+    }
+
+    fn absorb_subs(
+        &mut self,
+        buckets: &mut [Bucket],
+        of: &Aggregation,
+        replies: &mut LeafReplies,
+    ) -> Result<()> {
+        buckets.iter_mut().try_for_each(|it| self.absorb_all(&mut it.subs, &of.subs, replies))
+    }
+
+    /// Takes a choice one step on, and gives its next stage unless it has been made.
+    fn advance_selection(
+        &mut self,
+        selection: &mut BucketSelection,
+        of: &Aggregation,
+        replies: &mut LeafReplies,
+    ) -> Result<Option<SelectionPhase>> {
+        const READ_ALL: SelectionPhase = SelectionPhase::Page(PageCursor::After(None));
+        let criteria = SelectionCriteria::of(of);
+        let (cursor, found) = match mem::replace(&mut selection.phase, READ_ALL) {
+            SelectionPhase::TopByCount { is_long } => {
+                let Some(tops) = replies.tops()?.map(with_common_metrics) else {
+                    return Ok(Some(READ_ALL));
+                };
+                selection.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
+                match prove_top_groups(&tops, criteria.size, criteria.min_count) {
+                    TopGroupsProof::Unproven
+                        if !is_long && criteria.min_count > 0 && self.leaves > 1 =>
+                    {
+                        return Ok(Some(SelectionPhase::TopByCount { is_long: true }));
+                    }
+                    TopGroupsProof::Unproven => return Ok(Some(READ_ALL)),
+                    TopGroupsProof::Among { exact, to_recount } if to_recount.is_empty() => {
+                        (PageCursor::Finished, criteria.buckets(exact, of))
+                    }
+                    TopGroupsProof::Among { exact, to_recount } => {
+                        return Ok(Some(SelectionPhase::Recount { exact, to_recount }));
+                    }
+                }
+            }
+            SelectionPhase::Recount { mut exact, to_recount } => {
+                exact.extend(replies.groups(to_recount, of)?);
+                (PageCursor::Finished, criteria.buckets(exact, of))
+            }
+            SelectionPhase::TopByOrder => {
+                let Some(tops) = replies.tops()?.map(with_common_metrics) else {
+                    return Ok(Some(READ_ALL));
+                };
+                selection.total = tops.iter().map(|top| top.total).fold(0, u64::saturating_add);
+                let (groups, omitted_bounds): (Vec<_>, Vec<_>) =
+                    tops.into_iter().map(|top| (top.groups.to_groups(), top.best_omitted)).unzip();
+                let mut groups = groups.into_iter().flatten().collect();
+                add_up_groups(&mut groups);
+                let omitted_bounds: Vec<_> = omitted_bounds.into_iter().flatten().collect();
+                if self.leaves > 1 && !omitted_bounds.is_empty() {
+                    let ordered_keys = groups.into_iter().map(|group| group.ordered_key).collect();
+                    return Ok(Some(SelectionPhase::Verify { ordered_keys, omitted_bounds }));
+                }
+                let mut found = criteria.buckets(groups, of);
+                if self.needs_order_values(&mut found, of) {
+                    return Ok(Some(SelectionPhase::ComputeOrder(PageCursor::Finished, found)));
+                }
+                (PageCursor::Finished, found)
+            }
+            SelectionPhase::Verify { ordered_keys, omitted_bounds } => {
+                let mut found = criteria.buckets(replies.groups(ordered_keys, of)?, of);
+                // Later keys may not be known yet, but only the first matters to the proof.
+                order::sort(&mut found, of, self.mapping);
+                let last = found.get(criteria.size.saturating_sub(1));
+                if last.and_then(|it| beats_omitted_groups(it, &omitted_bounds, of, self.mapping))
+                    != Some(true)
+                {
+                    return Ok(Some(READ_ALL));
+                }
+                if self.needs_order_values(&mut found, of) {
+                    return Ok(Some(SelectionPhase::ComputeOrder(PageCursor::Finished, found)));
+                }
+                (PageCursor::Finished, found)
+            }
+            SelectionPhase::Page(mut cursor) => {
+                let pages = replies.pages()?;
+                selection.total = pages.iter().map(|page| page.total).fold(0, u64::saturating_add);
+                let mut found = criteria.buckets(cursor.absorb(pages)?, of);
+                if criteria.is_ranked && self.needs_order_values(&mut found, of) {
+                    return Ok(Some(SelectionPhase::ComputeOrder(cursor, found)));
+                }
+                (cursor, found)
+            }
+            SelectionPhase::ComputeOrder(cursor, mut found) => {
+                self.absorb_subs(&mut found, of, replies)?;
+                if !found.iter().all(Bucket::is_complete) {
+                    return Ok(Some(SelectionPhase::ComputeOrder(cursor, found)));
+                }
+                (cursor, found)
+            }
+        };
+        self.keep_best(&mut selection.best, found, of)?;
+        let is_full = !criteria.is_ranked && selection.best.len() == criteria.size;
+        Ok((!is_full && !matches!(cursor, PageCursor::Finished))
+            .then_some(SelectionPhase::Page(cursor)))
+    }
+
+    /// Opens the sub-aggregations that the order depends on, and says whether any is not known yet.
+    fn needs_order_values(&self, buckets: &mut [Bucket], of: &Aggregation) -> bool {
+        let paths = order::paths(of);
+        buckets.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
+        !buckets.iter().all(Bucket::is_complete)
+    }
+
+    fn keep_best(
+        &mut self,
+        best: &mut Vec<Bucket>,
+        found: Vec<Bucket>,
+        of: &Aggregation,
+    ) -> Result<()> {
+        let criteria = SelectionCriteria::of(of);
+        let before = best.len();
+        if best.is_empty() {
+            *best = found
+        } else {
+            best.extend(found)
+        }
+        if criteria.is_ranked {
+            order::sort(best, of, self.mapping);
+        }
+        best.truncate(criteria.size);
+        best.shrink_to_fit();
+        // These may yet give way to better ones, but the response will have at least as many.
+        self.budget.add_buckets(best.len() - before)
+    }
+
+    /// Makes buckets of the best groups, with their sub-aggregations still to be asked about.
+    fn finish_selection(
+        &mut self,
+        selection: &mut BucketSelection,
+        of: &Aggregation,
+    ) -> Result<ReduceState> {
+        let mut buckets = mem::take(&mut selection.best);
+        let values = SelectionCriteria::of(of).values;
+        if !buckets.iter().all(|bucket| bucket.ordered_key.has_values(values)) {
+            return Err(malformed());
+        }
+        if let AggregationKind::Histogram(histogram) = &of.kind
+            && histogram.min_doc_count == 0
+        {
+            self.empty_buckets.fill(&mut buckets, histogram, &mut self.budget)?;
+        }
+        if !of.subs.is_empty() {
+            // The same groups are then asked about in the same words, whatever their counts are,
+            // which lets the shares answer from their caches.
+            buckets.sort_unstable_by(|a, b| a.ordered_key.cmp(&b.ordered_key));
+            buckets.iter_mut().try_for_each(|bucket| self.open_subs(bucket, of))?;
+        }
+        let others =
+            buckets.iter().map(|bucket| bucket.count).fold(selection.total, u64::saturating_sub);
+        Ok(ReduceState::Selected { buckets, others })
+    }
+
+    /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known already.
+    fn open_subs(&mut self, bucket: &mut Bucket, of: &Aggregation) -> Result<()> {
+        self.budget.add_results(of.subs.len())?;
+        bucket.subs.resize_with(of.subs.len(), || ReduceState::Skipped);
+        for (state, sub) in bucket.subs.iter_mut().zip(&of.subs) {
+            if !matches!(state, ReduceState::Metric(Some(_))) {
+                *state = self.open(sub)?;
+            }
+            if let (ReduceState::Metric(metric_state), 0) = (state, bucket.count) {
+                metric_state.get_or_insert_default();
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the sub-aggregations that lie on some paths, which go through filters to a metric.
+    fn open_along(
+        &self,
+        paths: &[&[usize]],
+        aggregations: &[Aggregation],
+        states: &mut [ReduceState],
+    ) {
+        for (place, (aggregation, state)) in aggregations.iter().zip(states).enumerate() {
+            let omitted_bounds = paths.iter().filter_map(|path| path.strip_prefix(&[place]));
+            if omitted_bounds.clone().next().is_none() || !matches!(state, ReduceState::Skipped) {
+                continue;
+            }
+            *state = if let AggregationKind::Metric(metric) = &aggregation.kind {
+                self.open_metric(metric.kind)
+            } else {
+                let mut subs: Vec<_> =
+                    aggregation.subs.iter().map(|_| ReduceState::Skipped).collect();
+                self.open_along(&Vec::from_iter(omitted_bounds), &aggregation.subs, &mut subs);
+                fixed(vec![subs])
+            };
+        }
+    }
+
+    fn open_metric(&self, kind: MetricKind) -> ReduceState {
+        match (kind, self.leaves) {
+            (MetricKind::Cardinality, 1) => ReduceState::SingleLeafDistinct,
+            (MetricKind::Cardinality, _) => ReduceState::Distinct(PageCursor::After(None), 0),
+            _ => ReduceState::Metric(None),
+        }
+    }
+}
+
+impl RequestListBuilder {
+    fn page(&mut self, cursor: &PageCursor, limit: usize, portions: usize) {
+        let after = if let PageCursor::After(after) = cursor { after.clone() } else { None };
+        self.portions += portions;
+        self.list.push(AggregationRequest::Page { after, limit });
+    }
+}
+
+/// A share with very many groups leaves some metrics out. The others' figures for those are then of
+/// no use, and the chosen buckets are asked for them in a later round.
+fn with_common_metrics(mut tops: Vec<TopGroups>) -> Vec<TopGroups> {
+    let lists = tops.iter().map(|top| &top.groups).filter(|groups| groups.len() > 0);
+    if let Some(common) = lists.map(GroupColumns::metrics_per_group).min() {
+        tops.iter_mut().for_each(|top| top.groups.truncate_metrics(common));
+    }
+    tops
+}
+
+fn count_all(aggregations: &[Aggregation]) -> usize {
+    aggregations.iter().map(|aggregation| 1 + count_all(&aggregation.subs)).sum()
+}
+
+fn fixed(subs: Vec<Vec<ReduceState>>) -> ReduceState {
+    let buckets =
+        subs.into_iter().map(|subs| Bucket { ordered_key: OrderedKey::default(), count: 0, subs });
+    ReduceState::Fixed { buckets: buckets.collect(), counted: false }
+}

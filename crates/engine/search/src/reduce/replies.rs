@@ -1,0 +1,97 @@
+//! Reading every share's replies in step, and trusting none of them to fit.
+
+use std::vec;
+
+use snapdex_query::Aggregation;
+use snapdex_schema::Result;
+
+use crate::messages::{
+    AggregationReply, DistinctNumbersPage, GroupPage, GroupResult, TopGroups, inline_metrics,
+    malformed,
+};
+use crate::metric_state::MetricState;
+use crate::ordered_key::OrderedKey;
+
+/// What is left of each share's replies to one round.
+pub(super) struct LeafReplies(Vec<vec::IntoIter<AggregationReply>>);
+
+impl LeafReplies {
+    pub fn new(leaves: impl Iterator<Item = Vec<AggregationReply>>) -> Self {
+        LeafReplies(leaves.map(Vec::into_iter).collect())
+    }
+
+    /// The sum of the next counts.
+    pub fn count(&mut self) -> Result<u64> {
+        self.0.iter_mut().try_fold(0u64, |sum, leaf| match leaf.next() {
+            Some(AggregationReply::Count(count)) => sum.checked_add(count).ok_or_else(malformed),
+            _ => Err(malformed()),
+        })
+    }
+
+    /// The sum of the next figures.
+    pub fn metric_state(&mut self) -> Result<MetricState> {
+        let mut sum = None::<MetricState>;
+        for leaf in &mut self.0 {
+            let Some(AggregationReply::Metric(metric_state)) = leaf.next() else {
+                return Err(malformed());
+            };
+            match &mut sum {
+                Some(sum) => sum.add(*metric_state),
+                None => sum = Some(*metric_state),
+            }
+        }
+        Ok(sum.unwrap_or_default())
+    }
+
+    /// The replies to an [`AggregationRequest::CountGroups`](crate::messages::AggregationRequest::CountGroups) of some groups.
+    pub fn groups(
+        &mut self,
+        ordered_keys: Vec<OrderedKey>,
+        of: &Aggregation,
+    ) -> Result<Vec<GroupResult>> {
+        let group = |ordered_key| {
+            let count = self.count()?;
+            let metrics = inline_metrics(of).map(|_| self.metric_state()).collect::<Result<_>>()?;
+            Ok(GroupResult { ordered_key, count, metrics })
+        };
+        ordered_keys.into_iter().map(group).collect()
+    }
+
+    /// The next tops, unless some share has too many groups to find its own.
+    pub fn tops(&mut self) -> Result<Option<Vec<TopGroups>>> {
+        let top = |reply| match reply {
+            Some(AggregationReply::TopGroups(top)) => Ok(Some(*top)),
+            Some(AggregationReply::TooManyGroups) => Ok(None),
+            _ => Err(malformed()),
+        };
+        let tops = self.0.iter_mut().map(|leaf| top(leaf.next())).collect::<Result<Vec<_>>>()?;
+        Ok(tops.into_iter().collect())
+    }
+
+    /// The only share's count of distinct values, unless they are too many for it.
+    pub fn single_leaf_distinct(&mut self) -> Result<Option<u64>> {
+        match self.0.first_mut().and_then(Iterator::next) {
+            Some(AggregationReply::Count(count)) => Ok(Some(count)),
+            Some(AggregationReply::TooManyGroups) => Ok(None),
+            _ => Err(malformed()),
+        }
+    }
+
+    pub fn pages(&mut self) -> Result<Vec<GroupPage>> {
+        let page = |reply| {
+            if let Some(AggregationReply::Page(it)) = reply { Ok(it) } else { Err(malformed()) }
+        };
+        self.0.iter_mut().map(|leaf| page(leaf.next())).collect()
+    }
+
+    pub fn number_pages(&mut self) -> Result<Vec<DistinctNumbersPage>> {
+        let page = |reply| {
+            if let Some(AggregationReply::Numbers(it)) = reply { Ok(it) } else { Err(malformed()) }
+        };
+        self.0.iter_mut().map(|leaf| page(leaf.next())).collect()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        if self.0.iter().all(|leaf| leaf.len() == 0) { Ok(()) } else { Err(malformed()) }
+    }
+}

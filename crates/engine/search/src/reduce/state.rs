@@ -1,0 +1,159 @@
+//! What is known so far of one aggregation in one bucket, and how many of those there may be.
+
+use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
+use snapdex_query::{Aggregation, AggregationKind, MetricKind};
+use snapdex_schema::{ErrorKind, Mapping, Result};
+
+use super::paging::PageCursor;
+use crate::messages::{GroupResult, inline_metrics};
+use crate::metric_state::{MetricState, MetricValue};
+use crate::ordered_key::OrderedKey;
+
+/// One aggregation in one bucket.
+#[derive(Debug)]
+pub(crate) enum ReduceState {
+    /// It has not been opened, since it is not needed to put a group in its place.
+    Skipped,
+    /// A metric, before and after the shares have replied.
+    Metric(Option<MetricState>),
+    /// A `cardinality` that the only share is to count by itself.
+    SingleLeafDistinct,
+    /// A `cardinality`, with the values counted so far.
+    Distinct(PageCursor, u64),
+    /// Buckets that the request spells out.
+    Fixed { buckets: Vec<Bucket>, counted: bool },
+    /// Groups, while it is open which become buckets.
+    Selecting(Box<BucketSelection>),
+    /// The buckets, and the sum of the counts of the other groups.
+    Selected { buckets: Vec<Bucket>, others: u64 },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Bucket {
+    pub ordered_key: OrderedKey,
+    pub count: u64,
+    pub subs: Vec<ReduceState>,
+}
+
+#[derive(Debug)]
+pub(crate) struct BucketSelection {
+    pub phase: SelectionPhase,
+    /// The best of the groups whose true figures are known.
+    pub best: Vec<Bucket>,
+    /// The sum of the counts of all groups.
+    pub total: u64,
+}
+
+/// What a [`BucketSelection`] will ask next.
+#[derive(Debug)]
+pub(crate) enum SelectionPhase {
+    /// Each share's largest groups: a few at first, and if those prove nothing, as many as may be sent.
+    TopByCount { is_long: bool },
+    /// The true counts of the groups that might be among the largest.
+    Recount { exact: Vec<GroupResult>, to_recount: Vec<OrderedKey> },
+    /// Each share's first groups by a metric, or by their counts in some other way.
+    TopByOrder,
+    /// The true figures of those groups. They are enough if they beat the `omitted_bounds` of the shares.
+    Verify { ordered_keys: Vec<OrderedKey>, omitted_bounds: Vec<GroupResult> },
+    /// The next groups by label.
+    Page(PageCursor),
+    /// The sub-aggregations that put the last page's groups in order.
+    ComputeOrder(PageCursor, Vec<Bucket>),
+}
+
+impl ReduceState {
+    /// Whether there is nothing more to ask, here or below.
+    pub(super) fn is_complete(&self) -> bool {
+        match self {
+            ReduceState::Skipped
+            | ReduceState::Metric(Some(_))
+            | ReduceState::Distinct(PageCursor::Finished, _) => true,
+            ReduceState::Fixed { buckets, counted: true }
+            | ReduceState::Selected { buckets, .. } => buckets.iter().all(Bucket::is_complete),
+            ReduceState::Metric(None)
+            | ReduceState::SingleLeafDistinct
+            | ReduceState::Distinct(PageCursor::After(_), _)
+            | ReduceState::Fixed { counted: false, .. }
+            | ReduceState::Selecting(_) => false,
+        }
+    }
+
+    pub fn buckets(&self) -> &[Bucket] {
+        match self {
+            ReduceState::Fixed { buckets, .. } | ReduceState::Selected { buckets, .. } => buckets,
+            ReduceState::Skipped
+            | ReduceState::Metric(_)
+            | ReduceState::SingleLeafDistinct
+            | ReduceState::Distinct(..)
+            | ReduceState::Selecting(_) => &[],
+        }
+    }
+
+    /// One figure of a settled metric. `None` is `null`.
+    pub fn metric_value(
+        &self,
+        metric_value: MetricKind,
+        of: &Aggregation,
+        mapping: &Mapping,
+    ) -> Option<MetricValue> {
+        match (self, &of.kind) {
+            (ReduceState::Metric(Some(metric_state)), AggregationKind::Metric(metric)) => {
+                metric_state.get(metric_value, mapping.field(metric.values.field).kind)
+            }
+            (&ReduceState::Distinct(_, count), _) => Some(MetricValue::Count(count)),
+            _ => None,
+        }
+    }
+}
+
+impl Bucket {
+    /// A group's bucket, in which only the metrics that came with it are open.
+    #[inline]
+    pub(super) fn new(
+        GroupResult { ordered_key, count, metrics }: GroupResult,
+        of: &Aggregation,
+    ) -> Self {
+        if of.subs.is_empty() {
+            return Bucket { ordered_key, count, subs: Vec::new() };
+        }
+        let mut subs: Vec<_> = of.subs.iter().map(|_| ReduceState::Skipped).collect();
+        for ((place, _), metric_state) in inline_metrics(of).zip(metrics) {
+            subs[place] = ReduceState::Metric(Some(metric_state));
+        }
+        Bucket { ordered_key, count, subs }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.subs.iter().all(ReduceState::is_complete)
+    }
+}
+
+/// How much of its limits the response is already certain to use.
+#[derive(Default)]
+pub(super) struct ResponseBudget {
+    buckets: usize,
+    results: usize,
+}
+
+impl ResponseBudget {
+    pub fn add_buckets(&mut self, count: usize) -> Result<()> {
+        self.buckets += count;
+        self.check()
+    }
+
+    pub fn add_results(&mut self, count: usize) -> Result<()> {
+        self.results += count;
+        self.check()
+    }
+
+    /// Both limits give one error, since which is passed first does depend on the shares.
+    fn check(&self) -> Result<()> {
+        if self.buckets <= MAX_BUCKETS && self.results <= MAX_RESULTS {
+            return Ok(());
+        }
+        Err(ErrorKind::Invalid.because(format!(
+            "too many buckets: a response may have {MAX_BUCKETS}, with {MAX_RESULTS} \
+             sub-aggregations in all; ask for fewer, or page through them with [composite]"
+        )))
+    }
+}

@@ -1,0 +1,221 @@
+//! The docs of a segment that score best for one word, whatever the snapshot.
+//!
+//! In short texts thousands of docs tie for a word's last hit, and bounds cannot tell those apart:
+//! each has its length fetched, and then its key. But which docs lead hardly depends on the snapshot.
+//! The word's weight scales all scores alike, and the mean length moves slowly. So the best are kept,
+//! hidden or not, with the frequency and the length that they are scored by:
+//!
+//! - every doc that scores at least nearly as much as the n-th best;
+//! - but of those with one frequency and one length, which always tie, only the first n by key.
+//!
+//! A doc that was left out is thus behind n that were kept, for as long as the mean length stays
+//! close. If enough of each such n are visible, it cannot be a hit.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use snapdex_schema::{FieldId, Result};
+use snapdex_segment::{Doc, Part, PartId, View};
+
+use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
+use crate::cache::CacheHandle;
+use crate::matching::QueryCompiler;
+
+/// The docs within this share of the n-th best score are kept too.
+const MIN_SCORE_RATIO: f32 = 0.99;
+/// The mean length may move by this share. No score moves by more, so the gap cannot close.
+const MAX_MEAN_LENGTH_DRIFT: f32 = 0.002;
+/// A doc that is not a finalist either scores less than the last hit by this fraction, or comes after
+/// as many finalists of its own frequency and length as there are hits.
+pub(crate) const CHAMPION_MARGIN: f32 = 0.005;
+/// Below this, at a weight of 1, rounding could close it.
+const MIN_SCORE: f32 = 0.01;
+// Take a doc that was left out and the n-th best, whose score was `s`. The first scored under
+// `MIN_SCORE_RATIO·s`. A change in the mean length moves each exact score by at most the same share. Each of
+// the two docs is also scored twice, then and now, with the error that `bm25` works out.
+const _: () = assert!(
+    (1.0 - CHAMPION_MARGIN
+        - MIN_SCORE_RATIO * (1.0 + MAX_MEAN_LENGTH_DRIFT) / (1.0 - MAX_MEAN_LENGTH_DRIFT))
+        * MIN_SCORE
+        > 4.0 * SCORE_ROUNDINGS * UNIT_ROUNDOFF,
+    "a doc that was left out could come too close to one that was kept"
+);
+/// For more hits than this nothing is kept, nor if more docs than this are nearly tied.
+const MAX_HITS: usize = 128;
+const MAX_DOCS: usize = 4096;
+/// Finding them reads every posting, which must be this many for each hit to be repaid.
+const MIN_DOCS_PER_HIT: u64 = 8;
+
+/// One word's best docs in one segment.
+struct ChampionList {
+    /// Best first, and then by key.
+    docs: Vec<ChampionDoc>,
+    /// The places of each n that some other docs are behind.
+    guards: Vec<Range<usize>>,
+    /// The n.
+    depth: usize,
+    formula: Bm25,
+}
+
+#[derive(Clone, Copy)]
+struct ChampionDoc {
+    doc: Doc,
+    frequency: u32,
+    length: u32,
+    score: f32,
+}
+
+struct ChampionCacheEntry {
+    part: PartId,
+    field: FieldId,
+    term: Box<str>,
+    /// `None` after the first search, since most words are never asked for again.
+    champions: Option<ChampionList>,
+}
+
+/// A word, and how a search scores it.
+#[derive(Clone, Copy)]
+pub(crate) struct SingleTermWeight<'a> {
+    pub(super) field: FieldId,
+    pub(super) term: &'a str,
+    pub(super) bm25: Bm25,
+}
+
+impl SingleTermWeight<'_> {
+    /// Some visible docs with their scores, among which are all of a part's best `hits`, if such are
+    /// known. The word has so many matches there.
+    pub fn candidates(
+        self,
+        (part, view): (QueryCompiler, &View),
+        (hits, matches): (usize, u64),
+        cache: CacheHandle,
+    ) -> Result<Option<(Vec<Doc>, Vec<f32>)>> {
+        let is_fit = matches!(view.part(), Part::Segment(_))
+            && hits <= MAX_HITS
+            && matches >= MIN_DOCS_PER_HIT * hits as u64
+            // The bound on rounding errors holds while nothing underflows or overflows.
+            && (1e-9..1e9).contains(&self.bm25.weight());
+        let entry = if is_fit { self.entry(part, view, (hits, matches), cache)? } else { None };
+        Ok(entry.and_then(|entry| entry.champions.as_ref()?.candidates(self.bm25, view, hits)))
+    }
+
+    fn entry(
+        self,
+        part: QueryCompiler,
+        view: &View,
+        (hits, matches): (usize, u64),
+        cache: CacheHandle,
+    ) -> Result<Option<Arc<ChampionCacheEntry>>> {
+        let (SingleTermWeight { field, term, bm25 }, address) = (self, view.part().address());
+        let Some(slot) = cache.slot((address, field, term), matches) else { return Ok(None) };
+        let fits = |it: &ChampionCacheEntry| {
+            (it.part.address(), it.field, &*it.term) == (address, field, term)
+        };
+        // Enough for some more to be hidden than are now.
+        let depth = |spare| {
+            (spare * hits as u64 * u64::from(part.reader.len()) / 4 / view.count()) as usize
+        };
+        let serves = |it: &ChampionList| {
+            it.depth >= depth(5) && it.formula.is_close_to(bm25, MAX_MEAN_LENGTH_DRIFT)
+        };
+        let champions = match slot.find(fits) {
+            _ if depth(8) > MAX_DOCS / 4 => return Ok(None),
+            Some(entry) if entry.champions.as_ref().is_some_and(serves) => return Ok(Some(entry)),
+            Some(_) => Some(ChampionList::find(self, part, depth(8))?),
+            None => None,
+        };
+        let docs = champions.as_ref().map_or(0, |it| it.docs.capacity());
+        let entry = Arc::new(ChampionCacheEntry {
+            part: view.part().id(),
+            field,
+            term: term.into(),
+            champions,
+        });
+        slot.insert(entry.clone(), term.len() + docs * size_of::<ChampionDoc>());
+        Ok(Some(entry))
+    }
+}
+
+impl ChampionList {
+    fn find(term_weight: SingleTermWeight, part: QueryCompiler, depth: usize) -> Result<Self> {
+        let formula = term_weight.bm25.unweighted();
+        let mut champions = ChampionList { docs: Vec::new(), guards: Vec::new(), depth, formula };
+        let Some(mut postings) = part.postings(term_weight.field, term_weight.term) else {
+            return Ok(champions);
+        };
+        let column = part.reader.lengths(term_weight.field);
+        let mut lengths = Vec::new();
+        let mut threshold = 0.0;
+        let mut room = 4 * depth;
+        while postings.next_block_with(|impact| formula.block_bound(impact) >= threshold) {
+            let (docs, frequencies) = postings.docs_and_frequencies();
+            part.deadline.spend(docs.len())?;
+            column.gather(docs, &mut lengths);
+            for ((&doc, &frequency), &length) in docs.iter().zip(frequencies).zip(&lengths) {
+                let score = formula.score(frequency, length);
+                if score >= threshold {
+                    champions.docs.push(ChampionDoc { doc, frequency, length, score });
+                }
+            }
+            if champions.docs.len() >= room {
+                threshold = champions.drop_worst();
+                if champions.docs.len() > MAX_DOCS {
+                    champions.break_ties(part);
+                }
+                room = room.max(2 * champions.docs.len());
+            }
+        }
+        let threshold = champions.drop_worst();
+        champions.break_ties(part);
+        if threshold < MIN_SCORE || champions.docs.len() > MAX_DOCS {
+            // No view can pass this guard.
+            (champions.docs, champions.guards) = (Vec::new(), Vec::from([Range::default()]));
+        }
+        Ok(champions)
+    }
+
+    /// Drops the docs that are well behind the n-th best, and gives the score that the others have.
+    fn drop_worst(&mut self) -> f32 {
+        if self.docs.len() < self.depth {
+            return 0.0;
+        }
+        let by_score = |a: &ChampionDoc, b: &ChampionDoc| b.score.total_cmp(&a.score);
+        let threshold =
+            MIN_SCORE_RATIO * self.docs.select_nth_unstable_by(self.depth - 1, by_score).1.score;
+        self.docs.retain(|it| it.score >= threshold);
+        threshold
+    }
+
+    /// Puts the docs in order, and leaves out those that are behind n of their own kind.
+    fn break_ties(&mut self, part: QueryCompiler) {
+        let keys = part.reader.keys();
+        let mut all = std::mem::take(&mut self.docs);
+        let kind = |it: &ChampionDoc| (it.frequency, it.length);
+        all.sort_unstable_by(|a, b| b.score.total_cmp(&a.score).then(kind(a).cmp(&kind(b))));
+        self.guards.clear();
+        self.guards.push(0..self.depth.min(all.len()));
+        for tied in all.chunk_by(|a, b| kind(a) == kind(b)) {
+            if tied.len() < self.depth {
+                self.docs.extend_from_slice(tied);
+                continue;
+            }
+            let mut tied: Vec<_> = tied.iter().map(|it| (keys.get(it.doc), it)).collect();
+            let last = tied.select_nth_unstable_by_key(self.depth - 1, |it| it.0).1.0;
+            tied.retain(|it| it.0 <= last);
+            tied.sort_unstable_by_key(|it| it.0);
+            self.guards.push(self.docs.len()..self.docs.len() + self.depth);
+            self.docs.extend(tied.into_iter().map(|it| *it.1));
+        }
+        self.docs.shrink_to_fit();
+    }
+
+    fn candidates(&self, bm25: Bm25, view: &View, hits: usize) -> Option<(Vec<Doc>, Vec<f32>)> {
+        let is_visible: Vec<_> = self.docs.iter().map(|it| view.contains(it.doc)).collect();
+        let holds = |guard: &Range<usize>| {
+            is_visible[guard.clone()].iter().filter(|&&it| it).count() >= hits
+        };
+        let visible = self.docs.iter().zip(&is_visible).filter(|(_, is_visible)| **is_visible);
+        let scored = visible.map(|(it, _)| (it.doc, bm25.score(it.frequency, it.length)));
+        self.guards.iter().all(holds).then(|| scored.unzip())
+    }
+}

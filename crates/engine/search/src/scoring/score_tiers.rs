@@ -1,0 +1,189 @@
+//! Ranking by a query whose clauses all have constant scores, such as boosts for being in stock.
+//!
+//! Such a score depends only on which optional clauses a doc matches. So the matches fall into
+//! *tiers* of equal score, which can be found with set operations instead of scoring each doc. This
+//! is a best-first branch and bound: the set that could score most is split by its next optional
+//! clause, until it has none left. Sets that cannot reach the page are never split.
+//!
+//! A query may have [clauses with words](clauses_with_terms) too. The matches that lack them all
+//! still fall into tiers.
+
+use std::borrow::Cow;
+
+use snapdex_query::Query;
+use snapdex_schema::Result;
+
+use crate::doc_set::DocSet;
+use crate::matching::{QueryCompiler, find_among};
+
+/// After so many splits, scoring the remaining docs is likely to be cheaper than splitting on.
+const MAX_SPLITS: usize = 32;
+
+/// The matches of one part, in sets that come out by descending score.
+pub(crate) struct ScoreTiers<'a> {
+    query: &'a Query,
+    part: QueryCompiler<'a>,
+    sets: Vec<PendingTier<'a>>,
+    splits: usize,
+}
+
+/// Some matches.
+pub(crate) struct ScoreTier<'a> {
+    pub docs: Cow<'a, DocSet>,
+    /// The score of them all. They have the same one unless [`MAX_SPLITS`] has been reached.
+    pub score: Option<f32>,
+}
+
+/// The matches that have every optional clause, and so the highest score.
+pub(crate) struct TopScoreTier<'a> {
+    pub clauses: Vec<&'a Query>,
+    pub score: f32,
+    /// The most that any other match can score, which is less.
+    pub runner_up: f32,
+}
+
+impl<'a> TopScoreTier<'a> {
+    /// `None` if any score depends on words, or if a clause can be missed at no loss.
+    pub fn of(query: &'a Query) -> Option<Self> {
+        let score = max_score(query, &[])?;
+        let mut clauses = Vec::new();
+        add_optional_clauses(query, &mut clauses);
+        let mut visited = 0;
+        while let Some(&clause) = clauses.get(visited).filter(|_| clauses.len() <= MAX_SPLITS) {
+            add_optional_clauses(clause, &mut clauses);
+            visited += 1;
+        }
+        if clauses.len() > MAX_SPLITS {
+            return None;
+        }
+        let runner_up = clauses.iter().flat_map(|&it| max_score(query, &[it])).reduce(f32::max)?;
+        (runner_up < score).then_some(TopScoreTier { clauses, score, runner_up })
+    }
+}
+
+/// Some matches that agree on the optional clauses that have been tried.
+struct PendingTier<'a> {
+    docs: Cow<'a, DocSet>,
+    count: u64,
+    untried: Vec<&'a Query>,
+    failed: Vec<&'a Query>,
+    max_score: f32,
+}
+
+impl<'a> ScoreTiers<'a> {
+    /// The docs must have `failed` every clause with words.
+    pub fn new(
+        query: &'a Query,
+        part: QueryCompiler<'a>,
+        docs: &'a DocSet,
+        failed: Vec<&'a Query>,
+    ) -> Self {
+        let max_score = max_score(query, &failed).expect("no clause with words is left");
+        let mut untried = Vec::new();
+        add_optional_clauses(query, &mut untried);
+        let all = PendingTier {
+            docs: Cow::Borrowed(docs),
+            count: docs.len(),
+            untried,
+            failed,
+            max_score,
+        };
+        ScoreTiers { query, part, sets: vec![all], splits: 0 }
+    }
+
+    /// The best of the remaining tiers, unless it scores less than `threshold`.
+    pub fn next(&mut self, threshold: Option<f32>) -> Result<Option<ScoreTier<'a>>> {
+        loop {
+            self.sets.sort_by(|a, b| a.max_score.total_cmp(&b.max_score));
+            let is_competitive =
+                |set: &mut PendingTier| threshold.is_none_or(|it| set.max_score >= it);
+            let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
+            set.untried.retain(|&it| !set.failed.iter().any(|&failed| std::ptr::eq(it, failed)));
+            let score = set.untried.is_empty().then_some(set.max_score);
+            // Few docs match the usual term, which leaves few for the dearer clauses to test.
+            set.untried.sort_by_key(|clause| is_term(clause));
+            match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
+                Some(clause) => self.split(set, clause)?,
+                None => return Ok(Some(ScoreTier { docs: set.docs, score })),
+            }
+        }
+    }
+
+    /// Replaces a set with its docs that fail a clause, and those that match it.
+    fn split(&mut self, mut set: PendingTier<'a>, clause: &'a Query) -> Result<()> {
+        self.splits += 1;
+        let QueryCompiler { reader, deadline, .. } = self.part;
+        let matching = find_among(self.part.filter(clause)?, &set.docs, reader.len(), deadline)?;
+        let count = matching.len();
+        if count < set.count {
+            let failed = [&set.failed[..], &[clause]].concat();
+            self.sets.push(PendingTier {
+                docs: Cow::Owned(set.docs.without(&matching)),
+                count: set.count - count,
+                untried: set.untried.clone(),
+                max_score: max_score(self.query, &failed).unwrap_or(f32::INFINITY),
+                failed,
+            });
+        }
+        if count > 0 {
+            add_optional_clauses(clause, &mut set.untried);
+            self.sets.push(PendingTier { docs: Cow::Owned(matching), count, ..set });
+        }
+        Ok(())
+    }
+}
+
+/// The largest clauses whose scores depend on words and on no constant. A doc that matches none of
+/// them scores by constants alone.
+#[allow(
+    clippy::wildcard_enum_match_arm,
+    reason = "any other clause scores 0 where it does not match"
+)]
+pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
+    match query {
+        _ if max_score(query, &[]).is_some() => Vec::new(),
+        Query::Bool(bool) if has_constant(query) => {
+            bool.must.iter().chain(&bool.should).flat_map(clauses_with_terms).collect()
+        }
+        _ => vec![query],
+    }
+}
+
+fn has_constant(query: &Query) -> bool {
+    let Query::Bool(bool) = query else { return matches!(query, Query::Constant { .. }) };
+    bool.must.iter().chain(&bool.should).any(has_constant)
+}
+
+fn is_term(query: &Query) -> bool {
+    let filter = if let Query::Constant { filter, .. } = query { filter } else { query };
+    matches!(filter, Query::Terms { .. } | Query::Ids(_) | Query::Word { .. })
+}
+
+/// Adds the clauses that a doc may or may not match, given that it matches `query`.
+fn add_optional_clauses<'a>(query: &'a Query, clauses: &mut Vec<&'a Query>) {
+    if let Query::Bool(bool) = query {
+        bool.must.iter().for_each(|query| add_optional_clauses(query, clauses));
+        clauses.extend(&bool.should);
+    }
+}
+
+/// The score of a doc that matches every clause but those that have `failed`, or `None` if that
+/// depends on words. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
+/// reverses an order, so no doc that fails those clauses scores more.
+pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
+    match query {
+        _ if failed.iter().any(|&clause| std::ptr::eq(clause, query)) => Some(0.0),
+        Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => None,
+        Query::Constant { score, .. } => Some(*score),
+        Query::Bool(bool) => {
+            let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));
+            bool.must.iter().chain(&bool.should).try_fold(0.0, add).map(|sum| sum as f32)
+        }
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_) => Some(0.0),
+    }
+}

@@ -1,0 +1,114 @@
+//! Kept matches, counts of words and champions change no answer, whichever snapshots use them in turn.
+//!
+//! The snapshots are made from each other, by the changes that such notes bear worst: a few docs at
+//! random, the very hits of a search, and so many long or short texts that the mean length moves.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use serde_json::{Value as Json, json};
+use snapdex_larkspur::Random;
+use snapdex_query::Request;
+use snapdex_schema::{FieldId, Key, KeyType, Value};
+use snapdex_segment::{Doc, View};
+
+use crate::hit_pruning::{body, row, words};
+use crate::row_generator::{RowGenerator, mapping, pick};
+use crate::test_index::TestIndex;
+
+const ROWS: i64 = 8000;
+const TITLE: FieldId = FieldId(0);
+
+pub fn flip_a_few(view: &mut View, random: &mut Random) {
+    for _ in 0..random.below(6) {
+        let doc = Doc(random.below(u64::from(view.part().len()) + 1) as u32);
+        view.set([doc], !view.contains(doc));
+    }
+}
+
+pub fn hide_hits(view: &mut View, response: &str) {
+    let response: Json = serde_json::from_str(response).unwrap();
+    for hit in response["hits"]["hits"].as_array().unwrap() {
+        let key = Key::Int(hit["_id"].as_str().unwrap().parse().unwrap());
+        view.part().clone().find(&key, |doc| view.hide(doc));
+    }
+}
+
+fn hide_by_length(view: &mut View, is_hidden: impl Fn(u32) -> bool) {
+    let part = view.part().clone();
+    let lengths: Vec<_> = {
+        let reader = part.reader();
+        view.docs().map(|doc| (doc, reader.lengths(TITLE).get(doc))).collect()
+    };
+    view.set(lengths.into_iter().filter(|it| is_hidden(it.1)).map(|it| it.0), false);
+}
+
+fn plain_answer(layout: &TestIndex, request: &Request) -> String {
+    layout.answer(&Request { uses_cache: false, ..request.clone() }).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 10, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn snapshots_in_any_order_get_the_plain_hits(seed: u64) {
+        let random = &mut Random::new(seed);
+        let table = RowGenerator { key_type: KeyType::Int, null_percent: 1, extreme_percent: 0 };
+        let mapping = Arc::new(mapping(table.key_type, pick(random, &[None, Some(2)])));
+        let rows: Vec<_> = (0..ROWS + ROWS / 10).map(|id| row(&table, id, random)).collect();
+        let (rows, hidden) = rows.split_at(ROWS as usize);
+        let mut layout = TestIndex::random(&mapping, rows, hidden, random);
+        let draw = |number| match number % 3 {
+            0 => body(random),
+            1 => json!({"query": {"match": {"title": words(1, random)}}, "size": pick(random, &[1, 5])}),
+            _ => {
+                let aggs = json!({"names": {"terms": {"field": "name", "size": 2}}});
+                json!({"query": {"match": {"title": words(random.within(1..=2), random)}}, "aggs": aggs})
+            }
+        };
+        let bodies: Vec<_> = (0..30).map(draw).map(|body| body.to_string()).collect();
+        let requests: Vec<_> = bodies.iter().map(|body| layout.request(body).unwrap()).collect();
+        let mut snapshots = vec![layout.leaves.clone()];
+        for _ in 0..16 {
+            layout.leaves = pick(random, &snapshots);
+            match random.below(8) {
+                0 => layout.each_view(|view| hide_by_length(view, |length| length > 9)),
+                1 => layout.each_view(|view| hide_by_length(view, |length| length == 6)),
+                2..4 => {
+                    for request in requests.iter().skip(1).step_by(3).cycle().take(20) {
+                        let response = plain_answer(&layout, request);
+                        layout.each_view(|view| hide_hits(view, &response));
+                    }
+                }
+                _ => layout.each_view(|view| flip_a_few(view, random)),
+            }
+            snapshots.push(layout.leaves.clone());
+            for (request, body) in requests.iter().zip(&bodies) {
+                let plain = plain_answer(&layout, request);
+                prop_assert_eq!(&layout.answer(request).unwrap(), &plain, "in one share: {}", body);
+                prop_assert_eq!(layout.search_in_rounds(request).unwrap().json, plain, "in rounds: {}", body);
+            }
+        }
+    }
+}
+
+/// Lengths of 40 and 41 score alike, so the longer texts, which have the lower keys, are the hits.
+#[test]
+fn a_doc_behind_hidden_champions_of_its_own_kind_is_found() {
+    let random = &mut Random::new(1);
+    let table = RowGenerator { key_type: KeyType::Int, null_percent: 0, extreme_percent: 0 };
+    let row = |id| {
+        let mut row = table.row(id, random);
+        row.values[0] =
+            Value::Text(format!("red{}", " pad".repeat(if id < 100 { 40 } else { 39 })));
+        row
+    };
+    let rows: Vec<_> = (0..200).map(row).collect();
+    let mut layout = TestIndex::sealed(&Arc::new(mapping(table.key_type, None)), &rows);
+    let request = layout.request(r#"{"query":{"match":{"title":"red"}},"size":3}"#).unwrap();
+    for _ in 0..8 {
+        let plain = plain_answer(&layout, &request);
+        assert_eq!(layout.answer(&request).unwrap(), plain);
+        layout.each_view(|view| hide_hits(view, &plain));
+    }
+}

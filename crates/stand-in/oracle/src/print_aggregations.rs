@@ -1,0 +1,311 @@
+//! Choosing, ordering and printing the buckets that have been counted.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
+use snapdex_query::{
+    Aggregation, AggregationKind, Composite, CompositeSource, Filters, Histogram, Metric,
+    MetricKind, Nulls, Order, OrderBy, Ranges, Scalar, Terms, ValuesSource,
+};
+use snapdex_schema::{FieldType, Mapping, Result};
+
+use crate::aggregate::{AggregationState, Bucket};
+use crate::buckets::{self, BucketKey, too_many};
+use crate::json::{self, JsonObject, NULL};
+use crate::metric::{MetricState, MetricValue};
+use crate::table_statistics::TableStatistics;
+use crate::values::OrderedValue;
+
+pub struct AggregationPrinter<'a> {
+    mapping: &'a Mapping,
+    statistics: &'a TableStatistics,
+    buckets_left: Cell<usize>,
+    results_left: Cell<usize>,
+}
+
+/// The buckets of one aggregation, the empty ones too.
+struct BucketsByKey<'a> {
+    subs: &'a [Aggregation],
+    state: &'a AggregationState,
+    empty: Bucket,
+}
+
+impl<'a> AggregationPrinter<'a> {
+    pub fn new(mapping: &'a Mapping, statistics: &'a TableStatistics) -> Self {
+        AggregationPrinter {
+            mapping,
+            statistics,
+            buckets_left: Cell::new(MAX_BUCKETS),
+            results_left: Cell::new(MAX_RESULTS),
+        }
+    }
+
+    /// Adds a member to `out` for each of a bucket's sub-aggregations.
+    pub fn subs(
+        &self,
+        out: JsonObject,
+        subs: &[Aggregation],
+        bucket: &Bucket,
+    ) -> Result<JsonObject> {
+        subs.iter().zip(&bucket.states).try_fold(out, |out, (sub, state)| {
+            Ok(out.with(&sub.name, self.aggregation(sub, state)?))
+        })
+    }
+
+    fn aggregation(
+        &self,
+        aggregation: &Aggregation,
+        state: &AggregationState,
+    ) -> Result<JsonObject> {
+        take_one(&self.results_left)?;
+        let out = JsonObject::default().with_some("meta", aggregation.meta.as_ref());
+        let all = &BucketsByKey::new(aggregation, state);
+        match &aggregation.kind {
+            AggregationKind::Metric(metric) => Ok(self.metric(out, metric, &state.metric_state)),
+            AggregationKind::Filter(_) => {
+                let bucket = all.get(&BucketKey::Place(0));
+                self.subs(out.with("doc_count", bucket.count), all.subs, bucket)
+            }
+            AggregationKind::Filters(filters) => self.filters(out, filters, all),
+            AggregationKind::Terms(terms) => self.terms(out, terms, all),
+            AggregationKind::Ranges(ranges) => self.ranges(out, ranges, all),
+            AggregationKind::Histogram(histogram) => self.histogram(out, histogram, all),
+            AggregationKind::Composite(composite) => self.composite(out, composite, all),
+        }
+    }
+
+    fn metric(&self, out: JsonObject, metric: &Metric, metric_state: &MetricState) -> JsonObject {
+        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        let kind = self.kind(&metric.values);
+        let print =
+            |figure| metric_state.get(figure, kind).map_or(NULL.into(), |it| it.print(kind));
+        let as_string = |figure| json::as_string(&print(figure), &metric.format);
+        if metric.kind != Stats {
+            let out = out.with("value", print(metric.kind));
+            return out.with_some("value_as_string", as_string(metric.kind));
+        }
+        let four = [("min", Min), ("max", Max), ("avg", Avg), ("sum", Sum)];
+        let mut out = out.with("count", print(ValueCount));
+        for (name, figure) in four {
+            out = out.with(name, print(figure));
+        }
+        for (name, figure) in four.into_iter().filter(|_| print(ValueCount) != "0") {
+            out = out.with_some(&format!("{name}_as_string"), as_string(figure));
+        }
+        out
+    }
+
+    fn filters(
+        &self,
+        out: JsonObject,
+        filters: &Filters,
+        all: &BucketsByKey,
+    ) -> Result<JsonObject> {
+        let heads = (0..filters.queries.len()).map(|place| {
+            let name = filters.names.as_ref().map(|names| names[place].clone());
+            (BucketKey::Place(place), name.unwrap_or_default(), JsonObject::default())
+        });
+        self.buckets(out, all, filters.names.is_some(), heads)
+    }
+
+    fn ranges(&self, out: JsonObject, ranges: &Ranges, all: &BucketsByKey) -> Result<JsonObject> {
+        let heads = ranges.buckets.iter().enumerate().map(|(place, range)| {
+            let key = (!ranges.keyed).then(|| json::string(&range.key));
+            let head = JsonObject::default().with_some("key", key);
+            let head = range.bounds.iter().fold(head, |head, (name, bound)| head.with(name, bound));
+            (BucketKey::Place(place), range.key.clone(), head)
+        });
+        self.buckets(out, all, ranges.keyed, heads)
+    }
+
+    fn terms(&self, out: JsonObject, terms: &Terms, all: &BucketsByKey) -> Result<JsonObject> {
+        let mut values: BTreeSet<&Scalar> = all.values().collect();
+        if terms.min_doc_count == 0 {
+            values.extend(self.statistics.all_values(&terms.values));
+        }
+        let mut values = self.ordered(all, values, terms.min_doc_count, &terms.order);
+        values.truncate(terms.size);
+        let counted: u64 = all.state.buckets.values().map(|bucket| bucket.count).sum();
+        let shown: u64 = values.iter().map(|value| all.of_value(value).count).sum();
+
+        let heads = values.into_iter().map(|value| {
+            let key = json::scalar(value, self.kind(&terms.values));
+            let head = JsonObject::default().with("key", &key);
+            let head = head.with_some("key_as_string", json::as_string(&key, &terms.format));
+            let head =
+                head.with_some("doc_count_error_upper_bound", terms.shows_errors.then_some(0));
+            (BucketKey::Value(value.clone()), String::new(), head)
+        });
+        let out = out.with("doc_count_error_upper_bound", 0);
+        self.buckets(out.with("sum_other_doc_count", counted - shown), all, false, heads)
+    }
+
+    fn histogram(
+        &self,
+        out: JsonObject,
+        histogram: &Histogram,
+        all: &BucketsByKey,
+    ) -> Result<JsonObject> {
+        let Histogram { steps, format, extended_bounds, .. } = histogram;
+        let kind = self.kind(&histogram.values);
+        let has_two_ends = extended_bounds.len() == 2 || all.values().next().is_some();
+        let bounds = extended_bounds
+            .iter()
+            .filter(|_| has_two_ends)
+            .filter_map(|bound| buckets::step(steps, bound, kind));
+        let mut found: BTreeSet<Scalar> = all.values().cloned().chain(bounds).collect();
+        if let (0, Some(first), Some(last)) = (histogram.min_doc_count, found.first(), found.last())
+        {
+            found.extend(buckets::between(steps, first, last)?);
+        }
+        let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order);
+
+        let heads = ordered.into_iter().map(|step| {
+            let key = json::scalar(&buckets::key(steps, step), kind);
+            let head =
+                JsonObject::default().with_some("key_as_string", json::as_string(&key, format));
+            let name = histogram.bucket_name(&key);
+            (BucketKey::Value(step.clone()), name, head.with("key", key))
+        });
+        self.buckets(out, all, histogram.keyed, heads)
+    }
+
+    fn composite(
+        &self,
+        out: JsonObject,
+        composite: &Composite,
+        all: &BucketsByKey,
+    ) -> Result<JsonObject> {
+        let key = |bucket_key: &BucketKey| {
+            let BucketKey::Parts(parts) = bucket_key else { return JsonObject::default() };
+            composite
+                .sources
+                .iter()
+                .zip(parts)
+                .fold(JsonObject::default(), |key, (source, part)| {
+                    key.with(&source.name, self.part(source, part))
+                })
+        };
+        let page = all.state.buckets.keys().take(composite.size);
+        let out = out.with_some("after_key", page.clone().next_back().map(key));
+        let head = |bucket_key| JsonObject::default().with("key", key(bucket_key));
+        self.buckets(
+            out,
+            all,
+            false,
+            page.map(|bucket_key| (bucket_key.clone(), String::new(), head(bucket_key))),
+        )
+    }
+
+    fn part(&self, source: &CompositeSource, part: &OrderedValue) -> String {
+        match (part.value(), self.kind(&source.values)) {
+            (None, _) => NULL.to_owned(),
+            (Some(value), FieldType::Boolean) => (*value != Scalar::Int(0)).to_string(),
+            (Some(value), kind) => {
+                let printed = json::scalar(value, kind);
+                json::as_string(&printed, &source.format).unwrap_or(printed)
+            }
+        }
+    }
+
+    /// Adds `buckets` to `out`, given the label, name (if `keyed`) and first members of each.
+    fn buckets(
+        &self,
+        out: JsonObject,
+        all: &BucketsByKey,
+        keyed: bool,
+        heads: impl Iterator<Item = (BucketKey, String, JsonObject)>,
+    ) -> Result<JsonObject> {
+        let mut by_name = JsonObject::default();
+        let mut in_order = Vec::new();
+        for (bucket_key, name, head) in heads {
+            take_one(&self.buckets_left)?;
+            let bucket = all.get(&bucket_key);
+            let printed = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
+            if keyed {
+                by_name = by_name.with(&name, printed);
+            } else {
+                in_order.push(printed);
+            }
+        }
+        Ok(out.with("buckets", if keyed { by_name.to_string() } else { json::array(in_order) }))
+    }
+
+    /// The values whose buckets have enough rows, in order.
+    fn ordered<'v>(
+        &self,
+        all: &BucketsByKey,
+        values: impl IntoIterator<Item = &'v Scalar>,
+        min_doc_count: u64,
+        order: &[Order],
+    ) -> Vec<&'v Scalar> {
+        let rank = |value: &Scalar, key: &Order| {
+            let bucket = all.of_value(value);
+            let figure = match &key.by {
+                OrderBy::Key => Some(MetricValue::Value(value.clone())),
+                OrderBy::Count => Some(MetricValue::Count(bucket.count)),
+                OrderBy::Sub { path, figure } => self.figure_at(all.subs, bucket, path, *figure),
+            };
+            OrderedValue::new(figure, key.descending, Nulls::Last)
+        };
+        let mut values: Vec<&Scalar> = values.into_iter().collect();
+        values.retain(|value| all.of_value(value).count >= min_doc_count);
+        values.sort_by_cached_key(|value| Vec::from_iter(order.iter().map(|key| rank(value, key))));
+        values
+    }
+
+    fn figure_at(
+        &self,
+        subs: &[Aggregation],
+        bucket: &Bucket,
+        path: &[usize],
+        figure: Option<MetricKind>,
+    ) -> Option<MetricValue> {
+        let Some((&place, rest)) = path.split_first() else {
+            return Some(MetricValue::Count(bucket.count));
+        };
+        let sub = &subs[place];
+        let state = &bucket.states[place];
+        if let AggregationKind::Metric(metric) = &sub.kind {
+            return state.metric_state.get(figure?, self.kind(&metric.values));
+        }
+        self.figure_at(
+            &sub.subs,
+            BucketsByKey::new(sub, state).get(&BucketKey::Place(0)),
+            rest,
+            figure,
+        )
+    }
+
+    fn kind(&self, values: &ValuesSource) -> FieldType {
+        self.mapping.field(values.field).kind
+    }
+}
+
+fn take_one(left: &Cell<usize>) -> Result<()> {
+    left.set(left.get().checked_sub(1).ok_or_else(too_many)?);
+    Ok(())
+}
+
+impl<'a> BucketsByKey<'a> {
+    fn new(aggregation: &'a Aggregation, state: &'a AggregationState) -> Self {
+        BucketsByKey { subs: &aggregation.subs, state, empty: Bucket::new(&aggregation.subs) }
+    }
+
+    fn get(&self, bucket_key: &BucketKey) -> &Bucket {
+        self.state.buckets.get(bucket_key).unwrap_or(&self.empty)
+    }
+
+    fn of_value(&self, value: &Scalar) -> &Bucket {
+        self.get(&BucketKey::Value(value.clone()))
+    }
+
+    /// The terms or steps that some row has.
+    fn values(&self) -> impl Iterator<Item = &Scalar> {
+        self.state.buckets.keys().filter_map(|bucket_key| match bucket_key {
+            BucketKey::Value(value) => Some(value),
+            BucketKey::Place(_) | BucketKey::Parts(_) => None,
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! What a request needs to know of the whole table before any row can be judged, and BM25, which
+//! is the main reason for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use snapdex_query::{Aggregation, AggregationKind, Query, Request, Scalar, ValuesSource};
+use snapdex_schema::{FieldId, Row};
+
+use crate::values;
+
+const K1: f32 = 1.2;
+const B: f32 = 0.75;
+
+#[derive(Clone, Default)]
+pub struct TableStatistics {
+    texts: BTreeMap<FieldId, TextFieldStatistics>,
+    /// For each `terms` that lists empty buckets: every value there is, and `None` for no value.
+    values: BTreeMap<FieldId, BTreeSet<Option<Scalar>>>,
+}
+
+/// The figures of one `text` field.
+#[derive(Clone, Default)]
+struct TextFieldStatistics {
+    rows_with_words: u64,
+    words: u64,
+    /// For the words of the query only.
+    rows_with: BTreeMap<String, u64>,
+}
+
+impl TableStatistics {
+    /// A census of no rows yet.
+    pub fn needed_by(request: &Request) -> TableStatistics {
+        let mut statistics = TableStatistics::default();
+        statistics.add_query(&request.query);
+        statistics.add_aggregations(&request.aggregations);
+        statistics
+    }
+
+    pub fn needs_no_rows(&self) -> bool {
+        self.texts.is_empty() && self.values.is_empty()
+    }
+
+    fn add_query(&mut self, query: &Query) {
+        let mut add_term = |field: &FieldId, word: &String| {
+            self.texts.entry(*field).or_default().rows_with.insert(word.clone(), 0);
+        };
+        match query {
+            Query::Word { field, word, .. } => add_term(field, word),
+            Query::Phrase { field, words, .. } => {
+                words.iter().for_each(|word| add_term(field, word))
+            }
+            Query::Bool(clauses) => {
+                clauses.must.iter().chain(&clauses.should).for_each(|query| self.add_query(query));
+            }
+            Query::DisMax { queries, .. } => queries.iter().for_each(|query| self.add_query(query)),
+            Query::All
+            | Query::None
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists(_)
+            | Query::Ids(_)
+            | Query::Constant { .. } => {}
+        }
+    }
+
+    fn add_aggregations(&mut self, aggregations: &[Aggregation]) {
+        for aggregation in aggregations {
+            if let AggregationKind::Terms(terms) = &aggregation.kind
+                && terms.min_doc_count == 0
+            {
+                self.values.entry(terms.values.field).or_default();
+            }
+            self.add_aggregations(&aggregation.subs);
+        }
+    }
+
+    pub fn add(&mut self, row: &Row) {
+        for (&field, text) in &mut self.texts {
+            let words = values::words_of(row, field);
+            text.rows_with_words += u64::from(!words.is_empty());
+            text.words += words.len() as u64;
+            for (word, rows) in &mut text.rows_with {
+                *rows += u64::from(words.contains(word));
+            }
+        }
+        for (&field, all) in &mut self.values {
+            let values = values::of_field(row, field);
+            all.extend(values.is_empty().then_some(None));
+            all.extend(values.into_iter().map(Some));
+        }
+    }
+
+    pub fn merge(&mut self, other: TableStatistics) {
+        for (text, other) in self.texts.values_mut().zip(other.texts.into_values()) {
+            text.rows_with_words += other.rows_with_words;
+            text.words += other.words;
+            for (rows, other) in text.rows_with.values_mut().zip(other.rows_with.into_values()) {
+                *rows += other;
+            }
+        }
+        for (all, other) in self.values.values_mut().zip(other.values.into_values()) {
+            all.extend(other);
+        }
+    }
+
+    /// Every value that some row has. `missing` may come twice.
+    pub fn all_values<'a>(&'a self, values: &'a ValuesSource) -> impl Iterator<Item = &'a Scalar> {
+        let all = self.values[&values.field].iter();
+        all.filter_map(|value| value.as_ref().or(values.missing.as_ref()))
+    }
+
+    /// The score of a row of `length` words, in which `phrase` occurs `frequency` times.
+    pub fn bm25(
+        &self,
+        field: FieldId,
+        phrase: &[String],
+        boost: f32,
+        frequency: usize,
+        length: usize,
+    ) -> f32 {
+        let text = &self.texts[&field];
+        let rows = text.rows_with_words as f64;
+        let idf = |word: &String| {
+            let rows_with = text.rows_with[word] as f64;
+            (1.0 + (rows - rows_with + 0.5) / (rows_with + 0.5)).ln() as f32
+        };
+        let weight = boost * phrase.iter().map(|word| f64::from(idf(word))).sum::<f64>() as f32;
+        let mean = (text.words as f64 / rows) as f32;
+        let inverse = 1.0 / (K1 * ((1.0 - B) + B * stored_length(length) as f32 / mean));
+        weight - weight / (1.0 + frequency as f32 * inverse)
+    }
+}
+
+/// Lucene keeps a length in one byte, and so only four bits of what lies above 24.
+fn stored_length(length: usize) -> usize {
+    let rest = length.saturating_sub(24);
+    let mut precision = 1;
+    while rest / precision >= 16 {
+        precision *= 2;
+    }
+    length - rest % precision
+}
+
+#[test]
+fn lengths_are_rounded_as_lucene_does() {
+    let lengths = [0, 23, 24, 39, 40, 41, 57, 100, 1000];
+    assert_eq!(lengths.map(stored_length), [0, 23, 24, 39, 40, 40, 56, 96, 984]);
+}
