@@ -1,7 +1,8 @@
-//! A client of a whole cluster, which gets its answers from whichever members can give them.
+//! A client for a whole cluster, which gets each answer from any member that can give it.
 //!
-//! A paused process accepts a connection and then says nothing, so waiting for each member in turn
-//! could take for ever. Instead the next is asked too when the last has failed or been slow.
+//! A paused process accepts a connection and then sends nothing, so asking one member at a time
+//! could wait for ever. Instead, the next member is asked as soon as the previous one has failed or
+//! is slow.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::manifest::{Manifest, Role};
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(70);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A store whose machine loses power closes nothing. Only a probe shows that no answer will come.
+/// If a store's machine loses power, its connections are not closed. TCP keepalive detects that.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_secs(2);
 
@@ -30,7 +31,7 @@ pub struct Client {
     pub nodes: Vec<String>,
     /// Where the stores take sessions.
     pub stores: Vec<String>,
-    /// Who opens a session, and in which database.
+    /// The user, password and database for SQL sessions.
     login: tokio_postgres::Config,
     /// The node that last answered, which is asked first.
     favourite: AtomicUsize,
@@ -111,7 +112,8 @@ impl Client {
         answer
     }
 
-    /// The outer error is this node's own trouble, and the inner is what any node would say.
+    /// The outer error means that this node failed, so another should be tried. The inner error is
+    /// about the request, and every node would return it.
     async fn ask(
         &self,
         node: &str,
@@ -154,7 +156,8 @@ pub fn split_address(address: &str) -> Result<(&str, u16)> {
     parts.with_context(|| format!("{address} is not of the form HOST:PORT"))
 }
 
-/// The first answer from any of `addresses`, beginning at `first`, and the place of its giver.
+/// Returns the first successful answer from any of `addresses`, and the index of the address that
+/// gave it. The address at index `first` is tried first.
 async fn first_success<'a, T, F: Future<Output = Result<T>>>(
     addresses: &'a [String],
     first: usize,

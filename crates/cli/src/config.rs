@@ -31,18 +31,18 @@ pub struct Config {
     pub stores: BTreeMap<String, MemberEntry>,
 }
 
-/// One member. Its own command line can add to this, or overrule it.
+/// One member's settings. Its command line can add to them or override them.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberEntry {
     /// Where the other members reach it.
     address: String,
-    /// What it binds for them, if not `address`.
+    /// The address to bind for the other members, if it differs from `address`.
     pub listen: Option<String>,
     /// Where clients reach it.
     #[serde(rename = "http", alias = "sql")]
     pub clients: Option<String>,
-    /// For a node, what it may fail together with.
+    /// For a node, its failure domain.
     pub zone: Option<String>,
     /// Its folder. A relative path starts from the file's own folder.
     pub dir: Option<PathBuf>,

@@ -29,8 +29,8 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
-/// Two libraries are hushed. One warns of corruption at every restart, on meeting the unwritten end
-/// of its file, and the other repeats the database's notices.
+/// Two libraries are silenced. `raft_engine` warns of corruption at every restart, when it meets
+/// the unwritten end of its file. `tokio_postgres` repeats the database's notices.
 const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
 /// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
@@ -115,7 +115,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),
         }
     });
-    // A server that has failed must say so and end, whatever its other threads are stuck in.
+    // A server that has failed must report the error and exit, even if other threads are stuck.
     runtime.shutdown_background();
     outcome
 }

@@ -17,14 +17,15 @@ use crate::terminal::{count, say, spinner, warn};
 
 /// Remove now every version that no snapshot can see, or turn automatic cleanup off or on
 ///
-/// Cleanup runs by itself, when it is worth its cost. This command has every store and node do all
-/// of it now, even while it is off, and waits until they have. What open snapshots see stays.
+/// Cleanup normally runs automatically, when it is worth its cost. This command makes every store
+/// and node clean up completely now, even while automatic cleanup is off, and waits until they are
+/// done. Versions that open snapshots can see are kept.
 #[derive(Args)]
 pub struct CleanupArguments {
-    /// Stop cleanup from running by itself, until --on. Dead versions then pile up
+    /// Turn automatic cleanup off, until --on. Dead versions then accumulate
     #[arg(long, conflicts_with = "on")]
     off: bool,
-    /// Let cleanup run by itself again
+    /// Turn automatic cleanup on
     #[arg(long)]
     on: bool,
     #[command(flatten)]
@@ -47,17 +48,17 @@ pub struct PinsArguments {
     location: ClusterLocation,
 }
 
-/// Go on without a member that is gone for good, at the risk of losing commits
+/// Unsafe recovery: continue without a permanently lost member, at the risk of losing commits
 ///
-/// Members that restart together wait to hear from all the others, since any one might be the only
-/// one with the newest commits. This command tells every store and node that answers to stop
-/// waiting for those that do not. A majority of each group must still be up.
+/// Members that restart together wait to hear from all the others, because any one of them might be
+/// the only one with the newest commits. This command tells every reachable store and node to stop
+/// waiting for the unreachable ones. A majority of each Raft group must still be up.
 ///
-/// You are giving your word that no survivor's folder has been emptied, or put back to an older
-/// copy. If one has, ACKNOWLEDGED COMMITS CAN BE LOST FOR GOOD, and nothing will say so. If the
-/// missing member can be started at all, start it instead.
+/// You are declaring that no surviving member's folder has been emptied or restored from an older
+/// copy. If one has, ACKNOWLEDGED COMMITS CAN BE LOST FOR GOOD, with no warning. If the missing
+/// member can be started at all, start it instead.
 ///
-/// The word holds until each process next restarts.
+/// The declaration lasts until each process next restarts.
 #[derive(Args)]
 pub struct VouchArguments {
     #[command(flatten)]
@@ -96,7 +97,7 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
     };
     drop(spinner);
     if !absent.is_empty() {
-        warn(format_args!("Not cleaned, for want of an answer: {}.", absent.join(", ")));
+        warn(format_args!("Not cleaned, because they did not answer: {}.", absent.join(", ")));
     }
     let status: ClusterStatus = read(client.get("/_status").await?)?;
     say("All that could be removed has gone.");

@@ -25,7 +25,7 @@ pub struct Process {
     pub role: Role,
     pub pid: u32,
     pub dir: PathBuf,
-    /// Starts it again, from any folder and whatever `dir` holds.
+    /// The command that restarts it. It works from any working directory, whatever `dir` holds.
     pub command: Vec<String>,
 }
 

@@ -1,6 +1,6 @@
 //! `snapdex drain`, `remove` and `settings`: changing which nodes hold the replicas.
 //!
-//! The cluster does the work, and goes on with it whether or not anybody waits here.
+//! The cluster does the work, and continues even if the command is interrupted.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 pub struct DrainArguments {
     /// The node's name
     node: String,
-    /// Have the node take its share again
+    /// Let the node hold replicas again
     #[arg(long)]
     undo: bool,
     /// Return as soon as draining has begun
@@ -38,10 +38,11 @@ pub struct DrainArguments {
     location: ClusterLocation,
 }
 
-/// Take a node that is switched off, or dead, out of the cluster
+/// Remove a stopped or dead node from the cluster
 ///
-/// Any replicas that it had are made again on other nodes at once. If there are too few, its shards
-/// do with one copy less until a node is added. If it is ever started again, it joins as a new node.
+/// Its replicas are recreated on other nodes at once. If there are too few nodes, its shards have
+/// one replica less until a node is added. If the node is ever started again, it joins as a new
+/// node.
 #[derive(Args)]
 pub struct RemoveArguments {
     /// The node's name
@@ -56,10 +57,10 @@ pub struct RemoveArguments {
 /// Show or change when a silent node is replaced, and how fast replicas are copied
 #[derive(Args)]
 pub struct SettingsArguments {
-    /// How long a node may be silent before its replicas are made again elsewhere, such as 90s or 5m
+    /// How long a node may be silent before its replicas are recreated elsewhere, such as 90s or 5m
     #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
     replace_after: Option<u64>,
-    /// The most that each node copies to or from its peers in a second, such as 100MiB
+    /// The maximum that each node copies to or from its peers per second, such as 100MiB
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size::parse_size(text))]
     copy_rate: Option<u64>,
     #[command(flatten)]
@@ -71,7 +72,7 @@ pub async fn drain(DrainArguments { node, undo, no_wait, location }: DrainArgume
     let path = format!("/_nodes/{node}/drain");
     if undo {
         client.delete(&path).await?;
-        say(format_args!("{node} takes its share again."));
+        say(format_args!("{node} may hold replicas again."));
         return Ok(());
     }
     client.put(&path, &Value::Null).await?;
@@ -125,7 +126,9 @@ async fn wait_until_empty(
         let progress = match status.and_then(|status| roster_state(status, name)) {
             Ok((state, _)) if state == goal => return Ok(()),
             Ok((state, left)) if state == Some(busy) => format!("{} to go", count(left, "replica")),
-            Ok(_) => bail!("{name} has been given another duty meanwhile; see `snapdex status`"),
+            Ok(_) => {
+                bail!("{name} was drained, undrained or removed meanwhile; see `snapdex status`")
+            }
             Err(error) => format!("{error:#}"),
         };
         spinner.set_message(format!("{verb} {name}: {progress}"));

@@ -1,4 +1,4 @@
-//! `snapdex rebuild`: one call of `snapdex.rebuild_index`, for those who have no SQL client to hand.
+//! `snapdex rebuild`: calls `snapdex.rebuild_index`, so that an operator needs no SQL client.
 
 use std::path::PathBuf;
 
@@ -10,15 +10,15 @@ use crate::terminal::{say, spinner};
 
 /// Build an index again from its table
 ///
-/// This mends an index of which a shard has lost every copy, and needs nothing of the old shards.
-/// Searches and commits go on meanwhile. The new index takes over at one commit; if the command
-/// fails or is interrupted before that, nothing has changed. Snapshots from before the rebuild
-/// cannot be searched afterwards.
+/// Use this when a shard has lost all its replicas. It does not need the old shards. Searches and
+/// commits go on meanwhile. The new index takes over at one commit; if the command fails or is
+/// interrupted before that, nothing has changed. Snapshots from before the rebuild cannot be
+/// searched afterwards.
 #[derive(Args)]
 pub struct Arguments {
-    /// The table, whose name the index shares
+    /// The table. Its index has the same name
     table: String,
-    /// A create-index body to use in place of the old: another mapping, or another number of shards
+    /// A new create-index body, to change the mapping or the number of shards
     #[arg(long, value_name = "FILE")]
     body: Option<PathBuf>,
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! Waiting for what gives no notice: a port, a lock, or the end of a stranger's process.
+//! Polling for things that send no notification: a free port, a lock, or another process's exit.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Repeats `attempt` until it succeeds, or returns its last error once `time_limit` is spent.
+/// Repeats `attempt` until it succeeds, or returns its last error after `time_limit`.
 pub async fn retry<T, E>(
     time_limit: Duration,
     mut attempt: impl FnMut() -> Result<T, E>,

@@ -28,17 +28,18 @@ pub struct NodeArguments {
     /// Where to serve searches
     #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
     http: Option<String>,
-    /// Where the other members reach this node, if not where --nodes or the file says
+    /// The address at which other members reach this node, if it differs from --nodes or --config
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     address: Option<String>,
-    /// Members of a running cluster, best its stores, in place of --nodes and --stores
+    /// Join a running cluster through these members (preferably its stores), instead of giving
+    /// --nodes and --stores
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', value_parser = parse_address)]
     #[arg(requires = "address", conflicts_with_all = ["config", "nodes", "stores"])]
     join: Vec<String>,
-    /// What this node may fail together with, such as a rack. Copies are kept in different zones
+    /// This node's failure domain, such as a rack. A shard's replicas are kept in different zones
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
-    /// How many cores to make threads for [default: all that it may run on]
+    /// The number of cores to use [default: all that the process may run on]
     #[arg(long, value_name = "N", env = "SNAPDEX_CORES")]
     cores: Option<NonZeroUsize>,
     /// The size of the search caches [default: 512 per core, and at most an eighth of the machine's
@@ -64,7 +65,7 @@ pub struct NodeArguments {
   snapdex store --name s --dir data/s --sql 127.0.0.1:9600 \\
       --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650")]
 pub struct StoreArguments {
-    /// Where to take SQL sessions
+    /// Where to accept SQL sessions
     #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
     sql: Option<String>,
     /// The memory that open transactions' changes may take [default: a quarter of the machine's]
@@ -84,19 +85,19 @@ pub struct StoreArguments {
 
 #[derive(Args)]
 struct MemberArguments {
-    /// Which member of the cluster this is
+    /// This member's name
     #[arg(long)]
     name: String,
-    /// Its folder, which is made if need be
+    /// The data folder. It is created if it does not exist
     #[arg(long, value_name = "PATH", required_unless_present = "config")]
     dir: Option<PathBuf>,
-    /// What to bind for the other members, if not the address that they are given
+    /// The address to bind for other members, if it differs from the address that they connect to
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     /// A TOML file that describes the cluster, in place of --cluster, --nodes and --stores
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "nodes", "stores"])]
     config: Option<PathBuf>,
-    /// The cluster's name, which keeps its processes and folders from joining another's
+    /// The cluster's name. It keeps processes and folders of different clusters apart
     #[arg(long, value_name = "NAME", required_unless_present = "config")]
     cluster: Option<String>,
     /// The search nodes, and where the other members reach them
@@ -123,7 +124,7 @@ struct MemberSettings {
 #[derive(Clone, Copy)]
 enum Role {
     Node,
-    /// A node that is told of no member but itself.
+    /// A node that was started with `--join`, and so knows only its own address.
     Joiner,
     Store,
 }
@@ -133,7 +134,8 @@ impl NodeArguments {
         self.cores.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
-    /// More cores serve more searches, and nodes that share a machine have fewer each.
+    /// The default grows with the cores, because more cores serve more searches, and because nodes
+    /// that share a machine are given fewer cores each.
     fn cache_bytes(&self) -> usize {
         const BYTES_PER_CORE: u64 = 512 << 20;
         const MEMORY_DIVISOR: u64 = 8;
@@ -215,7 +217,7 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 }
 
 impl MemberArguments {
-    /// Lays the flags over the file, if there is one.
+    /// Combines the flags with the configuration file, if there is one. Flags take precedence.
     fn resolve(self, role: Role, clients: Option<String>) -> Result<MemberSettings> {
         let MemberArguments { name, dir, listen, config, cluster, nodes, stores } = self;
         let (cluster, entry) = match config.as_deref().map(Config::read).transpose()? {

@@ -1,4 +1,4 @@
-//! `snapdex status`: the picture that any node can put together, as tables.
+//! `snapdex status`: prints the cluster's status, which any node can report, as tables.
 
 use std::time::Duration;
 
@@ -179,7 +179,7 @@ fn snapshots(snapshots: &[OpenSnapshot]) -> String {
     format!("Open snapshots\n{}", table("position,age,held by", snapshots.iter().map(row)))
 }
 
-/// Whether cleanup is on, and who holds it back.
+/// Describes whether cleanup is on, and which snapshot holds it back.
 pub fn describe_cleanup(cleanup: &CleanupStatus) -> String {
     let mode = if cleanup.automatic { "on" } else { "off" };
     let held = match &cleanup.held_by {

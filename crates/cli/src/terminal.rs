@@ -1,7 +1,7 @@
-//! Talking to the person who ran the command.
+//! Output for the person who ran the command.
 //!
-//! A reader that has gone away, as `head` does, is no reason to panic and leave processes behind,
-//! so failed writes are ignored. Progress is drawn only on a terminal, and erased when dropped.
+//! Failed writes are ignored, because a closed pipe (as with `head`) must not cause a panic that
+//! leaves processes behind. Progress is drawn only on a terminal, and is erased when it is dropped.
 
 use std::fmt::Display;
 use std::io::{self, Write};

@@ -1,7 +1,7 @@
 //! Loading the demo: a Larkspur catalogue, through several `COPY` sessions at once.
 //!
-//! The home records that a load has begun and that it has ended. So an interrupted load starts
-//! again, and a finished one is never repeated over what the user has done with it since.
+//! `dev.json` records when a load begins and when it ends. So an interrupted load starts again, and
+//! a finished load never overwrites the user's later changes.
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;

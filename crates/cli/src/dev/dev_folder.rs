@@ -1,4 +1,4 @@
-//! A dev cluster's folder, and what it remembers from one run to the next.
+//! A dev cluster's folder, and the settings that are kept there from one run to the next.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -25,7 +25,7 @@ pub struct DevFolder {
 
 #[derive(Serialize, Deserialize)]
 pub struct DevTopology {
-    /// Random, so that no two dev clusters can be taken for each other.
+    /// The cluster's name. It is random, so that two dev clusters are never confused.
     pub cluster: String,
     pub nodes: u16,
     pub stores: u16,
@@ -36,13 +36,13 @@ pub struct DevTopology {
     pub database: Database,
 }
 
-/// What the stores are.
+/// The kind of database that the stores run.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Database {
     #[default]
     StandIn,
-    /// There is one, however many were asked for.
+    /// A single PostgreSQL server, whatever `--stores` says.
     Postgres,
 }
 
@@ -50,9 +50,9 @@ pub enum Database {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DemoState {
-    /// The table is the demo's, and may be incomplete.
+    /// The load has begun, and the table may be incomplete.
     Loading { rows: u64 },
-    /// The table is the user's to change.
+    /// The load has ended. The user may have changed the table since.
     Loaded { rows: u64 },
 }
 
@@ -114,7 +114,8 @@ impl DevTopology {
         }
     }
 
-    /// The saved shape. Its ports and zones may change, and it may gain nodes.
+    /// Reads the saved topology and applies `arguments`, which may change ports and zones or add
+    /// nodes.
     fn resume(saved: &[u8], arguments: &Arguments) -> Result<DevTopology> {
         let topology: DevTopology = serde_json::from_slice(saved)
             .with_context(|| format!("its {TOPOLOGY_FILE} is damaged, or of another release"))?;

@@ -45,16 +45,16 @@ pub struct Arguments {
     /// Where the cluster keeps its data and logs
     #[arg(long, value_name = "PATH", default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// Search nodes. More than before adds to the cluster [default: 3, or as before]
+    /// Number of search nodes. A larger number than before adds nodes [default: 3, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::NODES))]
     nodes: Option<u16>,
-    /// Replicas of the database [default: 3, or as before]
+    /// Number of database replicas [default: 3, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STORES))]
     stores: Option<u16>,
-    /// Deal the nodes in turn to this many zones [default: none, or as before]
+    /// Spread the nodes over this many zones [default: none, or as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::NODES))]
     zones: Option<u16>,
-    /// Every listener takes a loopback port from P to P+499 [default: 9200, or as before]
+    /// Use loopback ports from P to P+499 [default: 9200, or as before]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(process_plan::FIRST_PORTS))]
     port: Option<u16>,
     /// Load and index a catalogue of this many listings, unless one was loaded before
@@ -135,7 +135,8 @@ async fn serve(
     }
 }
 
-/// Waits until health is green and the database takes sessions, saying now and then why not.
+/// Waits until health is green and the database accepts sessions. It regularly prints why it is
+/// waiting.
 async fn wait_until_ready(client: &Client) {
     let spinner = spinner("Waiting for the cluster");
     let mut next_warning = Instant::now() + WARNING_INTERVAL;

@@ -1,9 +1,9 @@
 //! Starting and stopping a dev cluster's processes.
 //!
-//! Those to be stopped are not only our children: anyone may have restarted one, or an earlier run
-//! may have left them behind. Nor can a pid file be trusted, since the pid may be a stranger's by
-//! now, and the folder may have been emptied or put back from a copy. So they are known by their
-//! command lines, which name this cluster and a folder in this home.
+//! The processes to stop are not only our children: a user may have restarted one, or an earlier
+//! run may have left them behind. A pid file cannot be trusted either, because the pid may have
+//! been reused, and the folder may have been emptied or restored from a copy. So processes are
+//! recognised by their command lines, which name this cluster and a folder under the dev folder.
 
 use std::ffi::{OsStr, OsString};
 use std::fmt;
@@ -63,7 +63,8 @@ impl ChildProcesses {
     /// Waits for a child to end, and reaps it.
     pub async fn next_exit(&mut self) -> ProcessExit {
         loop {
-            // Sleeping first lets a Ctrl-C, which reaches the children too, be noticed as one.
+            // Ctrl-C reaches the children too. Sleeping first lets us handle it before we report
+            // their exits.
             sleep(POLL_INTERVAL).await;
             if let Some(exit) = self.reap() {
                 return exit;
@@ -71,14 +72,15 @@ impl ChildProcesses {
         }
     }
 
-    /// Stops every process of the cluster, whoever started it, and waits until all have gone.
+    /// Stops every process of the cluster, including those that we did not start, and waits for
+    /// them.
     pub async fn stop_all(&mut self) -> Result<()> {
-        // A paused process must be woken to hear that it is to end.
+        // A paused process must be resumed before it can handle SIGTERM.
         let politely = retry(TERMINATE_TIMEOUT, || self.signal(&[Signal::Term, Signal::Continue]));
         if politely.await.is_err() {
             retry(KILL_TIMEOUT, || self.signal(&[Signal::Kill])).await?;
         }
-        // A dying process loses its command line before it lets go of its folder.
+        // An exiting process loses its command line before it releases the lock on its folder.
         for entry in fs::read_dir(&self.home).into_iter().flatten().flatten() {
             let dir = entry.path();
             if let (true, Ok(folder)) = (dir.join("pid").exists(), File::open(&dir)) {
@@ -137,7 +139,8 @@ impl ChildProcesses {
     }
 }
 
-/// SIGTERM would have it wait for its clients to leave, and SIGKILL would leave its backends behind.
+/// Translates a signal for PostgreSQL. SIGTERM would make it wait for its clients to leave, and
+/// SIGKILL would leave its backends running.
 fn for_postmaster(signal: Signal) -> Signal {
     match signal {
         Signal::Term => Signal::Interrupt,

@@ -8,8 +8,8 @@
 //! ```
 //!
 //! This process prepares the folder and then becomes the postmaster, so a signal to its pid is a
-//! signal to PostgreSQL. The folder stays open and locked in every process of the server, which
-//! serves two ends. A new server can wait for the last backend of one that was killed. And root,
+//! signal to PostgreSQL. The folder stays open and locked in every process of the server, for two
+//! reasons. First, a new server can wait for the last backend of one that was killed. Second, root,
 //! who must run PostgreSQL as another user, can give it the folder through `/proc/self/fd` even
 //! where that user may not pass through the folders above it.
 
@@ -37,7 +37,7 @@ use self::installation::LIBRARY;
 use crate::client::split_address;
 use crate::retry::retry;
 
-/// The backends of a postmaster that was killed end when they next have to wait.
+/// The backends of a killed postmaster exit only when they next wait for something.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_SYNCS: usize = 64;
 
@@ -53,7 +53,7 @@ const SETTINGS: [(&str, &str); 8] = [
     ("log_line_prefix", "%m [%p] %b: "),
 ];
 
-/// What the server is to be.
+/// The server's settings.
 pub struct Config {
     pub cluster: Cluster,
     pub dir: PathBuf,
@@ -83,14 +83,14 @@ pub async fn run(config: Config) -> Result<Infallible> {
         server.initialise()?;
     }
     server.chown_to_server("data")?;
-    // We hold the lock, so this is stale, even if its pid is now a zombie's or a stranger's.
+    // We hold the lock, so this file is stale, even if some process now has its pid.
     _ = fs::remove_file(server.dir.join("data/postmaster.pid"));
     let mut postmaster = server.command("postgres", "data");
     Err(postmaster.arg(label(&config.cluster.name, &config.dir)).exec())
         .context("cannot start PostgreSQL")
 }
 
-/// The last word of the postmaster's command line, by which `dev` knows it.
+/// The last argument of the postmaster's command line, by which `dev` recognises it.
 pub fn label(cluster: &str, dir: &Path) -> OsString {
     format!("--dev.store={cluster}:{}", dir.display()).into()
 }
@@ -115,7 +115,8 @@ impl Server {
         Ok(Server { installation, dir: dir.into(), handle, user })
     }
 
-    /// The build itself may be out of the server's reach, or be replaced while it runs.
+    /// Copies the extension into the server's folder. The server's user may be unable to read the
+    /// build, and the build may be replaced while the server runs.
     fn copy_extension(&self) -> Result<()> {
         let Installation { libraries, scripts, build, .. } = &self.installation;
         _ = fs::remove_dir_all(self.dir.join("extension"));
@@ -167,7 +168,8 @@ impl Server {
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
         settings.write_all(b"include '../store.conf'\n")?;
 
-        // Without a postmaster it would get a built-in object's id, and be left out of dumps.
+        // In single-user mode the extension would get an OID in the built-in range, and be left out
+        // of dumps.
         let mut renumber = self.command("pg_resetwal", "data.new");
         finish(renumber.args(["--next-oid=16384", &self.path("data.new")]))?;
         let mut statement = tempfile::tempfile_in(&self.dir)?;
@@ -204,8 +206,8 @@ impl Server {
     }
 }
 
-/// Who runs PostgreSQL in our place, if we are root. Its superuser needs no password, so it is not
-/// the user who owns the machine's real databases.
+/// The user that runs PostgreSQL if we are root. The database's superuser needs no password, so
+/// this is `nobody`, and not the user who owns the machine's real databases.
 fn unprivileged_user() -> Result<Option<User>> {
     if !Uid::effective().is_root() {
         return Ok(None);

@@ -28,7 +28,7 @@ const DIFFERENCES_SHOWN: usize = 20;
 /// two are equal, 1 if they differ, and 2 if they could not be compared.
 #[derive(Args)]
 pub struct Arguments {
-    /// The table, whose name the index shares
+    /// The table. Its index has the same name
     table: String,
     #[command(flatten)]
     location: ClusterLocation,
@@ -99,7 +99,7 @@ async fn compare(sides: &TableAndIndex<'_>) -> Result<Differences> {
 }
 
 impl Differences {
-    /// Compares the same stretch of keys on both sides.
+    /// Compares the same range of keys on both sides.
     fn merge(
         &mut self,
         columns: &[String],

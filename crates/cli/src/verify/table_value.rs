@@ -18,7 +18,7 @@ pub enum TableValue {
     Plain(Value),
     /// Equal if it has the same bits. JSON writes NaN and the infinities as strings.
     Double(f64),
-    /// Equal if it has the same digits, bar trailing zeros after the point.
+    /// Equal if it has the same digits, ignoring trailing zeros after the point.
     Decimal(String),
 }
 

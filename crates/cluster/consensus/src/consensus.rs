@@ -1,4 +1,5 @@
-//! A process's share in all its groups: the folder, the threads, and the list of groups.
+//! [`Consensus`], which owns what all of a process's Raft groups share: the folder, the threads and
+//! the list of groups.
 //!
 //! ```text
 //! dir/log        the shared log
@@ -27,7 +28,8 @@ use crate::log_store::{LogFailure, LogStore};
 use crate::member::{Member, MemberConfig, StoredLog, TICK_MS};
 use crate::types::{Error, GroupId, Options, StartMode};
 
-/// Time for a heartbeat to say what every member has, and for the cuts that follow to be written.
+/// Long enough for a heartbeat to report what every member has, and for the resulting log
+/// compactions to be written.
 const TRUNCATION_DELAY: Duration = Duration::from_millis(6 * TICK_MS);
 
 /// Runs this process's members of Raft groups. It stops when its clones and all the handles on its
@@ -131,10 +133,10 @@ impl Consensus {
             .routes(router, move |group, export| exports.send(DriverInput::Export(group, export)))
     }
 
-    /// Starts this process's member of `group`. Of `members`, the first is the preferred
-    /// leader. Unless the origin names a membership they are also the founders, and all who found a
-    /// group must be given the same. Entries are delivered from after `applied`, the
-    /// index of the caller's own checkpoint, which may be beyond the log.
+    /// Starts this process's member of `group`. The first of `members` is the preferred leader.
+    /// Unless `origin` names a membership, `members` are also the group's initial members, and all
+    /// of them must be given the same list. Entries are delivered from after `applied`, the index
+    /// of the caller's own checkpoint, which may be beyond the end of the log.
     pub fn join(
         &self,
         group: GroupId,
@@ -194,8 +196,9 @@ impl Consensus {
         self.0.groups.lock().keys().copied().collect()
     }
 
-    /// Gives back the space of entries that are checkpointed and that every member has, unless the
-    /// log is being written to. Left alone, the log does this a few seconds after its last write.
+    /// Frees the disk space of entries that are checkpointed and that every member has, unless the
+    /// log is being written to. The log also does this by itself, a few seconds after its last
+    /// write.
     pub async fn shrink_log(&self) {
         tokio::time::sleep(TRUNCATION_DELAY).await;
         let (disk, (done, ended)) = (self.0.disk.clone(), oneshot::channel::<()>());
@@ -217,14 +220,14 @@ impl Consensus {
         self.0.fetcher.copied_bytes()
     }
 
-    /// The way to hear that the log has failed, or to make it.
+    /// A handle for waiting until the log fails, or for marking it as failed.
     pub fn failure(&self) -> LogFailure {
         self.0.disk.failure()
     }
 
-    /// Takes an operator's word that the members which still answer have lost nothing, so that this
-    /// process stops waiting for silent ones before it votes. It holds until the process ends. If
-    /// the word is wrong, committed entries may be lost.
+    /// Records an operator's declaration that the reachable members have lost nothing, so that this
+    /// process stops waiting for silent members before it votes. It lasts until the process ends.
+    /// If the declaration is false, committed entries may be lost.
     pub fn vouch(&self) {
         self.0.inbox.send(DriverInput::Vouch);
     }
@@ -256,7 +259,7 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
     dir.ancestors().skip(1).take(2).try_for_each(|above| std::fs::File::open(above)?.sync_all())
 }
 
-/// Starts a thread that the process cannot do without, for as long as its disk works.
+/// Starts an essential thread. If it panics for any reason but a failed disk, the process exits.
 fn spawn(
     name: &'static str,
     disk: &LogStore,
@@ -273,7 +276,7 @@ fn spawn(
     thread.unwrap_or_else(|error| halt(&format!("cannot start the thread {name}: {error}")))
 }
 
-/// Stops the process. A member that limps on would look alive to its peers, and be of no use.
+/// Exits the process. A member that kept running would look alive to its peers, but do no work.
 fn halt(reason: &str) -> ! {
     eprintln!("error: stopping: {reason}");
     std::process::exit(1)

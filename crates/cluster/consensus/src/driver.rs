@@ -1,15 +1,17 @@
-//! The one thread that runs every group's member.
+//! The single thread that runs this process's member of every group.
 //!
-//! In each *turn* it takes all the input that has gathered, flushes the members that were touched,
-//! and then sends one bundle to each peer and one list of changes to the writer. It never waits for
-//! an fsync or for a caller. Ticks that it misses are not made up, so a process that was starved of
-//! CPU reads its peers' heartbeats before it can suspect them.
+//! In each *turn* (a Ready cycle, in etcd's terms) it takes all queued input and flushes the
+//! members that the input touched. It then sends one message batch to each peer and one list of
+//! changes to the log's writer. It never waits for an fsync or for a caller. Missed ticks are not
+//! made up, so a process that was starved of CPU reads its peers' heartbeats before its election
+//! timer can fire.
 //!
-//! After a crowded turn it pauses. More is surely on its way, and what comes during a pause costs
-//! no wake-up here, and shares its bundles and its fsync. A lone caller never makes a turn crowded.
+//! After a busy turn it pauses briefly, because more input is likely to follow. Input that arrives
+//! during the pause costs no wake-up, and shares its message batches and its fsync. A single caller
+//! never makes a turn busy.
 //!
-//! For the same reason, while proposals are frequent, news of a commit waits for the next bundle to the
-//! same peer. A follower has little use for it until the database has logged the commit too.
+//! For the same reason, while proposals are frequent, a commit notice waits for the next batch to
+//! the same peer. A follower has little use for it until the database has logged the commit too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -33,10 +35,10 @@ use crate::types::{GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 const MAX_INPUTS_PER_TURN: usize = 4096;
-/// A turn is crowded if it has this many calls and messages.
+/// A turn is busy if it has this many calls and messages.
 const BUSY_TURN_INPUTS: usize = 4;
 const PAUSE: Duration = Duration::from_micros(250);
-/// With so many proposals, another bundle is likely to leave before the longest hold is over.
+/// At this rate of proposals, another batch is likely to be sent within `MAX_HOLD`.
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
 const MAX_HOLD: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
@@ -56,7 +58,7 @@ impl Message for MessageBatch {
     const METHOD: u16 = 100;
 }
 
-/// One joining of a group, so that what is meant for it never reaches a later one.
+/// Identifies one joining of a group, so that input for it never reaches a later joining.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct JoinId {
     pub group: GroupId,
@@ -90,7 +92,8 @@ pub enum GroupCall {
     Synced,
 }
 
-/// The way to the driver. What is sent after it has stopped is dropped, which fails its reply.
+/// The driver's input queue. Input that is sent after the driver has stopped is dropped, so its
+/// caller gets an error.
 #[derive(Clone)]
 pub struct DriverInbox {
     inputs: Sender<DriverInput>,
@@ -120,7 +123,7 @@ impl DriverInbox {
     }
 }
 
-/// A member, and its ties to the caller.
+/// A member, with the channels that connect it to its caller.
 pub struct RunningMember {
     join_id: JoinId,
     member: Member,
@@ -217,7 +220,7 @@ impl Drop for RunningMember {
     }
 }
 
-/// What the driver works with.
+/// The resources that the driver uses.
 pub struct DriverContext {
     pub me: MemberId,
     pub network: Network,
@@ -370,7 +373,7 @@ impl RaftDriver {
         }
     }
 
-    /// Waiting is by design, but an operator must be able to find out why.
+    /// Logs which silent peers keep groups from voting, so that an operator can act.
     fn warn_about_silent_peers(&self, context: &DriverContext) {
         let mut groups_by_peer = std::collections::BTreeMap::<_, usize>::new();
         for peer in self.groups.values().flat_map(|running| running.member.awaited()) {
@@ -389,7 +392,8 @@ impl RaftDriver {
         for &group in &touched {
             let Some(running) = self.groups.get_mut(&group) else { continue };
             running.touched = false;
-            // First, so that whoever a flush answers finds a status at least as new.
+            // The status is published first, so that a caller that the flush answers sees an
+            // up-to-date status.
             running.publish_status(context.me);
             let effects = running.member.flush();
             for (to, envelope) in effects.messages {

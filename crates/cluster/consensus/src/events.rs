@@ -1,7 +1,7 @@
-//! What a group tells its caller, and the short queue that carries it.
+//! The events that a group sends to its caller, and the short queue that carries them.
 //!
-//! The log is the real queue. Only a few batches are read from it ahead of the caller, so one that
-//! is slow costs no memory, and holds up neither its group's replication nor any other group.
+//! Only a few batches are read from the log ahead of the caller. So a slow caller costs no memory,
+//! and delays neither its group's replication nor any other group.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ const QUEUED_EVENTS: usize = 16;
 pub enum Event {
     /// The next entries, in order and without gaps.
     Committed(Vec<Entry>),
-    /// A peer wants our checkpoint.
+    /// A peer asks for our checkpoint, to install it (Raft's InstallSnapshot).
     Export(CheckpointExport),
     /// The log cannot bring us up to date, so here is a peer's checkpoint.
     Import(CheckpointImport),
@@ -68,8 +68,8 @@ impl Drop for ImportReporter {
     }
 }
 
-/// The driver's end of the queue. An *epoch* ends when the caller asks for entries from another
-/// place, and the entries of earlier epochs are thrown away.
+/// The driver's end of the queue. The *epoch* increases when the caller asks for entries from
+/// another index, and queued entries of earlier epochs are discarded.
 pub struct EventSender {
     queue: mpsc::Sender<(u64, Event)>,
     wants_room: Arc<AtomicBool>,

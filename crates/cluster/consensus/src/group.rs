@@ -1,4 +1,4 @@
-//! The caller's two handles on a group: one to ask things of it, and one to hear from it.
+//! The caller's two handles on a group: [`Group`] makes requests, and [`Events`] receives events.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub struct Group {
     pub(crate) _threads: Arc<dyn Send + Sync>,
 }
 
-/// What a group has for the owner of its state.
+/// The events of a group, for the owner of its replicated state.
 pub struct Events {
     pub(crate) group: Group,
     pub(crate) event_receiver: EventReceiver,
@@ -51,8 +51,8 @@ impl Group {
         async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
-    /// Asks a majority whether this member still leads. A read that waits until the index in the
-    /// answer has been applied is linearizable. No clock and no disk is involved.
+    /// Raft's ReadIndex: asks a majority whether this member still leads. A read that waits until
+    /// the returned index has been applied is linearizable. No clock and no disk is involved.
     pub fn read_index(
         &self,
     ) -> impl Future<Output = Result<ReadIndex, NotLeader>> + Send + 'static + use<> {
@@ -61,45 +61,45 @@ impl Group {
         async { outcome.await.unwrap_or(Err(NotLeader { hint: None })) }
     }
 
-    /// Passes on word, from whoever proposed it, that the entry logged at `index` in `term` is
-    /// committed. A follower that has it need not then wait to hear that from a leader.
+    /// Reports that the entry logged at `index` in `term` is committed, as its proposer has learnt.
+    /// A follower that has the entry then need not wait to hear that from a leader.
     pub fn hear_of_commit(&self, term: u64, index: u64) {
         self.inbox.call(self.join_id, GroupCall::CommitNotice { term, index });
     }
 
-    /// Says that the caller's state is durable up to `index`, so that the log may be cut.
+    /// Reports that the caller's state is durable up to `index`, so that the log may be compacted.
     pub fn checkpointed(&self, index: u64) {
         self.inbox.call(self.join_id, GroupCall::Checkpointed(index));
     }
 
-    /// Names the members that the group should come to have, the preferred leader first.
+    /// Sets the members that the group should have, with the preferred leader first.
     ///
-    /// Every member may be told, again and again, and forgets when it stops. Whichever leads takes
-    /// one safe step at a time, and [`Progress::membership`] shows how far it has got. A list that
-    /// is empty or names somebody twice is ignored.
+    /// The target is not stored, so the caller repeats it on every member. The leader moves towards
+    /// it one safe step at a time, and [`Progress::membership`] shows how far it has got. A list
+    /// that is empty or has duplicates is ignored.
     pub fn set_target_members(&self, members: &[MemberId]) {
         self.inbox.call(self.join_id, GroupCall::SetTargetMembers(members.into()));
     }
 
-    /// Has this member stop leading, voting and taking entries, or start again. It forgets nothing
-    /// meanwhile, so it is no suspect afterwards.
+    /// Makes this member stop leading, voting and accepting entries, or start again. It forgets
+    /// nothing meanwhile, so it needs no recovery afterwards.
     pub fn abstain(&self, is_abstaining: bool) {
         self.inbox.call(self.join_id, GroupCall::Abstain(is_abstaining));
     }
 
-    /// The member's place in the group, which changes rarely.
+    /// The member's term and leader, and whether it votes. These change rarely.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
     }
 
-    /// How far the log has got; nowhere, if the group has been removed.
+    /// The state of the log. It is the default if the group has been removed.
     pub async fn progress(&self) -> Progress {
         let (reply, progress) = oneshot::channel();
         self.inbox.call(self.join_id, GroupCall::Progress(reply));
         progress.await.unwrap_or_default()
     }
 
-    /// How this member is, for the cluster's health.
+    /// This member's report for the cluster's health.
     pub async fn report(&self) -> GroupReport {
         let Progress {
             members,
@@ -140,7 +140,7 @@ impl Events {
     }
 
     /// Says that the caller has durably replaced its state with one at `index`, earlier or later.
-    /// The next entry follows that. If the log was cut beyond it, an import comes first.
+    /// The next entry follows that. If the log was compacted beyond it, an import comes first.
     pub fn restart_after(&mut self, index: u64) {
         self.event_receiver.epoch += 1;
         let call = GroupCall::RestartAfter { index, epoch: self.event_receiver.epoch };

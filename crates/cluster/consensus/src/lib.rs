@@ -1,9 +1,9 @@
-//! Many Raft groups in one process, sharing one log, one fsync and one connection a peer.
+//! Many Raft groups in one process, sharing one log, one fsync and one connection per peer.
 //!
 //! ```text
-//!   Group ── propose, confirm ──►┌────────────────┐── one bundle a peer a turn ──► network
+//!   Group ── propose, read ─────►┌────────────────┐── one batch per peer ──► network
 //!                                │ driver thread  │
-//!   Events ◄── committed entries │ a Member a     │── writes ──►┌───────────────┐
+//!   Events ◄── committed entries │ one Member per │── writes ──►┌───────────────┐
 //!              export, import    │ group          │◄── synced ──│ writer thread │── one fsync
 //!                                └────────────────┘             └───────────────┘   for all
 //! ```
@@ -14,7 +14,7 @@
 //! rolled back, may take part again (`member/rejoin.rs` has the argument).
 //!
 //! The caller owns the replicated state and its checkpoints. It says how far they reach, so that
-//! the log can be cut, and a member that the log can no longer help pulls a peer's checkpoint.
+//! the log can be compacted. A member that needs compacted entries fetches a peer's checkpoint.
 //!
 //! The caller also names the members that a group should have, and its leader gets there one safe
 //! step at a time (`member/conf_change.rs`).

@@ -27,7 +27,7 @@ impl fmt::Display for GroupId {
     }
 }
 
-/// What holds for every group of a process.
+/// Options for all the groups of a process.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// Whether a leader hands over to the preferred member once that has caught up.
@@ -48,15 +48,16 @@ impl Default for Options {
 /// What the caller knows of this member's past in a group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StartMode {
-    /// It is one of the founders and surely never took part, so it has no promises to keep.
+    /// It is an initial member and has certainly never taken part, so it needs no recovery.
     New,
-    /// It may have taken part, and its disk may not say so. It starts as a suspect.
+    /// It may have taken part, even if its disk does not show that. It must recover before it
+    /// votes.
     Unknown,
-    /// The same, and the group is known to have committed this membership, with or without it. If
-    /// it is not a member, it waits until the leader adds it.
+    /// As `Unknown`, and the group is known to have committed this membership, which may not
+    /// include this member. In that case the member waits until the leader adds it.
     ///
     /// A member whose log was ever deleted must join this way, with a membership no older than the
-    /// one that left it out. Otherwise it counts as one that has lost its disk.
+    /// one that removed it. Otherwise it counts as a member that has lost its disk.
     Joining(Membership),
 }
 
@@ -71,7 +72,7 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// Proof that this member still led at some moment after it was asked.
+/// The result of ReadIndex: proof that this member still led at some time after the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadIndex {
     /// The term in which it led.
@@ -94,7 +95,7 @@ pub struct Status {
 /// How far a group's log has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// The last index that has been cut from this member's log.
+    /// The last index that has been compacted from this member's log.
     pub base: u64,
     /// The last index that this member knows to be committed.
     pub commit: u64,
@@ -104,9 +105,9 @@ pub struct Progress {
     pub membership: Membership,
     /// Whether this member leads, and no change of membership logged so far can still take effect.
     pub is_settled: bool,
-    /// Whether this member has pledged to work with one other only, because the third was down.
+    /// Whether this member has promised to work with one other only, because the third was down.
     pub is_paired: bool,
-    /// Whether it holds its partner's pledge, so that the partner could rejoin after a restart.
+    /// Whether it holds its partner's promise, so that the partner could rejoin after a restart.
     pub holds_promise: bool,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,

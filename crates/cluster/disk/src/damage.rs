@@ -1,11 +1,11 @@
-//! Setting damaged files aside, and when a process may do without its log.
+//! Setting damaged files aside, and deciding when a process may discard its log.
 //!
-//! Without its log a member is as one with an empty disk, which the rejoin rule allows for a
-//! minority. But the rule cannot count how many have forgotten, and if a majority of the stores
-//! each gave up a damaged log by itself, a commit that only they had would be lost without a word.
-//! A member with a damaged log does know. So a store first waits until others that still have
-//! their logs are too many for any majority to have left them all out; and from then until it has
-//! caught up, a note in its folder keeps it from being counted as one of those.
+//! A member without its log is like one with an empty disk, which the rejoin rule allows for a
+//! minority. But that rule cannot count how many members have lost data. If a majority of the
+//! stores each discarded a damaged log independently, a commit that only they had would be lost
+//! silently. A member with a damaged log does know that it has lost data. So a store first waits
+//! until so many others still have their logs that every majority includes one of them. From then
+//! until it has caught up, a marker file keeps it from being counted as a store that has its log.
 
 use std::fs;
 use std::io;
@@ -38,7 +38,7 @@ impl DiskMonitor {
         let open = || block_in_place(|| Consensus::open_with(&dir, me, network.clone(), options));
         let consensus = match open() {
             Err(damage @ Error::Damaged { .. }) => {
-                // A disk that fails can make a sound log look damaged.
+                // A disk that fails can make an intact log look damaged.
                 block_in_place(|| test_write(&self.0.dir))?;
                 self.note_damage(&damage.to_string());
                 self.wait_until_log_is_redundant(network, &damage).await?;
@@ -53,7 +53,7 @@ impl DiskMonitor {
         Ok(consensus)
     }
 
-    /// Notes that a store has all that it ever acknowledged.
+    /// Records that a store again has everything that it ever acknowledged.
     pub fn note_caught_up(&self) -> io::Result<()> {
         if !self.0.report.borrow().has_log {
             fs::remove_file(self.0.dir.join(REFILLING))?;
@@ -72,7 +72,7 @@ impl DiskMonitor {
         });
     }
 
-    /// Keeps a damaged file or folder for good. A folder is moved, and a file gains a second name.
+    /// Keeps a damaged file or folder permanently. A folder is moved, and a file gets a hard link.
     pub fn set_aside(&self, path: &Path) -> io::Result<()> {
         let found = path.metadata()?;
         let folder = self.0.dir.join(SET_ASIDE);
@@ -96,7 +96,8 @@ impl DiskMonitor {
                 bail!("{damage}. There is no other copy: restore this folder from a backup")
             }
             (false, _, 1) => bail!("{damage}. Empty this folder, and run `snapdex rebuild`"),
-            // What a node holds can be built again, and a replica that lacks something cannot answer.
+            // A node's data can be rebuilt, and a replica that lacks changes cannot answer
+            // searches.
             (false, ..) => return Ok(()),
             (true, ..) => {}
         }

@@ -1,4 +1,4 @@
-//! The state of a process's disk, and the process's life around it.
+//! Monitoring a process's disk, and restarting the process after the disk has failed.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -21,12 +21,12 @@ use crate::space::{FreeSpace, test_write};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// A fault that the trial does not show must not make the process spin.
+/// Prevents a restart loop when the test write does not reveal a fault.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(5);
-/// A part may end because the log has failed a moment before we hear of that.
+/// A component may end because the log has failed, shortly before the failure is reported here.
 const GRACE: Duration = Duration::from_millis(200);
 
-/// The disk under a process's folder.
+/// Monitors the disk that holds a process's folder.
 #[derive(Clone)]
 pub struct DiskMonitor(pub(crate) Arc<DiskShared>);
 
@@ -34,10 +34,10 @@ pub(crate) struct DiskShared {
     pub dir: PathBuf,
     pub me: MemberId,
     pub cluster: Cluster,
-    /// The socket that peers call, for saying what is wrong when nothing else is running. The
-    /// supervisor takes it, so that it closes when that ends.
+    /// The socket that peers connect to. It is used to report the disk's state when nothing else is
+    /// running. [`DiskMonitor::supervise`] takes it, so that it closes when that ends.
     listener: Mutex<Option<OwnedFd>>,
-    /// Its watchers are woken when the state changes, and not for the figures.
+    /// Subscribers are woken when the state changes, but not when only the free space does.
     pub report: watch::Sender<DiskReport>,
     /// What the process wants kept free, beyond the usual reserve.
     kept_bytes: AtomicU64,
@@ -67,7 +67,7 @@ impl DiskMonitor {
     }
 
     /// Runs `process`, and returns `Ok` when it should start again because its disk failed and has
-    /// recovered. Only an error that has nothing to do with the disk ends it for good.
+    /// recovered. Only an error that has nothing to do with the disk ends it permanently.
     pub async fn supervise(&self, process: impl Future<Output = Result<()>>) -> Result<()> {
         let listener = self.0.listener.lock().await.take().context("it is supervised already")?;
         let living = async {
@@ -83,14 +83,15 @@ impl DiskMonitor {
         }
     }
 
-    /// Runs one part of the process. If the disk is its undoing, the other parts go on without it.
+    /// Runs one component of the process. If it ends because the disk failed, the others keep
+    /// running.
     pub async fn run_component(self, part: impl Future<Output = Result<()>>) -> Result<()> {
         let Err(error) = part.await else { return Ok(()) };
         self.ignore_if_disk_failed(error).await?;
         std::future::pending().await
     }
 
-    /// Notes that a write or an fsync has failed. The disk stays failed until the process ends.
+    /// Records that a write or an fsync has failed. The disk stays failed until the process ends.
     pub fn fail(&self, reason: String) {
         self.0.report.send_if_modified(|report| {
             let is_news = report.state != DiskState::Failed;
@@ -102,7 +103,7 @@ impl DiskMonitor {
         });
     }
 
-    /// How it is just now.
+    /// The disk's current report.
     pub fn report(&self) -> DiskReport {
         self.0.report.borrow().clone()
     }
@@ -117,7 +118,7 @@ impl DiskMonitor {
         self.0.report.subscribe()
     }
 
-    /// How much a merge or a checkpoint may write.
+    /// How many bytes a merge or a checkpoint may write.
     pub fn room_bytes(&self) -> u64 {
         let space = FreeSpace::of(&self.0.dir).ok().filter(|_| self.state() != DiskState::Failed);
         space.map_or(0, FreeSpace::room_bytes)
@@ -128,12 +129,12 @@ impl DiskMonitor {
         self.0.kept_bytes.store(bytes, Relaxed);
     }
 
-    /// Adds the answer to those who ask how it is.
+    /// Adds the handler for `CheckDisk`.
     pub fn routes(&self, router: Router) -> Router {
         router.request_with(self, async |disk, CheckDisk| disk.report())
     }
 
-    /// Has the log and the disk fail together, whichever is first.
+    /// Marks the log as failed when the disk fails, and the other way round.
     pub(crate) fn bind_to(&self, consensus: &Consensus) {
         let disk = self.clone();
         let failure = consensus.failure();
@@ -147,7 +148,7 @@ impl DiskMonitor {
         });
     }
 
-    /// Answers for the disk alone, for as long as the future lives.
+    /// Serves only `CheckDisk` requests, until the future is dropped.
     async fn serve_disk_status(&self, listener: &OwnedFd) -> Result<()> {
         let listener = TcpListener::from_std(listener.try_clone()?.into())?;
         self.routes(Router::of(self.0.me)).serve(listener, &self.0.cluster).await;
@@ -164,7 +165,7 @@ impl DiskMonitor {
         std::future::pending().await
     }
 
-    /// Gives the error back, unless the disk is to blame for it.
+    /// Returns the error, unless a disk failure caused it.
     async fn ignore_if_disk_failed(&self, error: Error) -> Result<()> {
         if error
             .chain()

@@ -1,18 +1,19 @@
-//! What a process does about its disk: it may be full, it may fail, and it may change a file.
+//! Handling of a process's disk, which may fill up, fail, or corrupt a file.
 //!
 //! ```text
 //!             free space falls                 a write or an fsync fails
-//!     Sound ◄────────────────► Low ─────────────────────► Failed
+//!   Healthy ◄────────────────► Low ─────────────────────► Failed
 //!       ▲       into the reserve, and returns               │ a trial write succeeds
 //!       └────────────── the process starts again ◄──────────┘
 //! ```
 //!
-//! A *low* disk still works. The process stops taking on data, and the reserve is left for cleanup.
-//! Of a *failed* disk nobody knows what it holds. The process acknowledges nothing more, answers
-//! what it can prove, and in the end starts again in place. That takes the path which every crash
-//! takes, rejoin rule and all, so there is no second kind of recovery to get right.
+//! A *low* disk still works. The process stops accepting data, and the reserve is left for cleanup.
+//! The contents of a *failed* disk are unknown. The process acknowledges nothing more, answers the
+//! searches that it can prove, and restarts in place when the disk works again. That restart takes
+//! the same path as a crash, including the rejoin rule, so there is only one kind of recovery to
+//! get right.
 //!
-//! A damaged file is its owner's to mend. This crate finds it, and keeps what is left of it.
+//! This crate finds damaged files and keeps what is left of them. Each file's owner repairs it.
 
 mod damage;
 mod disk;

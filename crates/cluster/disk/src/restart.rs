@@ -1,8 +1,8 @@
-//! Starting the process again in place, under the same pid, so that nothing need supervise it.
+//! Restarting the process in place, under the same pid, so that it needs no external supervisor.
 //!
-//! This is also the answer to SIGBUS, which comes of touching a mapped page that has been cut from
-//! its file or cannot be read. The next start finds that file by its checksum, without touching
-//! such a page, so the signal does not come again.
+//! This also handles SIGBUS, which is raised by touching a mapped page that has been truncated from
+//! its file or cannot be read. The next start detects that file by its checksum, without touching
+//! such a page, so the signal is not raised again.
 
 use std::ffi::{CString, OsString, c_char, c_int};
 use std::io;
@@ -22,7 +22,7 @@ pub struct ProcessRestart {
 }
 
 impl ProcessRestart {
-    /// Notes the command, and has it run on SIGBUS.
+    /// Records the command, and has it run on SIGBUS.
     pub fn arm() -> io::Result<&'static ProcessRestart> {
         let text = |text: OsString| CString::new(text.into_vec());
         let mut arguments = Vec::new();
@@ -34,7 +34,7 @@ impl ProcessRestart {
         arguments.push(None);
         let program = text(std::env::current_exe()?.into())?;
         let restart = ARMED.get_or_init(|| ProcessRestart { program, arguments });
-        // A signal that is blocked while it is handled would stay so in the next life.
+        // Without `SA_NODEFER`, the signal would stay blocked in the restarted process.
         let handler = SigHandler::Handler(on_bus_error);
         let action = SigAction::new(handler, SaFlags::SA_NODEFER, SigSet::empty());
         // SAFETY: the handler allocates nothing, and calls only what a handler may.

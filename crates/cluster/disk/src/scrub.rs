@@ -1,8 +1,8 @@
-//! Reading files again, slowly, to find damage before anything needs them.
+//! The scrubber: it rereads files slowly, to find damage before they are needed.
 //!
-//! Every file of a checkpoint ends with the CRC-32 of the rest, so the scrubber need know no
-//! format. It reads around the page cache: the copy there may be sound when the disk's is not, and
-//! what searches keep there should not be pushed out.
+//! Every file of a checkpoint ends with the CRC-32 of the rest, so the scrubber needs to know no
+//! format. It uses direct I/O, because the page cache may hold an intact copy of a damaged file,
+//! and because it should not evict the pages that searches use.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -18,7 +18,7 @@ use crate::DiskMonitor;
 /// For the whole process: about 28 GB an hour.
 const BYTES_PER_SECOND: f64 = 8e6;
 const CHUNK_BYTES: usize = 512 << 10;
-/// What reading around the cache needs of a buffer.
+/// The alignment that direct I/O requires of a buffer.
 const ALIGNMENT_BYTES: usize = 4096;
 const SUM_BYTES: u64 = 4;
 const PAUSE: Duration = Duration::from_secs(5);
@@ -32,7 +32,7 @@ pub struct DamagedFile {
     pub description: String,
 }
 
-/// One file, part of the way through.
+/// The progress of checksumming one file.
 struct ChecksumReader {
     file: File,
     size_bytes: u64,
@@ -42,8 +42,8 @@ struct ChecksumReader {
 }
 
 impl DiskMonitor {
-    /// Rests, and then checks `files`. A file that is deleted in the
-    /// meantime counts as damaged, so the caller must see whether it still wants it.
+    /// Pauses, and then checks `files`. A file that is deleted meanwhile counts as damaged, so the
+    /// caller must check whether it still needs each reported file.
     pub async fn scrub(&self, files: Vec<PathBuf>) -> Vec<DamagedFile> {
         sleep(PAUSE).await;
         let (_turn, mut found) = (self.0.scrubbing.lock().await, Vec::new());
@@ -97,7 +97,7 @@ impl ChecksumReader {
     }
 }
 
-/// To be short of descriptors, say, shows nothing about the file.
+/// Whether the error is about the file. Running out of file descriptors, for example, is not.
 fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
         || error.raw_os_error() == Some(nix::libc::EIO)

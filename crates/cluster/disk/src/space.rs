@@ -30,13 +30,15 @@ impl FreeSpace {
         })
     }
 
-    /// A disk that `was_low` must gain a little more than it lost, lest it flicker.
+    /// Whether the disk is low. One that `was_low` must gain a margin first, so that the state does
+    /// not flap.
     pub fn is_low(self, kept_bytes: u64, was_low: bool) -> bool {
         let margin_bytes = if was_low { self.reserve_bytes / 4 } else { 0 };
         self.free_bytes < self.reserve_bytes + kept_bytes + margin_bytes
     }
 
-    /// What a merge or a checkpoint may take for a while. The rest of the reserve is the log's.
+    /// The space that a merge or a checkpoint may use temporarily. Half of the reserve is kept for
+    /// the log.
     pub fn room_bytes(self) -> u64 {
         self.free_bytes.saturating_sub(self.reserve_bytes / 2)
     }

@@ -1,7 +1,8 @@
-//! Asking other members something on behalf of any number of clients.
+//! Request coalescing: one poll of the other members serves any number of waiting clients.
 //!
-//! A survey costs those members work on the threads that carry commits, so clients must not decide
-//! how many there are. All who wait share the next one. It begins after they asked, so it is fresh.
+//! A poll makes those members work on the threads that carry commits, so clients must not control
+//! how many there are. All waiting clients share the next poll. It begins after they asked, so its
+//! result is fresh.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use tokio::time::sleep;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_WAITING: usize = 16 << 10;
 
-/// One kind of survey, whose result is a `T`. It is given the greatest `A` of those who wait for it.
+/// One kind of poll, whose result is a `T`. Its argument is the greatest `A` of the clients that
+/// wait for it.
 pub struct CoalescedPoll<T, A = ()>(mpsc::Sender<(A, oneshot::Sender<Arc<T>>)>);
 
 impl<T: Send + Sync + 'static> CoalescedPoll<T> {
@@ -30,7 +32,7 @@ impl<T: Send + Sync + 'static> CoalescedPoll<T> {
 }
 
 impl<T: Send + Sync + 'static, A: Ord + Copy + Send + 'static> CoalescedPoll<T, A> {
-    /// `interval` is the least time between the starts of two surveys.
+    /// `interval` is the least time between the starts of two polls.
     pub fn start_with<F>(interval: Duration, survey: impl Fn(A) -> F + Send + 'static) -> Self
     where
         F: Future<Output = T> + Send + 'static,
@@ -42,7 +44,7 @@ impl<T: Send + Sync + 'static, A: Ord + Copy + Send + 'static> CoalescedPoll<T, 
                 waiters.recv_many(&mut clients, MAX_WAITING).await;
                 let Some(argument) = clients.iter().map(|client| client.0).max() else { return };
                 let polling = survey(argument);
-                // Surveys may overlap, so that one which waits for a silent member delays no other.
+                // Polls may overlap, so that one which waits for a silent member delays no other.
                 tokio::spawn(async move {
                     let result = Arc::new(polling.await);
                     clients.into_iter().for_each(|(_, client)| _ = client.send(result.clone()));
@@ -53,7 +55,7 @@ impl<T: Send + Sync + 'static, A: Ord + Copy + Send + 'static> CoalescedPoll<T, 
         CoalescedPoll(sender)
     }
 
-    /// The result of a survey that begins after this call.
+    /// The result of a poll that begins after this call.
     pub async fn get_with(&self, argument: A) -> Result<Arc<T>> {
         let (client, result) = oneshot::channel();
         let _ = self.0.send((argument, client)).await;

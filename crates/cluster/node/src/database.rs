@@ -1,8 +1,8 @@
-//! The database, as a node sees it: somewhere among the stores is a leader that grants snapshots.
+//! A node's client for the database, whose leading store provides snapshots.
 //!
-//! A node that cannot reach that leader may still reach other nodes. So when a snapshot is long in
-//! coming, it also asks one of them to *relay* the request. The other node's call begins after the search
-//! did, so its snapshot is just as fresh.
+//! A node that cannot reach that leader may still reach other nodes. So when a snapshot is late, it
+//! also asks one of them to *relay* the request. The other node's call begins after the search did,
+//! so its snapshot is just as fresh.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -49,7 +49,7 @@ enum GetSnapshot {
 }
 
 requests! {
-    // There is no grant if that node gets no answer either.
+    // The reply is `None` if that node gets no answer either.
     GetSnapshot = 45 => Option<Result<SearchSnapshot>>;
 }
 
@@ -99,7 +99,7 @@ impl DatabaseClient {
         })
     }
 
-    /// A snapshot with every commit that anybody could have seen before this call.
+    /// A snapshot that includes every commit that any client could have seen before this call.
     pub async fn fresh(&self) -> Result<SearchSnapshot> {
         let (waiter, search_snapshot) = oneshot::channel();
         let _ = self.waiting.send(waiter).await;
@@ -125,8 +125,8 @@ impl DatabaseClient {
         self.stores.call_for_client(&PinSnapshot { index, keep_alive }).await
     }
 
-    /// Releases pins, and says of each whether it was open. That is asked first, because a release
-    /// whose reply is lost gets sent again, and then finds its own work.
+    /// Releases pins, and returns whether each was open. That is checked first, because a release
+    /// whose reply is lost is sent again, and would then find its pins already closed.
     pub async fn unpin(&self, mut tokens: Vec<String>) -> Result<Vec<bool>> {
         let _turn = if tokens.len() > 1 { Some(self.stores.bulk_call.lock().await) } else { None };
         let mut were_open = Vec::with_capacity(tokens.len());
@@ -187,8 +187,8 @@ impl DatabaseClient {
     }
 }
 
-/// Serves all who wait with one round trip. Whoever comes while it is under way waits for the next,
-/// since this one's snapshot may be from before they asked.
+/// Serves all waiting searches with one round trip. A search that arrives meanwhile waits for the
+/// next round trip, because this one's snapshot may be older than the search.
 async fn fetch_snapshots_in_batches(
     stores: Arc<StoreClient>,
     mut waiters: mpsc::Receiver<SnapshotWaiter>,

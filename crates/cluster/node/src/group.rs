@@ -1,4 +1,4 @@
-//! What the map and the shards both ask of their Raft groups.
+//! Helpers for Raft groups, shared by the cluster map and the shards.
 
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::to_node::{LogEntryId, NotLeader};
 use tokio::sync::watch;
 
-/// Commits an entry and returns its place. Entries here are safe to repeat, so an unknown outcome
-/// is just another reason to try the next leader. The entry takes its place in the log at once.
+/// Commits an entry and returns its place. Entries here are idempotent, so an unknown outcome is
+/// just another reason to try the next leader. The entry takes its place in the log at once.
 pub fn propose(
     group: &Group,
     entry: Bytes,
@@ -25,13 +25,13 @@ pub fn not_leader(group: &Group) -> NotLeader {
     NotLeader { hint: group.status().borrow().leader }
 }
 
-/// What a member that starts can be told of its group's past.
+/// How a starting member should join its group, given what the map knows of the group's membership.
 pub fn origin(map: &ClusterMap, replica_group: ReplicaGroup) -> StartMode {
     map.memberships.get(&replica_group).cloned().map_or(StartMode::Unknown, StartMode::Joining)
 }
 
-/// Tells the group which members the map wants it to have, until the map says that `me` has no
-/// replica. That it says only once the group has committed a membership without this one.
+/// Keeps the group's target members equal to the map's, until the map says that `me` has no
+/// replica. The map says that only after the group has committed a membership without `me`.
 pub async fn follow_target_members(
     group: &Group,
     replica_group: ReplicaGroup,

@@ -1,8 +1,8 @@
-//! Keeping cleanup behind this node's fresh searches.
+//! The lease that keeps cleanup from removing versions that this node's fresh searches need.
 //!
-//! A search takes its [`LeaseGuard`] before it asks for a snapshot, at a position that the database is
-//! known to have reached, so there is no moment at which it has a snapshot and no hold. The oldest
-//! hold is sent to the database twice a second, whatever the number of searches.
+//! A search takes a [`LeaseGuard`] before it asks for a snapshot, at a position that the database
+//! is known to have reached. So it never has a snapshot without a guard. The oldest guard's
+//! position is sent to the database twice per second, however many searches there are.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use crate::database::DatabaseClient;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The fresh searches in flight.
+/// Tracks the fresh searches in progress, for the node's lease on the horizon.
 #[derive(Default)]
 pub struct SearchLease(Mutex<LeaseState>);
 
@@ -32,7 +32,7 @@ struct LeaseState {
     open: BTreeMap<u64, (Position, Instant)>,
 }
 
-/// One search's place in the lease, until it is dropped.
+/// Keeps one search covered by the lease, until it is dropped.
 pub struct LeaseGuard<'a> {
     search_lease: &'a SearchLease,
     number: u64,

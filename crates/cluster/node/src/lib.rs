@@ -58,7 +58,7 @@ pub struct Config {
     pub join: Vec<String>,
     /// Which of its nodes this is.
     pub name: String,
-    /// What it may fail together with.
+    /// Its failure domain.
     pub zone: Option<String>,
     /// Where it keeps its files.
     pub dir: PathBuf,
@@ -68,7 +68,7 @@ pub struct Config {
     pub listen: Option<String>,
     /// How many cores to make threads for.
     pub cores: usize,
-    /// The memory for what searches leave for later ones.
+    /// The size of the search caches.
     pub cache_bytes: usize,
     /// The memory that searches in progress may take, with their requests and unread responses.
     pub request_bytes: usize,
@@ -76,7 +76,7 @@ pub struct Config {
     pub max_connections: usize,
 }
 
-/// It has not joined a runtime yet.
+/// A listening socket that is not yet registered with a runtime.
 struct HttpListener {
     socket: std::net::TcpListener,
     max_connections: usize,

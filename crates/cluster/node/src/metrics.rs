@@ -160,20 +160,12 @@ impl Metrics {
         registry.register("search_restarts", overtaken, self.restarts.clone());
         let hedges = self.hedges.clone();
         let retries = self.retries.clone();
-        registry.register(
-            "search_hedges",
-            "Shares that were late, and went to a second node",
-            hedges,
-        );
-        registry.register(
-            "search_retries",
-            "Shares that failed, and were given out again",
-            retries,
-        );
-        registry.register("search_rounds", "Rounds over several shares", self.rounds.clone());
+        registry.register("search_hedges", "Leaf requests that were hedged", hedges);
+        registry.register("search_retries", "Leaf requests that were retried", retries);
+        registry.register("search_rounds", "Rounds with several leaves", self.rounds.clone());
         registry.register(
             "search_leaf_requests",
-            "Shares asked in those rounds",
+            "Leaf requests in those rounds",
             self.leaf_requests.clone(),
         );
         registry.register("feed_batches", "Batches of the feed", self.feed_batches.clone());
@@ -181,7 +173,7 @@ impl Metrics {
         registry.register("feed_bytes", "Size of those batches", self.feed_bytes.clone());
         let woken = "Times that a replica was woken for one";
         registry.register("feed_deliveries", woken, self.feed_deliveries.clone());
-        let spent = "Time spent dealing the feed and applying it";
+        let spent = "Time spent dispatching and applying the feed";
         registry.register("feed_seconds", spent, self.feed_time.0.clone());
 
         let mut each_replica = |name, help, figure: fn(&ReplicaReport) -> u64| {
@@ -203,10 +195,14 @@ impl Metrics {
         each_replica("horizon", "It keeps every snapshot from here on", |r| r.horizon.0);
         each_replica("unresolved_versions", "Versions of open writers", |r| r.unresolved_versions);
         each_replica("side_records", "Side records held", |r| r.side_records);
-        each_replica("orphaned_side_records", "Any is a bug", |r| r.orphaned_side_records);
+        each_replica(
+            "orphaned_side_records",
+            "Side records without a version; any is a bug",
+            |r| r.orphaned_side_records,
+        );
         each_replica("segments", "Sealed segments", |r| r.segments);
         each_replica("disk_bytes", "Size of the replica's files", |r| r.disk_bytes);
-        let merging = "Merges that are running, or whose slots are resting after them";
+        let merging = "Merges that are running, or whose slots are paused after them";
         registry.register("busy_merge_slots", merging, self.busy_merge_slots.clone());
         register_cleanup(&mut registry, cleanup);
         register_caches(&mut registry, caches);
@@ -271,10 +267,10 @@ fn register_caches(registry: &mut Registry, caches: CacheStatistics) {
     let hits = ConstCounter::new(caches.hits);
     let misses = ConstCounter::new(caches.misses);
     registry.register("cache_hits", "Aggregations answered from earlier counts", hits);
-    registry.register("cache_misses", "Aggregations counted in full, and then kept", misses);
+    registry.register("cache_misses", "Aggregations counted in full, and then cached", misses);
     let size = |size_bytes| ConstGauge::new(size_bytes as i64);
-    registry.register("cache_bytes", "Size of what searches have kept", size(caches.entry_bytes));
-    let ordinals = "Size of the tables that number keywords across segments";
+    registry.register("cache_bytes", "Size of the search caches", size(caches.entry_bytes));
+    let ordinals = "Size of the global ordinals";
     registry.register("global_ordinal_bytes", ordinals, size(caches.ordinal_bytes));
 }
 

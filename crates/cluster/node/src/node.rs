@@ -1,4 +1,4 @@
-//! A running node, and its answers to links and to other nodes.
+//! A running node, and its handlers for requests from links and other nodes.
 
 use std::pin::pin;
 use std::sync::Arc;

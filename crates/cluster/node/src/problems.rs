@@ -1,7 +1,8 @@
-//! Naming what is wrong between the members: who is down, which links are broken, and who is slow.
+//! Diagnosing problems between members: which are down, which links are broken, and which are slow.
 //!
-//! One process cannot tell a dead peer from a broken link. All of them together can: a member that
-//! somebody reaches is running, so whoever cannot reach it has a broken link.
+//! One process cannot distinguish a dead peer from a broken link, but all of them together can. If
+//! any process reaches a member, that member is running, so a process that cannot reach it has a
+//! broken link.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;

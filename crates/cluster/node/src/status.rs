@@ -1,8 +1,9 @@
-//! The picture of the whole cluster, made by asking every process just now.
+//! The status of the whole cluster, built by polling every process.
 //!
-//! Green is a licence to destroy a disk, so it rests on nothing remembered: each member must itself
-//! say that it votes, and its leader, in the same term, that all have caught up. A node that
-//! has been drained or replaced holds nothing, so its silence does not count.
+//! Green tells an operator that it is safe to destroy a disk, so it never relies on cached
+//! information. Each member must itself report that it votes, and its leader, in the same term,
+//! must report that all have caught up. A drained or replaced node holds nothing, so its silence is
+//! ignored.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use crate::problems;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Asks every store and node how it is.
+/// Asks every store and node for its status.
 pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
     let members: Vec<_> = discovery.cluster().members().cloned().collect();
     let (mut status, mut disks, links) = tokio::join!(
@@ -117,7 +118,7 @@ fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
 }
 
 /// The database's indexes that have a failed replica, a shard of which every copy is damaged, or
-/// one that has lost changes for good.
+/// one that has lost changes permanently.
 fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<String> {
     let present = leader.and_then(|leader| leader.present.as_ref());
     let is_wanted = |index: &&IndexStatus| {

@@ -14,7 +14,8 @@ use crate::to_node::{LONG_POLL, WatchMap};
 use crate::{Member, MemberId, Network};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// With no map, this many nodes are asked. Each will send all of it, and the first is its maker.
+/// A process with no map asks this many nodes, since each will send the whole map. The first node
+/// by name, which makes the map, is always among them.
 const FIRST_SOURCES: usize = 5;
 
 /// The latest map that this process has seen. Clones share it.
@@ -43,9 +44,9 @@ impl CachedMap {
         });
     }
 
-    /// Keeps up with whichever of the map's keepers knows most. It never ends.
+    /// Follows the newest map that any map voter has. It never returns.
     ///
-    /// All the keepers that an old copy names may have gone, so each other node has a turn as well.
+    /// All the voters in an old copy may be gone, so the other nodes are also asked, in turn.
     pub async fn follow(&self, network: &Network) {
         for turn in 0_usize.. {
             let held = self.get();

@@ -14,7 +14,7 @@ use crate::{Cluster, read_checksummed, write_atomically, write_checksummed};
 /// The version of the folder's layout.
 const FORMAT: u32 = 6;
 const IDENTITY: &str = "identity.json";
-/// The same with a checksum. No peer can say whose a folder is, so each file mends the other.
+/// A copy with a checksum. No peer can restore a folder's identity, so each file repairs the other.
 const SPARE_IDENTITY: &str = "identity.spare";
 
 /// A folder that this process holds.
@@ -71,7 +71,8 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             expect_empty(path)?;
             let text = serde_json::to_vec_pretty(identity)?;
-            // The spare goes first: left alone by a crash, it can tell whether it is sound.
+            // The spare is written first, because its checksum shows whether it is intact if a
+            // crash leaves it alone.
             write_checksummed(&path.join(SPARE_IDENTITY), &text)?;
             write_atomically(&path.join(IDENTITY), &text)?;
             File::open(path.join(".."))?.sync_all()?;
@@ -80,13 +81,13 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
     }
     let file = path.join("pid");
     let pid = format!("{}\n", std::process::id());
-    // On a full disk the old file's block may be the only one to be had. Without even that, the
-    // process should still come up, and say what is wrong.
+    // On a full disk, overwriting the old file may be the only way to get a block. If that fails
+    // too, the process should still start and report the problem.
     let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
     Ok(DataFolder { path: path.into(), _lock: lock })
 }
 
-/// One sound file is enough to go on with, so a failure here can wait for the next start.
+/// One intact file is enough to go on with, so a failure here can wait for the next start.
 fn repair_identity(path: &Path, text: &[u8]) {
     let plain = path.join(IDENTITY);
     let spare = path.join(SPARE_IDENTITY);

@@ -1,9 +1,10 @@
-//! How a process comes to know the nodes, when they join, leave and change their addresses.
+//! Node discovery: how a process learns of nodes that join, leave and change their addresses.
 //!
-//! The roster is in the map, so every process follows the map and keeps its copy on disk. That is
-//! not enough: the map's own group cannot elect a leader among members that cannot find each other,
-//! and an emptied process has no copy to start from. So each node also announces itself to all that
-//! it knows, again and again, and any process will introduce the rest to whoever asks.
+//! The roster is in the cluster map, so every process follows the map and saves a copy on disk.
+//! That is not enough. The map's own group cannot elect a leader if its members cannot find each
+//! other, and a process with an empty folder has no copy to start from. So each node also announces
+//! its address regularly to all the members that it knows, and any process describes the cluster on
+//! request.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,7 +36,7 @@ requests! {
 pub struct ClusterDescription {
     /// The stores, and the nodes as far as it knows them.
     pub cluster: Cluster,
-    /// If it is a node that has never seen a map, itself.
+    /// The sender's own details, if it is a node that has never seen a map.
     pub newcomer: Option<NodeInfo>,
     /// If it has a map, the nodes that have been taken off the roster.
     pub removed: Option<Vec<MemberId>>,
@@ -58,14 +59,14 @@ pub struct NodeDiscovery {
     pub network: Network,
     /// The latest map that it has seen.
     pub map: CachedMap,
-    /// The latest that it will still have after a restart. Replicas are opened and deleted by this
-    /// one, so that none is ever deleted on the word of a map from before it was made.
+    /// The latest map that is saved on disk. Replicas are opened and deleted according to this one,
+    /// so that after a restart a map from before a replica was created never causes its deletion.
     pub saved: CachedMap,
     path: PathBuf,
 }
 
 impl NodeDiscovery {
-    /// Starts from the copy of the map in `dir`, if it has a sound one.
+    /// Starts from the copy of the map in `dir`, if it has an intact one.
     pub fn open(dir: &Path, network: Network) -> NodeDiscovery {
         let (map, saved) = Default::default();
         let discovery = NodeDiscovery { network, map, saved, path: dir.join(FILE) };
@@ -82,7 +83,8 @@ impl NodeDiscovery {
         read.ok().flatten().unwrap_or_default()
     }
 
-    /// Adds the answers to peers. A node says what it is, for as long as it has no map.
+    /// Adds the handlers for peers. A node passes its own details, which it reports until it has a
+    /// map.
     pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {
         let discovery = self.clone();
         let network = self.network.clone();
@@ -95,12 +97,12 @@ impl NodeDiscovery {
             })
     }
 
-    /// Follows the map, and keeps the network and the saved copy in step with it. It never ends.
+    /// Follows the map, and keeps the network and the saved copy in step with it. It never returns.
     pub async fn run(self) {
         tokio::join!(self.map.follow(&self.network), self.keep_peers_updated(), self.keep_saving());
     }
 
-    /// Tells every peer where this node is. It never ends.
+    /// Tells every peer where this node is. It never returns.
     pub async fn announce(&self, member: &Member) {
         loop {
             let map = self.map.get();

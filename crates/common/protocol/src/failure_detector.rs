@@ -34,7 +34,8 @@ const BROKEN_ROUNDS: u64 = 3;
 const REPORTED_ROUNDS: u64 = 8;
 /// A member whose probes fail at once so many times in a row has no process that listens.
 const DOWN_REFUSALS: u32 = 3;
-/// A member that is only silent may come back as it was, so it is given longer to be called down.
+/// A silent member may only be paused or partitioned, so it counts as down only after this many
+/// rounds.
 const DOWN_ROUNDS: u64 = 40;
 /// How many of the processes of its own kind are probed in a round, beside those in doubt.
 const PEERS_PER_ROUND: usize = 2;
@@ -59,7 +60,7 @@ struct ProbeReply {
     leads_database: bool,
 }
 
-/// Asks a process what its monitor has seen.
+/// Asks a process what its failure detector has seen.
 #[derive(Serialize, Deserialize)]
 pub struct CheckLinks;
 
@@ -74,7 +75,7 @@ pub struct LinkReport {
     pub unreachable: Vec<MemberId>,
 }
 
-/// What the monitor has found in one round.
+/// What the failure detector has found in one round.
 pub struct HealthObservation {
     /// This process's fitness to lead.
     pub fitness: LeaderFitness,
@@ -82,13 +83,13 @@ pub struct HealthObservation {
     pub down: Vec<MemberId>,
 }
 
-/// The process that a monitor runs in.
+/// The process that a failure detector runs in.
 pub trait MonitoredProcess: Send + Sync {
     /// How long its latest write to the Raft log took, or has taken so far, if there has been one
     /// since the last call.
     fn take_write_latency(&self) -> Option<Duration>;
 
-    /// Takes what the monitor has found in a round.
+    /// Takes what the failure detector has found in a round.
     fn observe(&self, observation: HealthObservation);
 }
 
@@ -140,12 +141,12 @@ struct PeerLink {
 struct LatencyWindow(VecDeque<Duration>);
 
 impl FailureDetector {
-    /// The monitor of the member `me`.
+    /// The failure detector of the member `me`.
     pub fn new(me: MemberId, discovery: NodeDiscovery) -> FailureDetector {
         FailureDetector(Arc::new(DetectorShared { me, discovery, state: Mutex::default() }))
     }
 
-    /// Adds the answers to other monitors and to health checks.
+    /// Adds the answers to other failure detectors and to health checks.
     pub fn routes(
         &self,
         router: Router,
@@ -161,7 +162,7 @@ impl FailureDetector {
             .request_with(self, async |detector, CheckLinks| detector.0.state.lock().report())
     }
 
-    /// Probes the other members and tells `process` the results. It never ends.
+    /// Probes the other members and tells `process` the results. It never returns.
     pub async fn run(self, process: impl MonitoredProcess) {
         let DetectorShared { me, discovery, state } = &*self.0;
         let stores: Vec<_> = discovery.network.cluster().stores.iter().map(|s| s.id()).collect();

@@ -1,9 +1,9 @@
 //! How fit a process is to lead, and when another is so much fitter that it should take over.
 //!
-//! Raft elects a leader that a majority of its own group can hear. That leader may still be useless:
-//! a shard's leader must be reached by the database, the database's leader must reach the nodes, and
-//! every commit waits for the leader's links and disk. So each process measures these things (see
-//! [`crate::detector`]), and each leader compares its own figures with those of its followers.
+//! Raft elects a leader that a majority of its own group can reach. That leader may still be
+//! useless: the database must reach a shard's leader, the database's leader must reach the nodes,
+//! and every commit waits for the leader's network and disk. So each process measures these things
+//! (see [`crate::failure_detector`]), and each leader compares its own figures with its followers'.
 //!
 //! Only differences between members count. When the database is down, or every machine is busy, all
 //! members are equally unfit and nothing moves.

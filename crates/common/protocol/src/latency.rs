@@ -229,7 +229,7 @@ impl fmt::Display for CommitLatencies {
     }
 }
 
-/// Logs the breakdown of every second in which commits or fsyncs were slow. It never ends.
+/// Logs the breakdown of every second in which commits or fsyncs were slow. It never returns.
 pub async fn log_stalls() {
     let mut earlier = CommitLatencies::of_this_process();
     loop {

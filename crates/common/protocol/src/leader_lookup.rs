@@ -1,9 +1,9 @@
-//! Reaching the leader of a Raft group, whoever that has become.
+//! Sending a request to the leader of a Raft group, when the leader may have changed.
 //!
-//! A leader that is paused or cut off refuses nothing: it is only silent, as a slow one is. To give
-//! up on it early would repeat work when it is slow, and to give up late would outlast the election.
-//! So its call is left open, and meanwhile the other members are asked in turn. They refuse at once
-//! until one of them leads, and the first real answer wins.
+//! A leader that is paused or partitioned is silent, exactly like a slow one. Giving up on it early
+//! would repeat work when it is only slow, and giving up late would waste time after the election.
+//! So this is a hedged request: the first call stays open while the other members are asked in
+//! turn. They reject the request at once until one of them leads, and the first real answer wins.
 
 use std::time::Duration;
 
@@ -17,10 +17,10 @@ use crate::{MemberId, Network, Request};
 /// A member that is connected, and has not answered in this time, may be asked again.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// While a call is open, another member is asked this many times in each spell of patience.
+/// While a call is open, other members are asked this many times per `hedge_after`.
 const CALLS_PER_HEDGE_DELAY: u32 = 4;
 
-/// A search for a leader.
+/// Finds the leader of a group by sending it a request.
 pub struct LeaderLookup<'a> {
     /// The group. It must not be empty.
     pub members: &'a [MemberId],
@@ -31,8 +31,8 @@ pub struct LeaderLookup<'a> {
 }
 
 impl LeaderLookup<'_> {
-    /// Sends `request`, which must be safe to repeat, until `classify` takes a reply for a leader's,
-    /// however long that takes. Returns who answered, and what.
+    /// Sends `request`, which must be idempotent, until `classify` accepts a reply as the leader's.
+    /// There is no timeout. Returns the member that answered, and its answer.
     pub async fn call<R: Request, T>(
         &self,
         network: &Network,

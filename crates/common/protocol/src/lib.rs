@@ -1,9 +1,9 @@
 //! How processes find and talk to one another.
 //!
-//! A [`Cluster`] names the members to start from, a [`discovery`] finds the rest, and each owns a
-//! [`DataFolder`]. The transport carries typed requests and messages between them.
-//! [`to_node`] and [`to_database`] are everything that the
-//! cluster and a database say to each other: whatever speaks them can take the stand-in's place.
+//! A [`Cluster`] lists the initial members, [`discovery`] finds the rest, and each member owns a
+//! [`DataFolder`]. The transport carries typed requests and messages between them. [`to_node`] and
+//! [`to_database`] are the whole protocol between the cluster and a database: any database that
+//! implements them can replace the stand-in.
 
 mod atomic_file;
 mod cached_map;

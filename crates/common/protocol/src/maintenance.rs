@@ -1,4 +1,4 @@
-//! What is asked of every process, node or store alike, on an operator's behalf.
+//! Operators' maintenance requests, which every node and store handles.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub struct CleanupProgress {
     pub removable_versions: u64,
 }
 
-/// An operator's word that the members which still answer have lost nothing.
+/// An operator's declaration that the reachable members have lost nothing (unsafe recovery).
 #[derive(Serialize, Deserialize)]
 pub struct VouchForSurvivors;
 

@@ -1,7 +1,7 @@
-//! Who the members of a Raft group are.
+//! The members of a Raft group.
 //!
-//! A group records each membership in its own log. Whoever else holds one, as the map does, holds a
-//! fact about the past: the group had these members once, and may have moved on.
+//! A group records each membership in its own log. A copy that is kept elsewhere, as in the cluster
+//! map, may be stale: the group had these members once, and may have changed since.
 
 use serde::{Deserialize, Serialize};
 

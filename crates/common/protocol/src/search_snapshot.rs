@@ -1,4 +1,4 @@
-//! What the database gives a node to search with: a snapshot, and the indexes that it may ask.
+//! What the database gives a node to search with: a snapshot, and the indexes that exist at it.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, Snapshot};
 use snapdex_schema::{ErrorKind, Result};
 
-/// Leave to search at a snapshot.
+/// An open snapshot, with the indexes that may be searched at it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchSnapshot {
     /// The snapshot.
@@ -26,8 +26,9 @@ pub struct CatalogueEntry {
     pub generation: Generation,
     /// Snapshots before this position do not have it.
     pub since: Position,
-    /// A later snapshot to search this index at, because it shows the same rows as the grant's. A
-    /// transaction's token needs one for an index that the transaction built after its snapshot.
+    /// A later snapshot at which to search this index, because it shows the same rows. A
+    /// transaction's token needs one for an index that the transaction built after taking its
+    /// snapshot.
     pub instead: Option<Box<Snapshot>>,
 }
 

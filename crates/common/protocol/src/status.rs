@@ -1,4 +1,4 @@
-//! How the cluster is: what each process reports of itself, and the picture made from them all.
+//! The cluster's status: each process's report about itself, and the summary made from them all.
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
@@ -66,7 +66,7 @@ pub enum ProblemKind {
     Disk,
 }
 
-/// What can be lost without harm.
+/// The health of the cluster or of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
@@ -118,7 +118,8 @@ pub enum NodeState {
     Drained,
     /// It has been silent for so long that its replicas are made again elsewhere.
     Away,
-    /// The same, by an operator's word, and then it leaves the roster.
+    /// An operator has removed it. Its replicas are recreated elsewhere, and then it leaves the
+    /// roster.
     Removing,
 }
 
@@ -140,35 +141,36 @@ pub struct MoveStatus {
 /// What a process says of its disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskReport {
-    /// What the disk is good for.
+    /// The disk's state.
     pub state: DiskState,
-    /// Why, unless it is sound.
+    /// The reason, unless it is healthy.
     pub reason: Option<String>,
     /// What its file system has left.
     pub free_bytes: u64,
     /// With less than this free, the disk is low.
     pub reserve_bytes: u64,
-    /// Whether its log is open, and is not one that took the place of a damaged one and has yet to
-    /// be refilled.
+    /// Whether its log is open and complete. It is false while a replacement for a damaged log
+    /// catches up.
     pub has_log: bool,
     /// How often it has found a file damaged since it started.
     pub damage_found: u64,
-    /// What it found last. That may well have been mended since.
+    /// What it found last. That may well have been repaired since.
     pub last_damage: Option<String>,
 }
 
-/// What a disk is good for.
+/// The state of a disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DiskState {
-    /// Everything.
+    /// It works, and has free space.
     #[default]
     Healthy,
     /// Only the reserve is left, which is for cleanup.
     Low,
     /// A write or an fsync has failed, so the process acknowledges nothing.
     Failed,
-    /// A store's log is damaged, and too few others have theirs for it to be given up.
+    /// A store's log is damaged, and too few other stores have theirs for it to be discarded
+    /// safely.
     Damaged,
 }
 
@@ -216,7 +218,7 @@ pub struct NodeReport {
     pub map: Option<GroupReport>,
     /// The version of its copy of the map.
     pub map_version: u64,
-    /// What its disk is good for.
+    /// The state of its disk.
     pub disk: DiskState,
     /// How much it has received of its peers' checkpoints, in this run.
     pub copied_bytes: u64,
@@ -271,7 +273,7 @@ pub struct ReplicaReport {
     pub shard: ShardId,
     /// Its part in the shard's group.
     pub group: GroupReport,
-    /// Whether its base is complete, so that it can answer.
+    /// Whether its backfill is complete, so that it can answer.
     pub ready: bool,
     /// Whether it will never answer again, because it does not match its table.
     pub failed: bool,

@@ -1,7 +1,7 @@
-//! What search nodes ask of the database, through its link.
+//! The requests that search nodes send to the database, through its link.
 //!
-//! The database alone knows which snapshots are open. A token means nothing to a node: it is a
-//! secret that the database looks up, so it can be neither forged nor used once it is closed.
+//! Only the database knows which snapshots are open. A token is opaque to a node. It is a secret
+//! that the database looks up, so it cannot be forged, or used after it has been closed.
 
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ requests! {
     ReleasePin = 14 => Result<(), DatabaseError>;
 }
 
-/// Asks for a snapshot with every commit that anybody could have seen before now.
+/// Asks for a snapshot that includes every commit that any client could have seen before now.
 #[derive(Serialize, Deserialize)]
 pub struct GetFreshSnapshot;
 
@@ -81,11 +81,12 @@ pub struct ReadFeed {
     pub shards: Option<Vec<ShardId>>,
 }
 
-/// Asks any store, leader or not, how it is.
+/// Asks any store, leader or not, for its status.
 #[derive(Serialize, Deserialize)]
 pub struct GetStoreReport;
 
-/// Asks that the horizon stay behind a node's fresh searches.
+/// Asks the database to keep the horizon behind a node's fresh searches, like PostgreSQL's
+/// `hot_standby_feedback`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HorizonLease {
     /// The node.
@@ -105,8 +106,8 @@ pub struct LeaseReply {
     pub cleanup: CleanupStatus,
 }
 
-/// Waits, for up to a [`LEASE`], until the horizon is as far on as open snapshots allow. The reply
-/// is a position by which the feed has that horizon.
+/// Waits, for up to [`LEASE`], until the horizon has advanced as far as open snapshots allow. The
+/// reply is a position by which the feed has that horizon.
 #[derive(Serialize, Deserialize)]
 pub struct AdvanceHorizon;
 
@@ -128,12 +129,12 @@ pub struct ReleasePin {
     pub id: u64,
 }
 
-/// Why the database did not do as asked.
+/// Why the database did not carry out a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DatabaseError {
-    /// This store cannot speak for the database. Another may.
+    /// This store is not the leader. Try another.
     NotLeading,
-    /// The database's final word, for the client.
+    /// A final error, to be passed on to the client.
     Failed(Error),
 }
 
@@ -143,7 +144,7 @@ impl From<Error> for DatabaseError {
     }
 }
 
-/// A stretch of the feed, or word that it is gone.
+/// A range of the feed, or a notice that it has been trimmed.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FeedReply {
     /// What follows the caller's position. It is empty if nothing happened.

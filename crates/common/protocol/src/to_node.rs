@@ -1,4 +1,4 @@
-//! What a link asks of search nodes. Each request is safe to repeat.
+//! What a link asks of search nodes. Each request is idempotent.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::map::{ClusterMap, MapVersion};
 use crate::status::NodeReport;
 use crate::{MemberId, Message, requests};
 
-/// How long a request for news is held when there is none.
+/// How long a long-polling request is held when there is nothing new.
 pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 requests! {
@@ -42,7 +42,7 @@ pub struct AppendReply {
     pub logged: LogEntryId,
 }
 
-/// How far a shard's stream has durably come.
+/// The last change of a shard's stream that is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct AppliedSerial {
     /// The newest incarnation that the shard has heard from.
@@ -51,7 +51,7 @@ pub struct AppliedSerial {
     pub serial: Serial,
 }
 
-/// A place in a shard's log.
+/// The index and Raft term of an entry in a shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogEntryId {
     /// The entry's index.
@@ -60,8 +60,9 @@ pub struct LogEntryId {
     pub term: u64,
 }
 
-/// Tells a shard's replicas of a commit in its log, in case their leader stopped between telling the
-/// link and telling them. They could then prove no fresh snapshot until they had elected another.
+/// Tells a shard's replicas that an entry is committed, in case their leader stopped after telling
+/// the link and before telling them. Without this, they could prove no fresh snapshot until after
+/// an election.
 #[derive(Serialize, Deserialize)]
 pub struct CommitNotice {
     /// The shard.
@@ -107,11 +108,12 @@ pub struct WatchMap {
 /// Asks a node how it and its replicas are.
 #[derive(Default, Serialize, Deserialize)]
 pub struct GetNodeReport {
-    /// Replicas are given a moment to prove this snapshot, so that a busy one is not called late.
+    /// Replicas get a short time to catch up to this snapshot, so that a busy one is not reported
+    /// as lagging.
     pub expected: Option<Snapshot>,
 }
 
-/// Runs a search at a snapshot that the database vouches for. The reply is the response's JSON.
+/// Runs a search at a snapshot that the database holds open. The reply is the response's JSON.
 #[derive(Serialize, Deserialize)]
 pub struct SearchAtSnapshot {
     /// The generation to search.
@@ -122,6 +124,6 @@ pub struct SearchAtSnapshot {
     pub snapshot: Snapshot,
 }
 
-/// Tells a node that is busy with a long request from one that is paused or cut off.
+/// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.
 #[derive(Serialize, Deserialize)]
 pub struct Ping;

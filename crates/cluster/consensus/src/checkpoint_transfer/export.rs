@@ -1,4 +1,4 @@
-//! The sending side: it holds on to a checkpoint's files for as long as a peer keeps reading them.
+//! The sending side. It keeps hard links to a checkpoint's files for as long as a peer reads them.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -24,7 +24,8 @@ use crate::types::GroupId;
 /// More peers than this wait their turn.
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
 
-/// A peer's wish for our checkpoint. Dropping it refuses, and the peer will ask again.
+/// A peer's request for our checkpoint. Dropping it rejects the request, and the peer will ask
+/// again.
 pub struct CheckpointExport {
     parent: PathBuf,
     at_least: u64,
@@ -98,7 +99,7 @@ impl CheckpointExporter {
         }
     }
 
-    /// Serves peers, with `ask` to pass their wishes to the owners of the groups.
+    /// Serves peers. `ask` passes each request to the owner of its group.
     pub fn routes(
         self: &Arc<Self>,
         router: Router,

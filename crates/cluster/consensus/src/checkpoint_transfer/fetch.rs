@@ -1,9 +1,9 @@
-//! The receiving side: it pulls a peer's files into a folder of its own, and syncs them.
+//! The receiving side. It pulls a peer's files into a temporary folder, and syncs them.
 //!
-//! A new member lacks both the log and whatever else its caller feeds it, so the group and the caller
-//! each ask for a checkpoint. Their copies go one after the other, and the first makes the second
-//! needless, so it is called off. That happens only once the first has been installed, so the
-//! caller's copy keeps the second waiting until then.
+//! A new member lacks both the log and the caller's other input (the feed), so the group and the
+//! caller each ask for a checkpoint. These copies run one after the other, and the second is
+//! cancelled because the first makes it unnecessary. That is known only once the first has been
+//! installed, so the caller's copy blocks the second until then.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -84,7 +84,7 @@ impl CheckpointFetcher {
     /// Copies a checkpoint, and lets the group's next copy begin at once.
     ///
     /// This is for imports. One may wait in the caller's queue while the caller waits for a copy of
-    /// its own, so an import that kept the turn could deadlock.
+    /// its own, so an import that kept the group's permit could deadlock.
     pub async fn fetch(
         &self,
         from: MemberId,

@@ -1,4 +1,4 @@
-//! What the two sides of a transfer say. Refusals are sentences, for the fetcher's log.
+//! The messages of a checkpoint transfer. Errors are plain text, for the fetcher's log.
 
 use std::collections::HashSet;
 use std::time::Duration;

@@ -1,21 +1,22 @@
-//! Copying a checkpoint from one member to another.
+//! Copying a checkpoint from one member to another: the data of Raft's InstallSnapshot.
 //!
 //! ```text
 //!   fetcher                           exporter                     its caller
-//!      │── Open ────────────────────────►│── Event::Export ────────────►│
+//!      │── OpenTransfer ────────────────►│── Event::Export ────────────►│
 //!      │◄─ Offer: names and sizes ───────│◄─ provide: hard links ───────│
-//!      │── Read, a few at a time ───────►│
+//!      │── ReadChunk, a few at a time ──►│
 //!      │◄─ Chunk: bytes and checksum ────│
-//!      │── Close ───────────────────────►│
+//!      │── CloseTransfer ───────────────►│
 //! ```
 //!
 //! The receiver pulls, so it sets the pace and notices a stall. The hard links let the sender's
 //! caller merge and delete its files meanwhile. Nothing here survives a restart, or needs to.
 //!
 //! Copies must not crowd out Raft. A chunk is a reply, so it travels against the direction in which
-//! a connection carries Raft's messages, and never waits in front of one. It does share the wire and
-//! the disks, so a process has only a few copies and a few megabytes on their way, and each side has
-//! a throttle. Only [urgent](crate::GroupId::FIRST_URGENT) groups, which are small, are exempt from both limits.
+//! a connection carries Raft's messages, and never waits in front of one. It does share the wire
+//! and the disks, so a process has only a few copies and a few megabytes on their way, and each
+//! side has a throttle. Only [urgent](crate::GroupId::FIRST_URGENT) groups, which are small, are
+//! exempt from both limits.
 
 mod export;
 mod fetch;

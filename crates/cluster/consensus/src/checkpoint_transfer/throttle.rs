@@ -1,15 +1,16 @@
-//! A limit on the bytes a second that all of a process's copies may move in one direction.
+//! A limit on the bytes per second that all of a process's copies may move in one direction.
 //!
-//! Chunks pass in order of arrival, each once the one before has had the time that its bytes are
-//! worth. So giving up a wait loses nothing. No credit is saved up while nothing is copied, since a
-//! burst is just what the limit is to prevent.
+//! Chunks pass in order of arrival. Each waits for the time that the previous chunk takes at the
+//! limit, so cancelling a wait loses nothing. No credit accumulates while nothing is copied,
+//! because the limit exists to prevent bursts.
 
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout_at};
 
-/// Timers fire late. So much of that is made up for, or a high limit could never be reached.
+/// Timers fire late. Up to this much lateness is made up for, or a high limit could never be
+/// reached.
 const CREDIT: Duration = Duration::from_millis(10);
 /// A copy that was any slower would look to its exporter as if it had been given up.
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;

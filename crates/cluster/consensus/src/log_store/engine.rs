@@ -1,10 +1,12 @@
-//! The engine, kept from taking the process with it when an fsync fails.
+//! A wrapper that keeps `raft-engine` from aborting the process when an fsync fails.
 //!
-//! It panics then, which its callers catch. But it also syncs each of its two files as it is dropped,
-//! where nobody is catching, and where a second panic would abort. And a panic does not say whether
-//! the files are damaged or the disk has merely refused, which must not cost a sound log.
+//! The engine panics on a failed fsync, and our callers catch that. But it also syncs each of its
+//! two files when it is dropped, where a second panic would abort. And a panic does not say whether
+//! the files are damaged or the disk only refused a write. We need to know, so that an intact log
+//! is never discarded.
 //!
-//! It also panics on an entry whose file has been cut short, so such a read is made an error.
+//! The engine also panics on an entry whose file has been truncated, so such a read is turned into
+//! an error.
 
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Deref;
@@ -26,7 +28,8 @@ pub struct Engine(Option<RaftEngine>);
 #[derive(Clone, Default)]
 pub struct SyncTrackingFileSystem {
     failed_sync: Arc<OnceLock<i32>>,
-    /// Only while it opens does the engine read to find where a file ends.
+    /// While it opens, the engine reads to the end of each file. Later, reaching the end is an
+    /// error.
     is_open: Arc<AtomicBool>,
 }
 

@@ -1,4 +1,4 @@
-//! How the log fails: once, and for the rest of the process's life.
+//! Failure of the log. It is permanent until the process restarts.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Weak};
@@ -36,7 +36,8 @@ impl LogStore {
         LogFailure(Arc::downgrade(&self.failure))
     }
 
-    /// Does `work`, unless the log has failed. The engine panics when an fsync fails.
+    /// Runs `work`, unless the log has failed. An error or a panic (a failed fsync) marks the log
+    /// as failed.
     pub(super) fn attempt(&self, verb: &str, work: impl FnOnce() -> raft_engine::Result<()>) {
         if self.failure().is_set() {
             return;
@@ -49,7 +50,7 @@ impl LogStore {
         }
     }
 
-    /// Raft cannot do without an entry, so this ends the thread that runs the groups.
+    /// Raft cannot continue without an entry, so this ends the driver's thread.
     pub(super) fn fail_to_read(&self, problem: String) -> ! {
         self.verify_at_next_start();
         self.fail("read", &problem);

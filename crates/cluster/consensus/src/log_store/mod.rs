@@ -1,14 +1,16 @@
-//! The log that all groups share, and the thread that writes it.
+//! The Raft log that all groups share, and the thread that writes it.
 //!
-//! The writer takes whatever has gathered while it was busy, from any groups, as one batch with one
-//! fsync. So batches grow with the load and with the disk's slowness, and a lone write waits for
-//! nothing. Beside its entries each group has two small records: its hard state and its outline.
+//! The writer does group commit: it writes everything that was queued while it was busy, from any
+//! groups, as one batch with one fsync. So batches grow with the load and with the disk's latency,
+//! and a single write is not delayed. Besides its entries, each group has two small records: its
+//! hard state and its [`LogMeta`].
 //!
-//! A batch is synced before the next is written. A power cut can lose any unsynced page, not only
-//! the last ones, and on opening the engine checks the entries of its last batch alone.
+//! A batch is synced before the next is written, because a power cut can lose any unsynced page,
+//! not only the last ones, and on opening the engine verifies only the entries of its last batch.
 //!
-//! After a failed write or fsync nobody knows what the disk holds, and a second fsync would not
-//! say. So the log *fails*: it writes and reports nothing more, until the process starts again.
+//! After a failed write or fsync the contents of the disk are unknown, and a second fsync would not
+//! reveal them. So the log *fails*: it writes and acknowledges nothing more until the process
+//! restarts.
 
 mod engine;
 mod failure;
@@ -43,9 +45,9 @@ const READ_ATTEMPTS: usize = 3;
 #[derive(Clone)]
 pub struct LogStore {
     engine: Arc<Engine>,
-    /// How many writes there have been. Whoever writes holds it throughout.
+    /// The number of writes so far. Its lock is held for the whole of each write.
     writes: Arc<Mutex<u64>>,
-    /// Held by whoever frees files.
+    /// Held while files are being freed.
     purging: Arc<Mutex<()>>,
     /// The number of the last batch that was synced, in any run.
     batches: Arc<AtomicU64>,
@@ -87,7 +89,7 @@ impl LogStore {
         let hard: StoredHardState = self.record(group, HARD_KEY)?;
         let meta: LogMeta = self.record(group, META_KEY)?;
         let base = meta.base.index;
-        // Entries that were cut can come back, if the engine had moved them to another file.
+        // Compacted entries can reappear, if the engine had moved them to another file.
         let mut writes = self.writes.lock();
         *writes += 1;
         self.engine.compact_to(group.0, base + 1);
@@ -108,7 +110,8 @@ impl LogStore {
         timing.latest.take().max(timing.running_since.map(|start| start.elapsed()))
     }
 
-    /// Makes the changes that `queue` brings, and hands their tags to `synced`, until it closes.
+    /// Writes the changes from `queue`, and passes their tags to `synced` once they are durable. It
+    /// returns when the queue closes.
     pub fn keep_writing<T>(
         &self,
         queue: &Receiver<Vec<(GroupId, LogChange, T)>>,

@@ -1,12 +1,14 @@
-//! Opening the log, and telling a crash from damage.
+//! Opening the log, and distinguishing a crash from damage.
 //!
-//! The engine takes any flaw in its newest file for a write that a crash cut short, and drops all
-//! that follows it. That is right after a crash. After damage it would lose acknowledged entries
-//! without a word, and destroy what is left of them. So batches are numbered, and every few seconds
-//! the number of the last one synced is noted in a file beside them: a log that falls short of that
-//! *reach* is damaged. And the engine's repairs can be undone, to leave such a log as it was found.
+//! The engine treats any corruption in its newest file as a torn write, and drops everything after
+//! it. That is right after a crash. After damage, it would silently lose acknowledged entries and
+//! destroy what is left of them. So batches are numbered, and every few seconds the number of the
+//! last synced batch is saved in a separate file. A log that ends before that batch is damaged. The
+//! engine's repairs can also be undone ([`RecoveryBackup`]), which leaves a damaged log as it was
+//! found.
 //!
-//! An entry's own checksum is verified when it is read. If that fails, the next start reads all.
+//! An entry's own checksum is verified when it is read. If that fails, the next start verifies
+//! every entry.
 
 use std::fs::{self, File};
 use std::io;
@@ -46,7 +48,7 @@ impl LogStore {
     pub(super) fn open_sized(dir: &Path, file_bytes: u64) -> Result<LogStore, Error> {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let undo = RecoveryBackup::prepare(dir).map_err(failed)?;
-        // The engine asserts what it expects of its files, and a damaged folder may defy that.
+        // The engine has assertions about its files, which a damaged folder may break.
         let files = SyncTrackingFileSystem::default();
         let opened = catch_unwind(AssertUnwindSafe(|| LogStore::recover(dir, file_bytes, &files)));
         match opened.unwrap_or_else(|_| Err(flaw("its files contradict one another"))) {
@@ -102,8 +104,8 @@ impl LogStore {
         Ok(disk)
     }
 
-    /// Notes the reach if it is not the one last `noted`. It fails if the newest file has been
-    /// deleted, since writes to that would go on succeeding.
+    /// Saves the number of the last synced batch, if it differs from `noted`. It fails if the
+    /// newest log file has been deleted, because writes to a deleted file would keep succeeding.
     pub(super) fn record_last_batch(&self, noted: &mut u64) -> io::Result<()> {
         let _purging = self.purging.lock();
         let dir = Path::new(self.engine.path());
@@ -115,8 +117,8 @@ impl LogStore {
         dir.join(format!("{newest:016}.raftlog")).metadata().map(drop)
     }
 
-    /// Has the next start read every entry, and take no flaw for the work of a crash. If this
-    /// fails, the damage is met once more.
+    /// Makes the next start verify every entry, and treat no corruption as a torn write. If this
+    /// fails, the damage is simply found again.
     pub(super) fn verify_at_next_start(&self) {
         let _ = self.record_last_batch(&mut 0);
         let _ = File::create(Path::new(self.engine.path()).join(VERIFY_MARKER_FILE));
@@ -139,8 +141,9 @@ pub(super) fn number_batch(batch: &mut LogBatch, number: u64) -> raft_engine::Re
     batch.put(NUMBERING, NUMBER_KEY.into(), number.to_le_bytes().into())
 }
 
-/// The log's files from before the engine saw them: a copy of the newest of each kind, which it may
-/// cut, and a link to each of the others, which it may only delete.
+/// A backup of the log's files from before the engine's recovery. It has a copy of the newest file
+/// of each kind, which the engine may truncate, and hard links to the others, which it may only
+/// delete.
 struct RecoveryBackup {
     log: PathBuf,
     kept: PathBuf,
@@ -207,7 +210,7 @@ fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Whether an error of the system's says nothing about what the files hold.
+/// Whether an OS error, such as a full disk, says nothing about the contents of the files.
 fn is_unrelated_to_contents(code: i32) -> bool {
     code != nix::libc::EIO
 }

@@ -1,13 +1,14 @@
-//! Giving the log's space back.
+//! Freeing the log's disk space.
 //!
-//! While the log is busy, the engine frees old files once they hold much garbage, by when it seldom has
-//! to move anything out of them. That leaves hundreds of megabytes behind when writes stop. So a log
-//! that has come to rest is *shrunk*: what is still wanted is copied, and every other file goes.
+//! While the log is busy, the engine *purges* old files once they hold much garbage. By then it
+//! seldom has to move any entries out of them. That leaves hundreds of megabytes behind when writes
+//! stop. So an idle log is *shrunk*: the entries that are still needed are copied, and all other
+//! files are deleted.
 //!
-//! The engine's steps for that assume that nobody writes meanwhile. They could free a file whose
-//! last write is not yet in its tables, or which holds the only record of a group's removal. So
-//! most of the copying is done first, freeing nothing that a write could touch, and the rest with
-//! writers kept out. Any write in between ends the attempt.
+//! The engine's steps for that assume that there are no concurrent writes. They could free a file
+//! whose last write is not yet in its tables, or which holds the only record of a group's removal.
+//! So most of the copying is done first, without freeing any file that a write could touch, and the
+//! rest is done with writers locked out. Any write in between cancels the attempt.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -28,7 +29,7 @@ const MAX_GARBAGE_BYTES: u64 = 512 << 20;
 /// size, they do not count as garbage: a purge would have to copy every entry to remove them.
 const OVERHEAD_DIVISOR: u64 = 4;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
-/// The log is at rest after this many periods without a write.
+/// The log is idle after this many periods without a write.
 const IDLE_PERIODS: u64 = 2;
 /// The engine moves a group's old entries only at the tenth purge that finds them in the way.
 const PURGES_UNTIL_REWRITE: usize = 10;
@@ -41,7 +42,8 @@ impl LogStore {
     pub fn keep_purging(&self, stop: &Receiver<()>) {
         let mut writes = 0;
         let mut quiet_periods = 0;
-        // A restart begins the engine's count again, so short lives would never free anything.
+        // A restart resets the engine's count of purges, so a process that restarts often would
+        // free nothing.
         let mut purges = PURGES_UNTIL_REWRITE;
         let mut noted = 0;
         while stop.recv_timeout(PURGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
@@ -73,7 +75,8 @@ impl LogStore {
     pub(super) fn rewrite(&self) {
         let (_purging, steps) = (self.purging.lock(), self.engine.purge_manager());
         let writes_before = *self.writes.lock();
-        // Space is freed by whoever closes a file last, and writers should not wait for that.
+        // The thread that closes a deleted file last pays for freeing its space. Keep that off the
+        // writer.
         let _open: Vec<_> = self.files().map(File::open).collect();
         steps.must_rewrite_rewrite_queue();
         let (oldest, active) = self.engine.file_span(LogQueue::Append);
@@ -95,7 +98,7 @@ impl LogStore {
     ///
     /// A log that is merely long must be left alone. The engine would take its old entries to be in
     /// the way, and copy them all at full speed, which frees nothing. A store's log is like that: it
-    /// is cut only at a checkpoint, and those are minutes apart.
+    /// is compacted only at a checkpoint, and those are minutes apart.
     pub(super) fn purge(&self, allowed_garbage_bytes: u64) {
         let _purging = self.purging.lock();
         let wanted_bytes = self.wanted_bytes();
@@ -105,7 +108,7 @@ impl LogStore {
         }
     }
 
-    /// About the size of all the entries that have not been cut.
+    /// About the size of all the entries that have not been compacted.
     fn wanted_bytes(&self) -> u64 {
         let metas = self.groups().filter_map(|group| self.record(group, META_KEY).ok());
         metas.map(|meta: LogMeta| meta.size_bytes()).sum()

@@ -249,7 +249,7 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
     assert_eq!(durable.len(), 3);
 }
 
-/// The engine alone would take each of these for a crash, and cut the file short.
+/// The engine alone would treat each of these as a torn write, and truncate the file.
 #[test]
 fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
     let dir = tempfile::tempdir().unwrap();

@@ -1,10 +1,11 @@
-//! Where the caller's state stands against the log: what to hand it next, what may be cut, and when
-//! only a peer's checkpoint can help.
+//! Tracks the caller's state against the log: which entries to deliver next, which may be
+//! compacted, and when a peer's checkpoint is needed.
 //!
-//! The caller's state may be ahead of the log, and that is what makes a transfer safe under a
-//! crash. A follower that is offered a snapshot first has the caller install a peer's checkpoint,
-//! durably. It accepts the snapshot, and so drops its log, only when the leader offers it again and
-//! the caller is past it. A crash in between leaves a member whose first entries are skipped.
+//! The caller's state may be ahead of the log, which makes a checkpoint transfer safe under a
+//! crash. A follower that is offered a Raft snapshot first has the caller install a peer's
+//! checkpoint, durably. It accepts the snapshot, and so drops its log, only when the leader offers
+//! it again and the caller is past it. After a crash in between, the member simply skips its first
+//! entries.
 
 use rand::seq::IndexedRandom;
 use snapdex_protocol::MemberId;
@@ -15,7 +16,7 @@ use crate::types::Entry;
 
 /// A leader keeps this much log for a live follower, which may be in the middle of a transfer.
 const LIVE_FOLLOWER_BYTES: u64 = 1 << 30;
-/// And this many times the usual slack for a silent one, which is probably restarting.
+/// For a silent follower, which is probably restarting, it keeps this many times `slack_bytes`.
 const SILENT_FOLLOWER_SLACKS: u64 = 8;
 const RETRY_TICKS: u32 = 10;
 
@@ -31,8 +32,8 @@ pub struct ApplyProgress {
     /// The caller has, or has been handed, everything up to here.
     delivered: u64,
     checkpointed: u64,
-    /// Every member had the log up to here, when a leader last looked. If that is no longer so, the
-    /// price is a transfer.
+    /// Every member had the log up to this index when a leader last checked. If a member has lost
+    /// it since, the only cost is a checkpoint transfer.
     pub everywhere: u64,
     import: ImportState,
 }
@@ -77,12 +78,13 @@ impl Member {
         entries.into_iter().map(|e| Entry { index: e.index, term: e.term, data: e.data }).collect()
     }
 
-    /// Notes that the caller's state is durable up to `index`.
+    /// Records that the caller's state is durable up to `index`.
     pub fn checkpointed(&mut self, index: u64) {
         self.applied.checkpointed = self.applied.checkpointed.max(index);
     }
 
-    /// Notes that the caller has replaced its state with a checkpoint at `index`, earlier or later.
+    /// Records that the caller has replaced its state with a checkpoint at `index`, earlier or
+    /// later.
     pub fn restart_after(&mut self, index: u64) {
         (self.applied.delivered, self.applied.checkpointed) = (index, index);
     }
@@ -95,7 +97,7 @@ impl Member {
         }
     }
 
-    /// Whether the log may go on from `base`. If not, asks for `leader`'s checkpoint.
+    /// Whether the log may continue from `base`. If not, requests `leader`'s checkpoint.
     pub(super) fn can_skip_to(&mut self, leader: MemberId, base: LogId) -> bool {
         let log = &self.raft.raft_log;
         let can = base.index <= self.applied.delivered.max(log.committed)
@@ -114,7 +116,7 @@ impl Member {
         if self.applied.delivered >= base {
             self.compact_log();
         } else if let Some(&from) = Vec::from_iter(self.peers()).choose(&mut self.random) {
-            // The caller has lost state for which our own log was already cut.
+            // The caller has lost state, and our own log is already compacted beyond it.
             self.import(CheckpointRequest { from, at_least: base });
         }
     }

@@ -1,14 +1,16 @@
-//! How a leader brings its group to the members that the caller aims for.
+//! Membership changes (Raft's ConfChange): how a leader moves its group to the caller's target
+//! members.
 //!
-//! It works out each step afresh from the membership in force, so a new leader, or a new aim, goes
-//! on from wherever things stand. No step leaves the group less able to commit than it has to be:
+//! The leader computes each step from the membership in force, so a new leader or a new target
+//! simply continues from there. No step reduces the group's ability to commit more than necessary:
 //!
-//! - A newcomer becomes a learner only once it answers, and a voter only once it is *fit*: caught up
-//!   and whole. A learner that falls silent is dropped until it answers again, since members that
-//!   restart together would wait for it (see `rejoin.rs`).
-//! - A voter is removed only while there are more voters than the aim has, and a fit majority stays.
-//!   One that is not fit goes first. One that is fit goes only if all who stay are.
-//! - A leader never removes itself. It hands over, and its successor does.
+//! - A new member becomes a learner only once it answers, and a voter only once it is *in sync*:
+//!   caught up and recovered. A silent learner is dropped until it answers again, because members
+//!   that restart together would wait for it (see `rejoin.rs`).
+//! - A voter is removed only while there are more voters than the target has, and an in-sync
+//!   majority stays. A voter that is not in sync goes first. One that is in sync goes only if all
+//!   who stay are in sync.
+//! - A leader never removes itself. It transfers leadership, and its successor removes it.
 
 use snapdex_protocol::{MemberId, Membership};
 
@@ -23,19 +25,20 @@ const NEWCOMER_SILENT_TICKS: u32 = 10;
 /// The members that the caller wants, the preferred leader first.
 pub struct TargetMembers {
     pub members: Vec<MemberId>,
-    /// Until the caller has named an aim, the list is only an order of preference.
+    /// Whether the caller has set a target. Until then, `members` only orders the preferred
+    /// leaders.
     pub is_named: bool,
 }
 
 impl Member {
-    /// Names the members that the group should come to have, unless no group could have them.
+    /// Sets the target members. An empty list, or one with duplicates, is ignored.
     pub fn set_target_members(&mut self, members: Vec<MemberId>) {
         if Membership::initial(&members).is_well_formed() {
             self.target = TargetMembers { members, is_named: true };
         }
     }
 
-    /// Those whom this member would add, if it leads.
+    /// The target members that are not in the group yet, if this member leads.
     pub(super) fn newcomers(&self) -> impl Iterator<Item = MemberId> {
         let changes_members = self.target.is_named && self.leadership.is_some();
         self.target
@@ -52,7 +55,7 @@ impl Member {
             && self.raft.commit_to_current_term()
     }
 
-    /// Takes a step towards the aim, if there is one that is safe now.
+    /// Makes one change towards the target members, if one is safe now.
     pub(super) fn advance_membership(&mut self) {
         if self.target.is_named
             && self.is_settled()

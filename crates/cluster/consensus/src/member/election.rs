@@ -1,13 +1,13 @@
-//! When a member stands for election, and when a vote counts.
+//! When a member starts an election, and when a vote counts.
 //!
-//! Members wait for a silent leader in the order of the group's list, a little longer each, so that
-//! they seldom split the vote. One that knows there is no leader (it has just started, or its
-//! leader has) hurries. That is harmless when it is wrong, since a pre-vote changes nothing.
+//! Election timeouts are staggered in the order of the group's member list, so votes are seldom
+//! split. A member that knows that there is no leader (because it or its leader has just restarted)
+//! uses a short timeout. That is harmless when it is wrong, because a pre-vote changes nothing.
 //!
 //! A voter may lose its disk just after voting, and the rejoin rule must be able to find that vote
-//! by asking a majority. With three members it can: candidate and voter are a majority already.
-//! With more, the candidate first gathers a majority of votes and then *recounts*: it polls the
-//! voters, and a vote counts only if the same boot answers.
+//! by asking a majority. With three members it can, because the candidate and the voter are a
+//! majority already. With more, the candidate first gathers a majority of votes and then
+//! *recounts*: it polls the voters, and a vote counts only if the same boot of the voter answers.
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, StateRole};
@@ -68,7 +68,7 @@ impl Election {
 
 impl Member {
     pub(super) fn tick_election(&mut self) {
-        // Time spent on our own disk says nothing about the others.
+        // Time spent waiting for our own fsync does not count towards the timeout.
         if self.is_syncing_vote() && self.leader().is_none() {
             return;
         }
@@ -105,7 +105,7 @@ impl Member {
         }
     }
 
-    /// Notes a granted vote, and says whether Raft may count it now.
+    /// Records a granted vote. Returns whether Raft may count it now, without a recount.
     pub(super) fn count_vote(&mut self, from: MemberId, term: u64) -> bool {
         let needed = self.membership().voters.len() / 2;
         if term != self.raft.term || !self.is_candidate() || !self.is_voter(from) {

@@ -1,12 +1,13 @@
-//! What a member does while it leads: proposals, confirmations, and watching its followers.
+//! What a member does while it leads: proposals, ReadIndex requests, and watching its followers.
 //!
-//! Within a term, proposals are logged in the order in which they came, and none is refused unless
-//! all later ones are too. Callers build on that, so a leader that cannot go on gives up its term
-//! rather than turn one proposal away.
+//! Within a term, proposals are logged in order of arrival, and a proposal is rejected only if all
+//! later ones are too. Callers rely on that, so a leader that cannot continue steps down instead of
+//! rejecting one proposal.
 //!
-//! A confirmation is Raft's ReadIndex with its own small messages. The crate would use heartbeats,
-//! and takes every reply to one as leave to send more entries: at thousands a second that would
-//! undo its flow control. All who ask within a turn share one round, and rounds overlap.
+//! ReadIndex (section 6.4 of Ongaro's thesis) has its own small messages here. The `raft` crate
+//! would use heartbeats, and it treats every heartbeat reply as permission to send more entries. At
+//! thousands per second that would defeat its flow control. All requests of one turn share one
+//! round, and rounds overlap.
 
 use std::collections::VecDeque;
 
@@ -31,7 +32,7 @@ const NARROW_WINDOW_MESSAGES: usize = 4;
 const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
 /// A leader that has this much waiting for a majority or for its own disk steps down.
 const BACKLOG_BYTES: u64 = 1 << 30;
-/// So does one whose write has taken this long, while its followers have gone ahead.
+/// A leader steps down if its own write has taken this long while its followers have gone ahead.
 const STALLED_TICKS: u64 = 100;
 /// A follower is live if it has answered within this time. A leader needs a live majority.
 const LIVE_TICKS: u32 = 30;
@@ -47,8 +48,9 @@ pub struct Proposal {
 type ProposalWaiter = oneshot::Sender<Result<u64, ProposeError>>;
 pub type ReadIndexWaiter = oneshot::Sender<Result<ReadIndex, NotLeader>>;
 
-/// Those who are turned away. They are told at the flush, when the driver has published the status
-/// that explains it: told sooner, they could look, and find this member still leading.
+/// Rejected requests. They are answered at the flush, after the driver has published the new
+/// status. If they were answered sooner, a caller could read the status and find this member still
+/// leading.
 #[derive(Default)]
 pub struct PendingRejections {
     proposals: Vec<(ProposalWaiter, ProposeError)>,
@@ -67,7 +69,7 @@ pub struct Leadership {
     /// The commit index at the last two multiples of `RECENT_TICKS`, older first.
     recent_commits: [u64; 2],
     transfer: LeadershipTransfer,
-    /// The tick at which the last handover was given up.
+    /// The tick at which the last leadership transfer was given up.
     transfer_failed_at: Option<u64>,
 }
 
@@ -87,8 +89,8 @@ struct ReadIndexRound {
     waiting: Vec<ReadIndexWaiter>,
 }
 
-/// The stages of giving the lead to a successor. Proposals are held back from `Draining` on, so
-/// that none is left in doubt.
+/// The stages of a leadership transfer. Proposals are held back from `Draining` on, so that none
+/// ends with an unknown outcome.
 #[derive(Clone, Copy)]
 enum LeadershipTransfer {
     /// With the reason to hand over, if there is one, and the ticks for which it has held.
@@ -177,8 +179,9 @@ impl Leadership {
         }
     }
 
-    /// Starts a round for those who have asked since the last. Until a leader has committed an
-    /// entry of its own, it does not know how much its predecessors committed.
+    /// Starts a ReadIndex round for the requests that have arrived since the last. It waits until
+    /// the leader has committed an entry in its own term, because only then does it know the commit
+    /// index.
     fn start_round(&mut self, raft: &Raft<GroupLog>) -> bool {
         let has_room = self.rounds.len() < MAX_ROUNDS_IN_FLIGHT;
         let due = has_room && !self.unpolled.is_empty() && raft.commit_to_current_term();
@@ -254,7 +257,7 @@ impl Member {
         Some(MemberProgress { id, matched, live, caught_up, voting })
     }
 
-    /// Answers everyone who still waits for a leadership that has ended.
+    /// Answers all pending requests when this member's leadership has ended.
     pub(super) fn end_leadership(&mut self) {
         let Some(mut leadership) = self.leadership.take() else { return };
         let hint = self.leader();
@@ -305,7 +308,8 @@ impl Member {
             send_entries(&mut self.raft, follower.id);
         }
         let membership = in_force(self.raft.store().memberships(), &self.given);
-        // Finishing a round makes room for the next, which a lone member finishes at once.
+        // Finishing a round makes room for the next. In a group of one, the new round finishes at
+        // once too.
         leadership.finish_rounds(membership);
         let is_new_round = leadership.start_round(&self.raft);
         leadership.finish_rounds(membership);
@@ -322,7 +326,8 @@ impl Member {
         }
     }
 
-    /// Searches on followers wait for the commit index, so it does not wait for the next entry.
+    /// Sends followers the commit index without waiting for the next entry, because their searches
+    /// wait for it.
     fn announce_commit(&mut self) {
         let term = self.raft.term;
         let commit = self.raft.raft_log.committed;
@@ -370,7 +375,8 @@ impl Member {
         }
     }
 
-    /// Followers can commit without the leader's disk, but its caller would never see the entries.
+    /// Whether the leader's disk is stalled, or its backlog too large. Followers can commit without
+    /// the leader's disk, but the leader's caller would never see the entries.
     fn is_overwhelmed(&self) -> bool {
         let log = &self.raft.raft_log;
         let is_stalled =
@@ -385,7 +391,8 @@ impl Member {
             match progress.state {
                 // A follower ignores a snapshot until it has the files, so it is offered again.
                 ProgressState::Snapshot => progress.snapshot_failure(),
-                // What a silent one was sent is lost, and Raft writes off one message a heartbeat.
+                // Messages to a silent follower are lost, and Raft would free only one slot of the
+                // window per heartbeat.
                 ProgressState::Replicate if !leadership.is_live(MemberId(id)) => {}
                 _ => continue,
             }
@@ -398,7 +405,7 @@ impl Member {
         self.send_to_peers(MessageBody::Everywhere { index: self.applied.everywhere });
     }
 
-    /// Says whether entries may be logged.
+    /// Advances the leadership transfer. Returns whether entries may be logged.
     fn tick_transfer(&mut self) -> bool {
         let reason = self.successor().map(|(_, reason)| reason);
         let Some(leadership) = &mut self.leadership else { return false };

@@ -1,16 +1,18 @@
 //! When a leader should transfer leadership, and to whom. `leader.rs` carries the transfer out.
 //!
-//! Followers send their [`LeaderFitness`] with each answer to a heartbeat. The leader transfers to one that
-//! is clearly fitter than itself, and otherwise to the member that the caller prefers. None of this
-//! bears on safety: a transfer is an ordinary election that starts early.
+//! Followers send their [`LeaderFitness`] with each answer to a heartbeat. The leader transfers to
+//! one that is clearly fitter than itself, and otherwise to the member that the caller prefers.
+//! None of this affects safety: a transfer is an ordinary election that starts early.
 //!
 //! Three rules keep leadership from flapping:
 //!
 //! - A reason must hold without a break for some time before the leader acts on it.
-//! - A member must be much worse than another to lose leadership, and nearly as good to get it back.
+//! - A member must be much worse than another to lose leadership, and nearly as good to get it
+//!   back.
 //! - A member may be unfit only while it leads, or only now and then. So one that has given up
-//!   leadership is *on probation*, for twice as long each time, and does not get it back merely
-//!   because it is preferred. One that was slow does not relieve a slow leader either.
+//!   leadership *backs off*, for twice as long each time. Meanwhile it does not get leadership back
+//!   merely because it is preferred. If it was slow, it does not take over from a slow leader
+//!   either.
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
@@ -21,7 +23,7 @@ use super::{Member, TICK_MS};
 const TICKS_PER_SECOND: u64 = 1000 / TICK_MS;
 const FIRST_BACKOFF_TICKS: u64 = 20 * TICKS_PER_SECOND;
 const MAX_BACKOFF_TICKS: u64 = 3600 * TICKS_PER_SECOND;
-/// A member starts with a clean record once it has been off probation for this long.
+/// The backoff returns to its first length when this much time has passed since the last one ended.
 const BACKOFF_RESET_TICKS: u64 = 3600 * TICKS_PER_SECOND;
 
 /// Why leadership should move.

@@ -1,13 +1,14 @@
-//! One group's log, as its member sees it: an outline of the whole, and the newest entries.
+//! One group's log, as its member sees it: metadata for the whole log, and a cache of the newest
+//! entries.
 //!
 //! ```text
-//!   base │ span │ span │ span │ span │ span │ last
-//!        └─── only in the archive ───┴ cache ┘
+//!   base │ run  │ run  │ run  │ run  │ run  │ last
+//!        └────── only on disk ───────┴ cache ┘
 //! ```
 //!
-//! A span is a run of entries of one term, about a megabyte at most. The spans give any entry's
-//! term, and the rough size of any stretch, without reading the disk, even just after a restart.
-//! The log here runs ahead of the disk: an entry stays in the cache at least until it is synced.
+//! A *run* is a sequence of entries of one term, about a megabyte at most. The runs give any
+//! entry's term, and the approximate size of any range, without reading the disk, even just after a
+//! restart. This log is ahead of the disk: an entry stays in the cache at least until it is synced.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -22,7 +23,7 @@ use super::wire::{self, LogId};
 const RUN_BYTES: u64 = 1 << 20;
 /// Entries that are still wanted stay in the cache up to this size.
 const CACHE_BYTES: u64 = 16 << 20;
-/// Reading the archive holds up every group, so each read is short, and a turn has few.
+/// A read from disk blocks every group, so each read is short, and a turn has only a few.
 const COLD_READ_ENTRIES: u64 = 512;
 const COLD_READS_PER_TURN: u8 = 2;
 
@@ -32,7 +33,7 @@ pub trait LogReader: Send {
     fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry>;
 }
 
-/// What Raft must remember besides its entries. The commit index only rides along with the rest.
+/// Raft's HardState. The commit index is saved only when something else has to be written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredHardState {
     pub term: u64,
@@ -42,10 +43,10 @@ pub struct StoredHardState {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogMeta {
-    /// The last entry that has been cut off.
+    /// The last entry that has been compacted away.
     pub base: LogId,
     runs: Vec<EntryRun>,
-    /// The one in force at the base, and those that later entries make.
+    /// The membership in force at the base, and those of later entries.
     memberships: Vec<Membership>,
 }
 
@@ -53,7 +54,7 @@ pub struct LogMeta {
 struct EntryRun {
     first: u64,
     term: u64,
-    /// How much was appended before it, ever.
+    /// The total size of all entries that were ever appended before this run.
     offset_bytes: u64,
 }
 
@@ -68,12 +69,12 @@ pub struct StoredLog {
 /// One atomic change to a member's disk.
 #[derive(Debug)]
 pub struct LogWrite {
-    /// Whether all that was there goes first.
+    /// Whether the existing log is deleted first.
     pub reset: bool,
     /// These replace any entries from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard: StoredHardState,
-    /// If it has changed. Entries up to its base may go.
+    /// The metadata, if it has changed. Entries up to its base may be deleted.
     pub meta: Option<LogMeta>,
 }
 
@@ -92,7 +93,7 @@ pub struct GroupLog {
 }
 
 impl LogMeta {
-    /// The size of the entries, give or take a span.
+    /// The size of the entries, give or take a run.
     pub fn size_bytes(&self) -> u64 {
         let ends = self.runs.first().zip(self.runs.last());
         ends.map_or(0, |(first, last)| last.offset_bytes.saturating_sub(first.offset_bytes))
@@ -134,20 +135,21 @@ impl GroupLog {
         &self.meta.memberships
     }
 
-    /// Unlike the rest, these follow the crate's log at once, and not at the end of the turn.
+    /// Memberships are updated together with the `raft` crate's log, and not at the end of the
+    /// turn.
     pub fn memberships_mut(&mut self) -> &mut Vec<Membership> {
         self.meta_changed = true;
         &mut self.meta.memberships
     }
 
-    /// The outline, if it has changed since this was last called.
+    /// The metadata, if it has changed since this was last called.
     pub fn take_meta(&mut self) -> Option<LogMeta> {
         std::mem::take(&mut self.meta_changed).then(|| self.meta.clone())
     }
 
     /// The write that brings the disk up to this log.
     ///
-    /// A log that has been cut to nothing is reset too. The disk may still hold entries that were
+    /// A log that has been compacted to nothing is reset too. The disk may still hold entries that were
     /// overwritten, and once those that replaced them are gone, nothing else would say so.
     pub fn write(&self, was_reset: bool, entries: Vec<Entry>, meta: Option<LogMeta>) -> LogWrite {
         let is_emptied = meta.is_some() && self.last == self.base().index;
@@ -199,7 +201,8 @@ impl GroupLog {
         }
     }
 
-    /// Drops from the cache what is `synced`, and either `unwanted` or too much.
+    /// Evicts entries up to `synced` from the cache, if they are at or before `unwanted` or the
+    /// cache is full.
     pub fn evict(&mut self, synced: u64, unwanted: u64) {
         while let Some(entry) = self.cache.pop_front_if(|entry| {
             entry.index <= synced && (entry.index <= unwanted || self.cache_bytes > CACHE_BYTES)
@@ -211,17 +214,17 @@ impl GroupLog {
         }
     }
 
-    /// Allows the next turn its reads of the archive.
+    /// Resets the limit on reads from disk, for the next turn.
     pub fn end_turn(&self) {
         self.cold_reads.set(0);
     }
 
-    /// The size of the entries after `index`, overstated by one span at most.
+    /// The size of the entries after `index`, overstated by one run at most.
     pub fn bytes_after(&self, index: u64) -> u64 {
         if index >= self.last { 0 } else { self.end_bytes - self.offset_bytes(index + 1) }
     }
 
-    /// The latest place to cut that keeps at least `bytes` of the entries up to `index`.
+    /// The highest index to compact to that keeps at least `bytes` of the entries up to `index`.
     pub fn compaction_point(&self, index: u64, bytes: u64) -> u64 {
         if bytes == 0 {
             return index;

@@ -1,16 +1,16 @@
 //! Which membership is in force, and how the log keeps it.
 //!
-//! A change is an empty entry, and its membership is noted in the log's outline. So it is written
-//! and overwritten with its entry, outlives a cut, and is known after a restart without reading the
-//! log. It travels beside its entry, or with the snapshot that lets a follower go on from a peer's
-//! checkpoint. The first entry of all notes the founders.
+//! A change is an empty entry, and its membership is recorded in the log's metadata. So it is
+//! written and overwritten with its entry, survives compaction, and is known after a restart
+//! without reading the log. It travels beside its entry, or with the snapshot that lets a follower
+//! go on from a peer's checkpoint. The first entry of all records the initial members.
 //!
 //! A membership is in force on a member from when it is in that member's log, committed or not, as
-//! in Ongaro's thesis. A leader changes one member at a time, and only once it has committed the last
-//! change and an entry of its own. So a log has a *settled* membership, which is known to be
-//! committed, and at most one that is *pending*, and any majority of the one meets any of the other.
-//! The `raft` crate would wait until the caller has applied a change. That needs a commit index
-//! which is never lost, so it is simply told what is in force.
+//! in Ongaro's thesis. A leader changes one member at a time, and only once it has committed the
+//! last change and an entry of its own. So a log has a *settled* membership, which is known to be
+//! committed, and at most one that is *pending*, and any majority of one overlaps any majority of
+//! the other. The `raft` crate would wait until the caller has applied a change. That needs a
+//! commit index which is never lost, so it is simply told what is in force.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
 use raft::{ProgressTracker, StateRole};
@@ -22,7 +22,8 @@ use super::{Member, WINDOW_MESSAGES};
 static EMPTY_MEMBERSHIP: Membership =
     Membership { index: 0, term: 0, voters: Vec::new(), learners: Vec::new() };
 
-/// What is in force in a log with these memberships. A newcomer's empty log has nobody.
+/// The membership in force in a log with these memberships. A new member's empty log has no
+/// members.
 pub fn in_force<'a>(logged: &'a [Membership], given: &'a Membership) -> &'a Membership {
     logged.last().unwrap_or(if given.index == 0 { given } else { &EMPTY_MEMBERSHIP })
 }
@@ -57,7 +58,7 @@ impl Member {
         self.membership().members().filter(|&id| id != self.me())
     }
 
-    /// Makes the entry that opens a new group's log the one that notes its founders.
+    /// Records the initial membership on the first entry of a new group's log.
     pub(super) fn note_initial_members(&mut self) {
         if self.raft.state == StateRole::Leader && self.membership().index == 0 {
             let index = self.raft.raft_log.last_index();
@@ -77,7 +78,8 @@ impl Member {
         assert!(is_logged, "the crate was given no limit to refuse entries by");
     }
 
-    /// Follows what a leader's message has done to the log, which used to start after `old_base`.
+    /// Updates the memberships after a leader's message has changed the log, which used to start
+    /// after `old_base`.
     pub(super) fn follow_memberships(&mut self, old_base: u64, sent: Vec<Membership>) {
         let log = &self.raft.raft_log;
         let base = log.first_index() - 1;

@@ -1,13 +1,16 @@
-//! One member of one group, without I/O, threads or clocks: messages and ticks in, effects out.
+//! One member of one Raft group, without I/O, threads or clocks. It takes messages and ticks, and
+//! returns effects.
 //!
-//! Whoever drives it calls any of its methods, then [`Member::flush`], and carries out the effects.
-//! Messages go at once. Writes are made in order, and each is reported with [`Member::synced`] when
-//! it is durable. A message that speaks for the disk (an acknowledgement, a vote, a request for
-//! votes) stays inside until then. Nothing else waits, so a leader's entries reach its followers
-//! while its own fsync runs, and a slow disk delays neither heartbeats nor confirmations.
+//! The driver calls any of its methods, then [`Member::flush`], and carries out the effects.
+//! Messages are sent at once. Writes are made in order, and each is reported with
+//! [`Member::synced`] when it is durable. A message that depends on the disk (an acknowledgement, a
+//! vote or a request for votes) is held back until then. Nothing else waits, so a leader's entries
+//! reach its followers during its own fsync, and a slow disk delays neither heartbeats nor
+//! ReadIndex.
 //!
 //! The `raft` crate decides who votes for whom, what to append and what is committed. Its timers
-//! draw on the thread's random numbers, which no simulation can replay, so time is kept here.
+//! use the thread's random number generator, which a simulation cannot replay, so the timers are
+//! implemented here.
 
 mod applied;
 mod conf_change;
@@ -58,12 +61,13 @@ const WINDOW_MESSAGES: usize = 64;
 /// The most that one message or one delivery holds, unless it is a single entry.
 const BATCH_BYTES: u64 = 1 << 20;
 
-/// Who a member is, and where its caller stands.
+/// A member's identity, and how far its caller has applied the log.
 pub struct MemberConfig {
     pub me: MemberId,
-    /// The first is the preferred leader. They are the founders, unless the origin says otherwise.
+    /// The first is the preferred leader. They are the initial members, unless the origin says
+    /// otherwise.
     pub members: Vec<MemberId>,
-    /// Random, and never the same twice.
+    /// Identifies this start of the member. It is random, and never reused.
     pub boot: u64,
     pub applied: u64,
     pub origin: StartMode,
@@ -76,13 +80,14 @@ pub struct MemberEffects {
     pub messages: Vec<(MemberId, Envelope)>,
     pub write: Option<LogWrite>,
     pub checkpoint_request: Option<CheckpointRequest>,
-    /// The member that leadership is being transferred to because this one is unfit. It is for the log.
+    /// The new leader and the reason, if leadership is being transferred because this member is
+    /// unfit. It is only logged.
     pub demotion: Option<(MemberId, UnfitReason)>,
 }
 
 pub struct Member {
     raft: Raft<GroupLog>,
-    /// The committed membership that the caller knew of at the start, or else the founders.
+    /// The committed membership that the caller knew of at the start, or else the initial members.
     given: Membership,
     target: TargetMembers,
     options: Options,
@@ -200,7 +205,8 @@ impl Member {
         }
     }
 
-    /// The silent peers that keep this member a suspect, or bound by a pledge.
+    /// The silent peers that keep this member from recovering, or from being released from a
+    /// pairing promise.
     pub fn awaited(&self) -> Vec<MemberId> {
         if self.rejoin.min_term().is_none() {
             self.rejoin.awaited()
@@ -209,14 +215,14 @@ impl Member {
         }
     }
 
-    /// Takes the operator's word that the members which still answer have lost nothing.
+    /// Records an operator's declaration that the reachable members have lost nothing.
     pub fn vouch(&mut self) {
         self.rejoin.vouch();
         self.pairing.vouch();
     }
 
-    /// A member that abstains is to Raft as one that is cut off, but still tells suspects what it
-    /// holds.
+    /// An abstaining member looks partitioned to Raft, but it still sends reports to recovering
+    /// members.
     pub fn abstain(&mut self, is_abstaining: bool) {
         if !std::mem::replace(&mut self.is_abstaining, is_abstaining) && is_abstaining {
             self.step_down();
@@ -259,7 +265,7 @@ impl Member {
         std::mem::take(&mut self.effects)
     }
 
-    /// Notes that the oldest write not yet reported is durable.
+    /// Records that the oldest write not yet reported is durable.
     pub fn synced(&mut self) {
         let Some(write) = self.unsynced.pop_front() else { return };
         self.effects.messages.extend(write.held_messages);
@@ -270,7 +276,8 @@ impl Member {
     }
 
     /// Whether `message` was read from a part of the log that may since have been overwritten or
-    /// cut. The memberships that belong with it can no longer be told, so it is as good as lost.
+    /// compacted. Its memberships can no longer be determined, so it is dropped as if the network
+    /// had lost it.
     fn is_outdated(&self, message: &Message) -> bool {
         let after = match message.msg_type {
             MessageType::MsgAppend => message.index,
@@ -304,7 +311,8 @@ impl Member {
         }
         let changes_vote = (hard.term, hard.vote) != (log.store.hard.term, log.store.hard.vote);
         let meta = log.store.take_meta();
-        // Otherwise, after a restart, the group would wait for a member that it has removed.
+        // A newly committed membership is saved at once. Otherwise, after a restart, the group
+        // would wait for a member that it has removed.
         let newly_committed = log.store.hard.commit + 1..=hard.commit;
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
         if changes_vote || settles || meta.is_some() || !entries.is_empty() {
@@ -343,7 +351,8 @@ impl Member {
         Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, body.clone()));
     }
 
-    /// Greets those whom this member needs, and has no session with or no other cause to talk to.
+    /// Sends `Hello` to the needed peers that have no open session, and to members that are to be
+    /// added.
     fn greet(&mut self) {
         let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(PeerSession::is_open);
         let needed = self.peers().chain(self.rejoin.asked()).filter(is_unmet);
@@ -368,7 +377,7 @@ impl Member {
         }
     }
 
-    /// Tells the rejoin rule something, and does what follows from it.
+    /// Applies `update` to the rejoin state, and then acts on any bounds that have become known.
     fn update_rejoin(&mut self, update: impl FnOnce(&mut RejoinState)) {
         if self.rejoin.is_recovered() {
             return;
@@ -389,7 +398,7 @@ impl Member {
         }
     }
 
-    /// Brings the rest of the member into line with the role that Raft has just given it.
+    /// Updates the leadership and election state after Raft's role may have changed.
     fn follow_role(&mut self) {
         // A lone member wins its election at once, and must not use a term that it could forget.
         let is_synced = self.raft.store().hard.term == self.raft.term && !self.is_syncing_vote();

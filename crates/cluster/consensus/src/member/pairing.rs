@@ -1,33 +1,35 @@
 //! How two of three voters stay available when one of them restarts while the third is down.
 //!
 //! **The problem.** Let C be down, and B restart. B's disk may be old, so B asks the others what it
-//! may have promised (see `rejoin.rs`). A cannot answer alone: for all that A knows, B and C were
-//! committing entries without it a moment ago.
+//! may have voted for or acknowledged (see `rejoin.rs`). A cannot answer alone: for all that A
+//! knows, B and C were committing entries without it a moment ago.
 //!
 //! **The rule.** So A and B rule that out in advance. When both find that C is down, each gives the
-//! other a *pledge*: "this is my term and my log, and from now on I take part in Raft with you only".
-//! It costs them nothing while C is down, since every majority has both of them anyway.
+//! other a *pairing promise*: "this is my term and my log, and from now on I take part in Raft with
+//! you only". It costs them nothing while C is down, since every majority has both of them anyway.
 //!
 //! ```text
-//!   A ── AskPledge(id) ──► B     B stops exchanging Raft's messages with C
-//!   A ◄── Pledge(id) ───── B     A can now answer for B alone
-//!   A ◄── Withdraw(id) ─── B     C is back. A forgets the pledge,
-//!   A ── Release(id) ────► B     and only then does B talk to C again.
+//!   A ── RequestPromise(id) ──► B     B stops exchanging Raft's messages with C
+//!   A ◄── Promise(id) ───────── B     A can now answer for B alone
+//!   A ◄── Withdraw(id) ──────── B     C is back. A forgets the promise,
+//!   A ── Release(id) ─────────► B     and only then does B talk to C again.
 //! ```
 //!
-//! **The invariant.** While A holds a pledge, no boot of B takes part with anybody but A. If B leads, it
-//! may still send its log to a learner, such as C's replacement, because no decision counts a learner.
+//! **The invariant.** While A holds a promise, no boot of B takes part with anybody but A. If B
+//! leads, it may still send its log to a learner, such as C's replacement, because no decision
+//! counts a learner.
 //!
-//! - B is released only by A's word that it does not hold that id. A never uses an id twice, so a
-//!   late or repeated message cannot make that false.
-//! - A pledge is kept in memory, at both ends. If A restarts it holds nothing, and says so.
+//! - B is released only by a message from A that it does not hold that id. A never uses an id
+//!   twice, so a late or repeated message cannot make that false.
+//! - A promise is kept in memory, at both ends. If A restarts it holds nothing, and says so.
 //! - If B restarts it cannot rejoin without a report from A, by any of the three ways. That report
-//!   has the pledge, and binds the new boot. This needs A to be one of exactly three voters, so A
-//!   forgets the pledge when its membership changes. No change can commit without A meanwhile.
+//!   has the promise, and binds the new boot. This needs A to be one of exactly three voters, so A
+//!   forgets the promise when its membership changes. No change can commit without A meanwhile.
 //!
-//! **The price.** If A fails, and only then C comes back, B and C cannot go on until A returns or an
-//! operator vouches. That is no loss if C's process had died, since C would have to ask A anyway. It
-//! is a loss if C was only paused or cut off, so the monitor is slow to call a silent member down.
+//! **The cost.** If A fails, and only then C comes back, B and C cannot go on until A returns or an
+//! operator vouches. That is no loss if C's process had died, since C would have to ask A anyway.
+//! It is a loss if C was only paused or cut off, so the failure detector is slow to call a silent
+//! member down.
 
 use rand::RngExt;
 use snapdex_protocol::MemberId;
@@ -36,26 +38,27 @@ use super::rejoin::SILENCE_TICKS;
 use super::wire::{LogId, MessageBody, PairingMessage, PairingPromise};
 use super::{HEARTBEAT_TICKS, Member};
 
-/// A member that has been heard within this time is not down, whatever the monitor last said.
+/// A member that has been heard within this time is not down, whatever the failure detector last
+/// said.
 const HEARD_TICKS: u32 = 10;
 
-/// One member's side of both pledges.
+/// One member's side of both promises.
 #[derive(Default)]
 pub struct PairingState {
-    /// The members that the monitor finds to be down, once it has said.
+    /// The members that the failure detector finds to be down, once it has said.
     down: Option<Vec<MemberId>>,
     asked: Option<RequestedPromise>,
     given: Option<GivenPromise>,
 }
 
-/// The pledge that this member wants of its partner.
+/// The promise that this member wants of its partner.
 struct RequestedPromise {
     partner: MemberId,
     id: u64,
     held: Option<PairingPromise>,
 }
 
-/// The pledge that this member, or an earlier boot of it, has given.
+/// The promise that this member, or an earlier boot of it, has given.
 struct GivenPromise {
     partner: MemberId,
     promise: PairingPromise,
@@ -65,7 +68,7 @@ struct GivenPromise {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PromiseState {
     Binding,
-    /// An operator has vouched, so the pledge is void as soon as the partner is silent.
+    /// An operator has vouched, so the promise is void as soon as the partner is silent.
     Vouched,
     Void,
 }
@@ -82,7 +85,7 @@ impl PairingState {
         self.given.as_ref().is_some_and(|given| given.state != PromiseState::Void)
     }
 
-    /// The partner that this member has given its pledge to.
+    /// The partner that this member has given its promise to.
     pub fn given_to(&self) -> Option<MemberId> {
         self.given.as_ref().map(|given| given.partner)
     }
@@ -99,12 +102,12 @@ impl PairingState {
         self.asked = None;
     }
 
-    /// Takes on the pledge that `partner` holds from an earlier boot of this member.
+    /// Takes on the promise that `partner` holds from an earlier boot of this member.
     pub fn inherit(&mut self, partner: MemberId, promise: PairingPromise) {
         self.given.get_or_insert(GivenPromise { partner, promise, state: PromiseState::Binding });
     }
 
-    /// An operator's word covers only the pledge that exists now. They know nothing of later ones.
+    /// An operator's declaration covers only the promise that exists now, and no later one.
     pub fn vouch(&mut self) {
         if let Some(given) = self.given.as_mut().filter(|it| it.state == PromiseState::Binding) {
             given.state = PromiseState::Vouched;
@@ -113,17 +116,18 @@ impl PairingState {
 }
 
 impl Member {
-    /// Takes the monitor's list of the members that are down. It bears on availability only.
+    /// Takes the failure detector's list of members that are down. It affects availability, and
+    /// never safety.
     pub fn set_down(&mut self, down: &[MemberId]) {
         down.clone_into(self.pairing.down.get_or_insert_default());
     }
 
-    /// Whether a pledge lets this member send `body` to `peer`.
+    /// Whether a promise lets this member send `body` to `peer`.
     pub(super) fn may_send(&self, peer: MemberId, body: &MessageBody) -> bool {
         !body.is_raft() || self.pairing.allows(peer) || self.leads_learner(peer)
     }
 
-    /// Whether a pledge lets this member act on `body` from `peer`.
+    /// Whether a promise lets this member act on `body` from `peer`.
     pub(super) fn may_receive(&self, peer: MemberId, body: &MessageBody) -> bool {
         self.pairing.allows(peer)
             || match body {
@@ -179,7 +183,8 @@ impl Member {
                 self.pairing.given = None;
                 return;
             }
-            // A new boot keeps the pledge until it can judge for itself whether it is still needed.
+            // A new boot keeps the promise until it can judge for itself whether it is still
+            // needed.
             let can_judge = self.rejoin.is_recovered() && self.pairing.down.is_some();
             let message = match state == PromiseState::Void || can_judge && wanted != Some(partner)
             {
@@ -194,7 +199,7 @@ impl Member {
         let is_asked = |asked: &RequestedPromise, id| asked.partner == from && asked.id == id;
         let reply = match message {
             PairingMessage::RequestPromise { id, membership } => {
-                // A pledge is never replaced, because this request may be older than it.
+                // A promise is never replaced, because this request may be older than it.
                 if self.pairing.given.is_some()
                     || self.wanted_partner() != Some(from)
                     || self.membership_id() != membership
@@ -242,7 +247,7 @@ impl Member {
         match (up.next(), up.next()) {
             (Some(only), None) => Some(only),
             (Some(_), Some(_)) => None,
-            // The partner is down too. Its pledge is what will let it rejoin, so it must be kept.
+            // The partner is down too. Its promise is what will let it rejoin, so it must be kept.
             (None, _) => self.pairing.asked.as_ref().map(|asked| asked.partner),
         }
     }

@@ -1,27 +1,29 @@
-//! Telling a peer's present boot from its earlier ones.
+//! Distinguishing a peer's current boot (run of its process) from its earlier ones.
 //!
-//! A restarted peer may have forgotten what it said, so its last words, which may still be on their
-//! way, must not be believed once we know of the restart. Boot ids are random, since a counter
-//! would be rolled back with the disk, and so do not say which of two is later. Instead, whenever a
-//! peer's boot id changes we issue it a new ticket, and believe only messages that quote it. A dead
-//! boot never learns the new ticket. A stray message from one costs the living boot a round trip.
+//! A restarted peer may have forgotten what it sent. So once we know of the restart, we must ignore
+//! its earlier messages, which may still be in flight. Boot ids are random, because a counter would
+//! be rolled back with the disk, so they do not show which boot is later. Instead, whenever a
+//! peer's boot id changes we issue it a new nonce, and accept only messages that quote that nonce.
+//! A dead boot never learns the new nonce. A late message from a dead boot costs the live boot one
+//! round trip.
 //!
-//! It follows that a message which quotes our ticket proves that its sender knows of our boot.
+//! It follows that a message which quotes our nonce proves that its sender knows of our boot.
 //!
-//! Anybody may begin a session: a member whose disk is old does not know who its peers are. One that
-//! is of no more use is ended, and no serial is issued twice, so its tickets stay void.
+//! Any member may begin a session, because a member with an old disk does not know who its peers
+//! are. A session that is no longer needed is ended. No serial is issued twice, so its nonces stay
+//! invalid.
 
 use snapdex_protocol::MemberId;
 
 use super::wire::{BootNonce, Envelope, MessageBody};
 
-/// Strangers are ignored while there are this many sessions.
+/// Unknown peers are ignored while there are this many sessions.
 const MAX_SESSIONS: usize = 256;
 const IDLE_TICKS: u32 = 600;
 
 /// What this boot of a member knows of all its peers.
 pub struct PeerSessions {
-    /// The last ticket that was issued.
+    /// The last nonce that was issued.
     issued: BootNonce,
     all: Vec<PeerSession>,
 }
@@ -33,19 +35,19 @@ pub struct PeerSession {
     theirs: Option<BootNonce>,
     /// Whether the peer has quoted `ours`.
     open: bool,
-    /// What the peer last said of itself.
+    /// Whether the peer last reported that it has recovered.
     pub voting: bool,
-    /// Since it began, or last had a message that could be believed.
+    /// Ticks since the session began, or since its last valid message.
     pub silent_ticks: u32,
 }
 
-/// What an envelope's tickets show.
+/// What an envelope's nonces show.
 pub struct NonceCheck {
     /// The peer is not the boot that we last heard from.
     pub restarted: bool,
-    /// The body may be believed.
+    /// The message quotes our current nonce, so it is accepted.
     pub current: bool,
-    /// And it is the first since the session began.
+    /// It is the first accepted message of the session.
     pub opened: bool,
 }
 
@@ -77,7 +79,7 @@ impl PeerSessions {
         Some(session.admit(envelope, &mut self.issued))
     }
 
-    /// Notes that a tick has passed, and returns the peers that have long been silent.
+    /// Records that a tick has passed, and returns the peers that have long been silent.
     pub fn tick(&mut self) -> Vec<MemberId> {
         self.all.iter_mut().for_each(|s| s.silent_ticks = s.silent_ticks.saturating_add(1));
         self.iter().filter(|s| s.silent_ticks >= IDLE_TICKS).map(|s| s.peer).collect()

@@ -1,7 +1,7 @@
-//! What a member does with a peer's message.
+//! How a member handles a peer's message.
 //!
-//! Raft sees a message only if it comes from the peer's present boot, is well formed, is allowed by
-//! the rejoin rule, and names nothing beyond our log that the `raft` crate would panic on.
+//! Raft sees a message only if it comes from the peer's current boot, is well formed, is allowed by
+//! the rejoin rule, and refers to no index beyond our log (on which the `raft` crate would panic).
 
 use raft::StateRole;
 use snapdex_protocol::MemberId;
@@ -99,7 +99,8 @@ impl Member {
         self.send(to, MessageBody::Report(report.into()));
     }
 
-    /// A log that has an entry of that term at that index is the leader's up to there.
+    /// Commits up to `index` if we have that entry. By Raft's log matching property, our log then
+    /// equals the leader's up to there.
     pub fn hear_of_commit(&mut self, term: u64, index: u64) {
         let is_following = self.leadership.is_none() && term == self.raft.term;
         let log = &mut self.raft.raft_log;
@@ -132,7 +133,8 @@ impl Member {
                 term >= self.raft.term && self.can_skip_to(from, base)
             }
             RaftMessage::PreVote { last } if !self.rejoin.may_vote(term, last) => {
-                // The candidate may be the only one fit to lead, and lack nothing but our term.
+                // The candidate may be the only member that can lead, and lack only our term. Tell
+                // it the term.
                 let message = RaftMessage::PreVoteReply { granted: false };
                 return self.send(from, MessageBody::Raft { term: self.raft.term, message });
             }
@@ -163,10 +165,10 @@ impl Member {
     }
 
     pub(super) fn step_raft(&mut self, message: raft::eraftpb::Message) {
-        // Before it stands, the crate reads every unapplied entry in search of membership changes.
-        // Ours are kept elsewhere, and the caller may be gigabytes behind.
+        // Before it campaigns, the crate reads every unapplied entry in search of membership
+        // changes. Ours are kept elsewhere, and the caller may be gigabytes behind.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
-        // Only proposals are ever refused, and they do not come this way.
+        // `step` fails only for proposals, and those do not come this way.
         let _ = self.raft.step(message);
         self.note_initial_members();
         self.follow_role();

@@ -5,69 +5,77 @@
 //! votes for nobody who lacks them. Let A and B commit an entry, and B come back with yesterday's
 //! disk. Now B and C elect C, and the entry is gone. Nothing on B's disk shows that it is old.
 //!
-//! **The rule.** So every start is a suspect. It takes no part in Raft until the others have given
-//! it two bounds on what it may have promised:
+//! **The rule.** So every start of a member begins in the *recovering* state, as in Viewstamped
+//! Replication's recovery protocol (Liskov and Cowling, 2012). It takes no part in Raft until the
+//! others have given it two bounds on what it may have promised:
 //!
-//! - the *floor*: it moves up to this term, and never votes in it or before it;
-//! - the *bar*: it votes for no log that ends before this point, and that includes its own.
+//! - `min_term`: it moves up to this term, and never votes in it or before it;
+//! - `min_log`: it votes for no log that ends before this entry, and that includes its own.
 //!
-//! From then on it acts as a member whose log reached the bar would, so its votes and its
-//! acknowledgements are safe to count. It is *whole* once its own disk has reached both bounds.
+//! From then on it acts as a member whose log reached `min_log` would, so its votes and its
+//! acknowledgements are safe to count. It is *recovered* once its own disk has reached both bounds.
 //!
-//! **The assumption.** From the time that one member loses something until all are whole again,
+//! **The assumption.** From the time that one member loses something until all have recovered,
 //! those that lose anything are a minority of the voters, in every membership that the group has
-//! had. Losing writes that were never synced is not a loss. Nor is deleting the log of a member that
-//! was removed, if it comes back knowing of a membership no older than the one that removed it.
+//! had. Losing writes that were never synced is not a loss. Nor is deleting the log of a member
+//! that was removed, if it comes back knowing of a membership no older than the one that removed
+//! it.
 //!
 //! **First way: ask all the others, twice.** In the first round each learns of the new boot, and
-//! from then on counts no vote or acknowledgement of an earlier one (see `peer_session.rs`). Hence every
-//! election and commit that will ever rest on a forgotten promise is complete before the second
-//! round begins. Each had a majority, of which some member has lost nothing: either the suspect,
-//! which then remembers, or one that reports a term and a log at least as advanced. So the highest
-//! term reported is a floor, and the most advanced log a bar. Suspects answer too, which is why a
-//! group whose members all restart at once recovers, with the most advanced log as its leader.
-//! One round would not do: C reports, then acknowledges an entry, which A commits on the strength
-//! of the suspect's old acknowledgement; then A loses its disk too (of five, it may), and reports.
+//! from then on counts no vote or acknowledgement of an earlier one (see `peer_session.rs`). Hence
+//! every election and commit that will ever rest on a forgotten promise is complete before the
+//! second round begins. Each had a majority, of which some member has lost nothing: either the
+//! recovering member, which then remembers, or one that reports a term and a log at least as
+//! advanced. So the highest term reported is a valid `min_term`, and the most advanced log a valid
+//! `min_log`. Recovering members answer too, which is why a group whose members all restart at once
+//! recovers, with the most advanced log as its leader. One round would not do: C reports, then
+//! acknowledges an entry, which A commits because of the recovering member's old acknowledgement;
+//! then A loses its disk too (of five, it may), and reports.
 //!
-//! **Who all the others are.** The suspect's own membership may be as old as its disk. Its peers
-//! there may have been removed long ago and never have heard, and must not make a second group with
-//! it. So each report names its author's settled and pending memberships (see `membership.rs`). The
-//! suspect takes the newest settled one that anybody names, K, and asks its members and those of
-//! any that is pending on it. Whenever that brings in somebody new, the rounds start again.
+//! **Who all the others are.** The recovering member's own membership may be as old as its disk.
+//! Its peers there may have been removed long ago and never have heard, and must not make a second
+//! group with it. So each report names its author's settled and pending memberships (see
+//! `membership.rs`). The recovering member takes the newest settled one that anybody names, K, and
+//! asks its members and those of any that is pending on it. Whenever that brings in somebody new,
+//! the rounds start again.
 //!
 //! - *It cannot stop too early.* A majority of a membership includes half of the voters of the one
 //!   before, and so one that has lost nothing. If K's successor P was committed, one of K names it,
 //!   and P is asked. If P's successor Q was too, one of P names P as settled, and K moves on.
 //! - So, when it stops, nothing has been decided under a membership later than such a Q. Every
-//!   majority of K, P or Q has a member that is asked and has lost nothing, and whoever gathered it
-//!   is asked too. That is why learners are: one may lead under a Q that nobody else has yet.
-//! - What was decided before K is covered by K's own entry, which is therefore a floor and a bar.
+//!   majority of K, P or Q has a member that is asked and has lost nothing, and the leader that
+//!   gathered it is asked too. That is why learners are asked: one may lead under a Q that nobody
+//!   else has yet.
+//! - What was decided before K is covered by K's own entry, which is therefore included in both
+//!   bounds.
 //! - *It does not wait for the dead* once they are replaced, since K no longer has them.
-//! - Only a log that makes its holder a voter sets the bar, or the bar might be one that no
-//!   candidate can reach. Those who commit an entry include such holders among half of K or P, since
-//!   nobody is sent the entry that removes it.
+//! - Only the log of a member that is a voter by that log sets `min_log`. Otherwise no candidate
+//!   might be able to reach it. The members that commit an entry include half of K or P as such
+//!   voters, since nobody is sent the entry that removes it.
 //!
-//! **Second way: a leader, and a majority without the suspect.** If a majority of a leader's voters,
-//! none of them suspects, report its term, that term is a floor and the leader's log a bar. The
-//! leader has all that earlier terms can commit, and counts no old acknowledgement after it has
-//! reported. A later leader cannot rest on a forgotten vote: a vote counts only if the voter was
-//! still in the same boot when a majority had reached that term (see `election.rs`), and one of that
-//! majority would have reported it, since only a membership next to the leader's can elect anybody.
-//! With three members this needs the same answers as the first way. With five it lets a member
-//! rejoin while another is down, and it lets a newcomer in while the one that it replaces is dead.
+//! **Second way: a leader, and a majority without the recovering member.** If a majority of a
+//! leader's voters, none of them recovering, report its term, that term is a valid `min_term` and
+//! the leader's log a valid `min_log`. The leader has all that earlier terms can commit, and counts
+//! no old acknowledgement after it has reported. A later leader cannot rest on a forgotten vote: a
+//! vote counts only if the voter was still in the same boot when a majority had reached that term
+//! (see `election.rs`), and one of that majority would have reported it, since only a membership
+//! next to the leader's can elect anybody. With three members this needs the same answers as the
+//! first way. With five it lets a member rejoin while another is down, and it lets a newcomer in
+//! while the one that it replaces is dead.
 //!
-//! **Third way: a partner that holds a pledge.** While one of three voters is down, each of the other
-//! two pledges to take part in Raft with its partner only (see `pairing.rs`). What it promised before
-//! is bounded by the term and log in its pledge. What it promised afterwards it promised to the
-//! partner, which has not restarted since, or it would not have the pledge. So the later of the two
-//! terms is a floor, and the more advanced of the two logs a bar.
+//! **Third way: a partner that holds a promise.** While one of three voters is down, each of the
+//! other two promises to take part in Raft with its partner only (see `pairing.rs`). What it
+//! promised before is bounded by the term and log in its promise. What it promised afterwards it
+//! promised to the partner, which has not restarted since, or it would not have the promise. So the
+//! later of the two terms is a valid `min_term`, and the more advanced of the two logs a valid
+//! `min_log`.
 //!
-//! **Vouching.** If a member is gone for good, the first way never ends. An operator may then
+//! **Vouching.** If a member is gone permanently, the first way never ends. An operator may then
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
 //!
-//! Any report from the second round is as good as any other, so a member that is not yet whole
-//! keeps asking, and takes the lowest bar. Otherwise it could wait for ever for an entry that was
-//! never committed and that nobody has any more.
+//! Any report from the second round is as good as any other, so a member that has not yet recovered
+//! keeps asking, and takes the lowest `min_log`. Otherwise it could wait for ever for an entry that
+//! was never committed and that nobody has any more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,12 +86,12 @@ use super::wire::{KnownMembership, LogId, RejoinReport, RejoinRole};
 /// After an operator has vouched, a peer is left out when it has been silent for this long.
 pub const SILENCE_TICKS: u32 = 30;
 
-/// Where one boot of a member stands under the rule.
+/// The state of one boot of a member under the rejoin rule.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RejoinState {
-    /// Unknown while it is a suspect.
+    /// It is `None` until the bounds are known.
     min_term: Option<u64>,
-    /// Gone once it is whole.
+    /// It is `None` once the member has recovered.
     poll: Option<RecoveryPoll>,
 }
 
@@ -93,10 +101,10 @@ struct RecoveryPoll {
     /// The newest settled membership that anybody has named, and what our own log has pending on it.
     known: KnownMembership,
     responders: BTreeMap<MemberId, Responder>,
-    /// Rises whenever one more peer turns out to know of this boot. Questions bear it.
+    /// Increases whenever one more peer is found to know of this boot. Each request carries it.
     round: u64,
     vouched: bool,
-    /// The lowest bar found so far.
+    /// The lowest valid bound on the log that has been found so far.
     min_log: Option<LogId>,
 }
 
@@ -129,7 +137,7 @@ impl RejoinState {
         rejoin
     }
 
-    /// The floor, once the member is no longer a suspect.
+    /// The term at or below which the member must not vote, once that is known.
     pub fn min_term(&self) -> Option<u64> {
         self.min_term
     }
@@ -144,19 +152,20 @@ impl RejoinState {
         self.min_term.is_some_and(|min_term| term > min_term) && self.reaches_min_log(last)
     }
 
-    /// Notes that the member's disk holds a term at or above the floor, and a log up to `last`.
+    /// Records that the member's disk holds a term of at least `min_term`, and a log up to `last`.
     pub fn synced(&mut self, last: LogId) {
         if self.reaches_min_log(last) {
             self.poll = None;
         }
     }
 
-    /// What a question sent now is to bear, if there is anything to ask.
+    /// The round to put in a request for reports, or `None` if the member has recovered.
     pub fn round(&self) -> Option<u64> {
         self.poll.as_ref().map(|poll| poll.round)
     }
 
-    /// Once all whom the first way needs know of this boot, the round from which their reports count.
+    /// The first round whose reports count for the first way. It is known once every needed peer
+    /// knows of this boot.
     pub fn first_valid_round(&self) -> Option<u64> {
         self.poll.as_ref()?.first_valid_round()
     }
@@ -172,7 +181,7 @@ impl RejoinState {
         needed.filter(|(_, w)| w.silent_ticks >= SILENCE_TICKS).map(|(id, _)| id).collect()
     }
 
-    /// Notes a message from `peer` that quoted this boot's ticket.
+    /// Records a message from `peer` that quoted this boot's nonce.
     pub fn heard(&mut self, peer: MemberId) {
         let Some(poll) = &mut self.poll else { return };
         let responder = poll.responders.entry(peer).or_default();
@@ -183,7 +192,7 @@ impl RejoinState {
         }
     }
 
-    /// Notes the answer of a peer that has been heard.
+    /// Records the answer of a peer that has been heard.
     pub fn reported(&mut self, peer: MemberId, report: RejoinReport) {
         let Some(poll) = &mut self.poll else { return };
         let Some(responder) = poll.responders.get_mut(&peer) else { return };
@@ -205,14 +214,14 @@ impl RejoinState {
         }
     }
 
-    /// Takes the operator's word that the members which still answer have lost nothing.
+    /// Records an operator's declaration that the reachable members have lost nothing.
     pub fn vouch(&mut self) {
         if let Some(poll) = &mut self.poll {
             poll.vouched = true;
         }
     }
 
-    /// Notes that a tick has passed.
+    /// Records that a tick has passed.
     pub fn tick(&mut self) {
         for responder in self.poll.iter_mut().flat_map(|poll| poll.responders.values_mut()) {
             responder.silent_ticks = responder.silent_ticks.saturating_add(1);
@@ -272,7 +281,7 @@ impl RecoveryPoll {
         })
     }
 
-    /// The floor and the bar by the first way.
+    /// `min_term` and `min_log` by the first way: from all the other members.
     fn by_all(&self) -> Option<(u64, LogId)> {
         let survives =
             |id| self.responders.get(&id).is_none_or(|responder| !self.is_left_out(responder));
@@ -292,7 +301,7 @@ impl RecoveryPoll {
         )
     }
 
-    /// The floor and the bar by the second way.
+    /// `min_term` and `min_log` by the second way: from a leader and a majority.
     fn by_leader(&self) -> Option<(u64, LogId)> {
         let leader =
             self.reports().filter(|r| r.role == RejoinRole::Leader).max_by_key(|r| r.term)?;
@@ -310,7 +319,7 @@ impl RecoveryPoll {
             .then_some((leader.term, leader.last))
     }
 
-    /// The floor and the bar by the third way.
+    /// `min_term` and `min_log` by the third way: from a partner that holds our promise.
     fn by_partner(&self) -> Option<(u64, LogId)> {
         self.reports().find_map(|report| {
             let promise = report.promise?;

@@ -1,8 +1,9 @@
-//! What members of a group say to one another.
+//! The messages between the members of a group.
 //!
-//! The `raft` crate has one message type with every field, trusts it, and panics when it is wrong.
-//! So its messages never travel: these do, with only the fields that each kind needs, and one is
-//! turned into the crate's own only if it is well formed.
+//! The `raft` crate has one message type with every field. It trusts that message, and panics when
+//! it is invalid. So the crate's messages are never sent. These are sent instead, with only the
+//! fields that each kind needs, and they are converted to the crate's type only if they are well
+//! formed.
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
@@ -13,7 +14,7 @@ use snapdex_protocol::{MemberId, Membership};
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
 
-/// An entry's term and index. Points are ordered as Raft orders logs by their last entries.
+/// An entry's term and index. Ids are ordered as Raft orders logs by their last entries.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -24,7 +25,7 @@ pub struct LogId {
     pub index: u64,
 }
 
-/// What one member requires another to quote, as proof that a message is not from an earlier boot.
+/// A value that a peer must quote, to prove that its message is not from an earlier boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootNonce {
     pub boot: u64,
@@ -33,9 +34,9 @@ pub struct BootNonce {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    /// The sender's ticket for the receiver to quote.
+    /// The sender's nonce for the receiver to quote.
     pub nonce: BootNonce,
-    /// The receiver's ticket, as the sender last saw it.
+    /// The receiver's nonce, as the sender last saw it.
     pub quoted: Option<BootNonce>,
     pub voting: bool,
     pub body: MessageBody,
@@ -43,7 +44,7 @@ pub struct Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MessageBody {
-    /// Carries nothing but the tickets.
+    /// Carries nothing but the nonces.
     Hello {
         wants_reply: bool,
     },
@@ -62,7 +63,8 @@ pub enum MessageBody {
         term: u64,
         index: u64,
     },
-    /// How far every member has the leader's log, so that the receiver need keep none of it for them.
+    /// Every member has the leader's log up to this index, so the receiver may compact its own up
+    /// to there.
     Everywhere {
         index: u64,
     },
@@ -83,14 +85,14 @@ pub enum MessageBody {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FitnessReport {
     pub fitness: LeaderFitness,
-    /// Why it is on probation, if it is.
+    /// Why it is backing off from leadership, if it is.
     pub backoff: Option<UnfitReason>,
 }
 
 /// What a member tells one that has restarted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RejoinReport {
-    /// Repeats the question's.
+    /// The round of the request that this answers.
     pub round: u64,
     /// The newest term that it knows of.
     pub term: u64,
@@ -102,22 +104,22 @@ pub struct RejoinReport {
     pub is_voter: bool,
     /// Who it takes the members to be.
     pub known_membership: KnownMembership,
-    /// The pledge that it holds from an earlier boot of the member that asks.
+    /// The promise that it holds from an earlier boot of the member that asks.
     pub promise: Option<PairingPromise>,
 }
 
-/// A member's word that from now on it takes part in Raft with one partner only. See `pairing.rs`.
+/// A member's promise to take part in Raft with one partner only, from now on. See `pairing.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PairingPromise {
     /// Drawn by the partner, and never used twice.
     pub id: u64,
-    /// The member's term when it gave its word.
+    /// The member's term when it gave the promise.
     pub term: u64,
     /// Where its log ended then.
     pub last: LogId,
 }
 
-/// How a pledge is given and taken back.
+/// How a promise is given and taken back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum PairingMessage {
     /// `membership` is the entry that made the sender's membership.
@@ -129,7 +131,7 @@ pub enum PairingMessage {
     Withdraw {
         id: u64,
     },
-    /// The sender does not hold this pledge, and never will.
+    /// The sender does not hold this promise, and never will.
     Release {
         id: u64,
     },
@@ -144,10 +146,10 @@ pub struct KnownMembership {
     pub pending: Option<Membership>,
 }
 
-/// The part that a member plays, as far as the rejoin rule cares.
+/// A member's role, as far as the rejoin rule is concerned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RejoinRole {
-    /// It has yet to learn its own floor.
+    /// It does not know its own `min_term` yet.
     Recovering,
     /// It takes part, and does not lead.
     Follower,
@@ -258,7 +260,7 @@ impl RaftMessage {
         matches!(self, Self::Appended { .. } | Self::Rejected { .. } | Self::HeartbeatReply)
     }
 
-    /// Whether it speaks for the sender's disk, and so must wait until that is synced.
+    /// Whether it depends on the sender's disk, and so must wait until that is synced.
     pub fn requires_sync(&self) -> bool {
         matches!(self, Self::Appended { .. } | Self::Vote { .. } | Self::VoteReply { .. })
     }

@@ -49,7 +49,7 @@ async fn a_group_replaces_a_dead_member_moves_on_and_takes_a_deleted_one_back() 
     assert_eq!(harness.agree().await, entries);
     harness.compact_logs().await;
 
-    // Their logs alone tell them that the founders are not to be waited for.
+    // Their logs alone tell them that the initial members are not to be waited for.
     for at in [1, 3, 4] {
         harness.stop(at).await;
     }

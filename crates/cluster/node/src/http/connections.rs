@@ -48,7 +48,7 @@ impl ConnectionState {
         *self.0.lock() = (phase, Instant::now());
     }
 
-    /// Notes that a response has been sent. A pipelined request may have begun already.
+    /// Records that a response has been sent. A pipelined request may have begun already.
     pub fn finish_sending(&self) {
         let mut state = self.0.lock();
         if state.0 == ConnectionPhase::Sending {

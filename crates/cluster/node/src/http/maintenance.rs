@@ -96,7 +96,7 @@ pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: HttpRequest) -
     call.reply(json!({"automatic": automatic}).to_string())
 }
 
-/// The word lasts as long as a process does, so it is not given when nobody is missing.
+/// The declaration lasts until each process restarts, so it is refused when no member is missing.
 pub async fn vouch(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
     let network = &node.coordinator.network;

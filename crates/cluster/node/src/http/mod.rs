@@ -24,8 +24,8 @@ pub use self::maintenance::{CleanupRound, start_cleanup_rounds};
 use self::rate_limit::rate_limited;
 use crate::node::Node;
 
-/// How often a node serves each of the operators' endpoints. Health and status need no limit, because
-/// all who ask share one survey.
+/// How often a node serves each of the operators' endpoints. Health and status need no limit,
+/// because all who ask share one poll.
 const OPERATIONS_PER_SECOND: u32 = 10;
 const SCRAPES_PER_SECOND: u32 = 100;
 

@@ -14,7 +14,7 @@ use crate::map::{ChangeRoster, ask_leader};
 use crate::node::Node;
 use crate::search::Deadline;
 
-/// Below this a single chunk of a copy would outlast its peer's patience.
+/// Below this rate, the transfer of a single chunk would time out.
 const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
 
 pub async fn drain(

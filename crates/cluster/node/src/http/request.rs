@@ -1,4 +1,4 @@
-//! What every handler needs of a request, and the shapes of its response.
+//! A parsed HTTP request, and helpers for building responses and errors.
 
 use std::time::Duration;
 

@@ -1,8 +1,9 @@
-//! The map's leader at work: it asks the nodes how they are, and changes the map accordingly.
+//! The allocator: the loop in which the map's leader polls the nodes, and moves replicas
+//! accordingly.
 //!
-//! All that it remembers is for how long each node has been silent, and each copy has stood still. A
-//! new leader starts counting again, which can only delay a replacement. No clock here bears on
-//! safety: a node that is wrongly given up costs a needless copy.
+//! Its only state is how long each node has been silent and each copy has been stalled. A new
+//! leader starts counting again, which can only delay a replacement. No timer here affects safety:
+//! replacing a node by mistake costs only an unnecessary copy.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -20,13 +21,13 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// Rounds are this far apart while something is moving.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const IDLE_PAUSE: Duration = Duration::from_millis(900);
-/// A move to a node that is silent for this long is called off. Its replica may be a voter by now, and
-/// a group should not have a dead one for longer than it must.
+/// A move to a node that has been silent for this long is cancelled. Its replica may be a voter by
+/// now, and a group should not keep a dead voter for longer than necessary.
 const MOVE_CANCEL_SILENCE: Duration = Duration::from_secs(10);
-/// A round that took longer than this was held up here, which says nothing of the others.
+/// A longer round means that this process was delayed, so the excess does not count as silence.
 const MAX_ROUND: Duration = Duration::from_millis(2500);
 
-/// Looks after the map whenever this member leads. It ends when the group is removed.
+/// Runs the allocator whenever this member leads. It returns when the group is removed.
 pub async fn run(member: &MapGroupMember, me: MemberId) {
     let mut status = member.group.status();
     while status.wait_for(|status| status.leader == Some(me)).await.is_ok() {
@@ -50,7 +51,7 @@ async fn lead(member: &MapGroupMember) {
         let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed().min(MAX_ROUND);
         for node in stalls.update(&before, &reports, passed) {
             tracing::warn!(
-                "copies to {} stand still, and are called off",
+                "copies to {} have stalled, and are cancelled",
                 member.network.name_of(node)
             );
         }
@@ -63,7 +64,7 @@ async fn lead(member: &MapGroupMember) {
             silences.iter().filter(|(_, long)| **long >= MOVE_CANCEL_SILENCE).map(|(&id, _)| id),
         );
 
-        // A node that has joined since the survey would be taken for one that is down.
+        // A node that has joined since the poll would be mistaken for one that is down.
         let steered = member.edit(|map| {
             if map.roster.keys().eq(before.roster.keys()) {
                 note_absences(map, &silences);

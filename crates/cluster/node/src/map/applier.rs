@@ -1,4 +1,5 @@
-//! A keeper's replica of the map: the last map in the group's log, written whole after each change.
+//! A map voter's replica of the cluster map: the last map in the group's log, rewritten whole after
+//! each change.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,15 +30,16 @@ pub struct MapApplier {
 /// What the file holds.
 #[derive(Default, Serialize, Deserialize)]
 struct SavedMap {
-    /// Whose log has been applied. The map may not say, since the first is made outside the log.
+    /// The bootstrap whose log has been applied. `map` may not show it, because the first map is
+    /// made outside the log.
     bootstrap_id: u32,
     applied: u64,
     map: ClusterMap,
 }
 
 impl MapApplier {
-    /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. If it is
-    /// damaged and there are peers, or is of another founding, it starts from nothing.
+    /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. It starts empty
+    /// if the file belongs to another bootstrap, or if it is damaged and there are peers.
     pub fn open(
         dir: &Path,
         bootstrap_id: u32,
@@ -72,12 +74,12 @@ impl MapApplier {
         })
     }
 
-    /// The map in the replica in `dir`, if there is a sound one.
+    /// The map in the replica in `dir`, if there is an intact one.
     pub fn peek(dir: &Path) -> Option<ClusterMap> {
         Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
     }
 
-    /// The founding that the replica in `dir` belongs to, if there is a sound one.
+    /// The bootstrap id of the replica in `dir`, if there is an intact replica.
     pub fn bootstrap_id(dir: &Path) -> Option<u32> {
         Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.bootstrap_id)
     }

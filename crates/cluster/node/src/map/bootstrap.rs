@@ -1,16 +1,18 @@
-//! Making a cluster's first map.
+//! Bootstrapping: making a cluster's first map.
 //!
-//! A node with no map is either in a new cluster, or has been emptied in an old one whose nodes may
-//! by now be quite others than its command names. To make a second map there would be to make a second
-//! cluster under the same name. So it asks everybody that it has heard of, and everybody that they
-//! have, the stores among them, which never change and remember the roster. Only if all answer, and no
-//! node has a map, is the cluster new. Then the first of them by name makes one, and the rest copy it.
+//! A node with no map is either in a new cluster, or has had its folder emptied in an old one. The
+//! old cluster's nodes may by now differ from those on its command line, and a second map would
+//! create a second cluster with the same name. So the node asks every member that it knows of, and
+//! every member that those know of. That includes the stores, which never change and remember the
+//! roster. The cluster is new only if all answer and no node has a map. The first node by name then
+//! makes the map, and the others copy it.
 //!
-//! In a new cluster all would ask all, and each answer names them all. So a node that finds the first
-//! one up, and without a map, leaves the asking to it.
+//! In a new cluster every node would ask every other, and each answer lists them all. To avoid that
+//! cost, a node that finds the first node up, and without a map, leaves the asking to it.
 //!
-//! Commands may still name a node that was removed. If the stores remember that, it is not waited for,
-//! nor does it make the map, since the others may go ahead without seeing it.
+//! Command lines may still name a node that was removed. If the stores remember the removal, that
+//! node is not waited for. It does not make the map either, because the others may go ahead without
+//! seeing it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,7 +37,7 @@ struct InitialNodes {
     removed: BTreeSet<MemberId>,
 }
 
-/// Returns once this node has a map, whoever made it.
+/// Returns once this node has a map, whether it made the map or copied it.
 pub async fn bootstrap_if_new(discovery: &NodeDiscovery, me: MemberId) {
     let mut next_warning = Instant::now() + WARNING_INTERVAL;
     while discovery.map.get().is_placeholder() {
@@ -57,7 +59,7 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, me: MemberId) {
     }
 }
 
-/// Whether the first node by name is another, which has no map either and is entitled to make one.
+/// Whether the first node by name is another node, which has no map either and may make one.
 async fn another_node_bootstraps(network: &Network, me: MemberId) -> bool {
     let first = network.nodes().into_iter().next().filter(|first| first.id() != me);
     let Some(first) = first else { return false };
@@ -69,7 +71,8 @@ async fn another_node_bootstraps(network: &Network, me: MemberId) -> bool {
         && replies.values().all(|store| store.removed.is_none())
 }
 
-/// Every node, if all are new; or else the members that have not shown that.
+/// Returns all the nodes if none has a map. Otherwise it returns the names of the members that are
+/// silent or have one.
 async fn poll_members(network: &Network) -> Result<InitialNodes, Vec<String>> {
     let stores = &network.cluster().stores;
     let asked = [&network.nodes()[..], stores].concat();

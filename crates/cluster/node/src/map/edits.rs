@@ -1,5 +1,5 @@
-//! The changes that others ask of the map: a link, of its generations, and nodes and operators, of
-//! its roster. Each is safe to repeat, and one that is refused changes nothing.
+//! Changes to the cluster map. A link adds and drops generations, and nodes and operators change
+//! the roster. Each change is idempotent, and a rejected one changes nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const MAX_NODES: usize = 1000;
 /// Changes the roster or the settings. The reply is a map from after the change.
 #[derive(Serialize, Deserialize)]
 pub enum ChangeRoster {
-    /// Adds a node, or notes where it now is.
+    /// Adds a node, or updates its address and zone.
     Register(NodeInfo),
     /// Drains the node of this name, removes it, or has it serve again.
     Assign(String, DesiredState),
@@ -79,7 +79,8 @@ impl MapGroupMember {
     }
 }
 
-/// A generation that is not the latest is a repeat, or comes from a deposed database.
+/// A generation that is not newer than the latest is ignored. It is a retry, or comes from a
+/// deposed leader.
 fn add_generation(map: &mut ClusterMap, node_reports: &NodeReports, mut routing: IndexRouting) {
     if routing.generation <= map.latest {
         return;

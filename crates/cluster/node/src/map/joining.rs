@@ -50,7 +50,7 @@ pub async fn discover_cluster(dir: &Path, cluster: &str, me: &Member, seeds: &[S
     cluster
 }
 
-/// Sees to it that the roster has this node, where it now is. It never ends.
+/// Keeps this node's entry in the roster up to date. It never returns.
 pub async fn stay_registered(discovery: &NodeDiscovery, info: &NodeInfo) {
     let mut maps = discovery.map.subscribe();
     let me = info.member.id();
@@ -66,7 +66,7 @@ pub async fn stay_registered(discovery: &NodeDiscovery, info: &NodeInfo) {
     }
 }
 
-/// Has the map's leader make a change, however long it takes to have one.
+/// Asks the map's leader to make a change. It retries until there is a leader.
 pub async fn ask_leader(
     discovery: &NodeDiscovery,
     change: &ChangeRoster,

@@ -1,10 +1,10 @@
-//! The Raft group that holds the cluster's map.
+//! The Raft group that replicates the cluster map.
 //!
-//! The map is small and changes rarely, so each entry of the log is a whole new map, and applying one
-//! decides nothing. The leader makes one change at a time, to the latest map that it knows.
+//! The map is small and changes rarely, so each log entry is a whole new map, and applying one
+//! needs no logic. The leader makes one change at a time, to the latest map.
 //!
-//! The map names its own keepers. A node joins the group and leaves it as its copy says, just as it
-//! does with shards, and the first copy of all is made outside the group (`bootstrap_id.rs`).
+//! The map lists its own voters. A node joins and leaves the group according to its copy of the
+//! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`).
 
 mod allocator;
 mod applier;
@@ -34,14 +34,15 @@ pub use self::edits::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, stay_registered};
 use crate::group;
 
-/// Each founding has a group of its own. Otherwise a disk from before every copy of the map was lost
-/// would bring back a log with the same terms and indexes, and other entries.
+/// Each bootstrap has its own Raft group. Otherwise, after all copies of the map were lost, an old
+/// disk could bring back a log with the same terms and indexes but different entries.
 fn group_id(bootstrap_id: u32) -> GroupId {
-    // This is above every shard's, and a copy of the map does not wait for theirs.
+    // This id is above every shard's, and is urgent: a copy of the map does not wait for copies of
+    // shards.
     GroupId(GroupId::FIRST_URGENT.0 + u64::from(bootstrap_id))
 }
 
-/// This node's part in keeping the map, whenever it has one.
+/// Runs this node's member of the map's Raft group, whenever the map makes the node a voter.
 pub struct MapVoter {
     me: MemberId,
     dir: PathBuf,
@@ -104,7 +105,8 @@ impl MapVoter {
         }
     }
 
-    /// Runs a member of the group, until the map says that this node has none, or is of another founding.
+    /// Runs a member of the group, until the map removes this node or a map of another bootstrap
+    /// arrives.
     async fn keep(&self, map: &ClusterMap) -> Result<()> {
         let has_peers = map.map_voters != [self.me];
         let applier = MapApplier::open(
@@ -148,8 +150,8 @@ impl MapVoter {
 }
 
 impl MapGroupMember {
-    /// Has `change` make the next map, if this node leads. Returns what that said, and the map as it
-    /// then is.
+    /// Applies `change` to the map and commits the result, if this node leads. Returns the result
+    /// of `change` and the new map.
     async fn edit<T>(
         &self,
         change: impl FnOnce(&mut ClusterMap) -> T,

@@ -1,9 +1,9 @@
-//! Noticing a copy that stands still, although its node answers.
+//! Detecting a replica copy that makes no progress, although its node answers.
 //!
-//! A node may hear the map's leader and not a shard's, and then a move to it would never end. How
-//! long a move should take nobody knows, since shards are large and copying may be throttled. So it is
-//! not timed, only watched: its node must keep receiving files, or its replica keep changing. A node
-//! that does neither *rests* for a while, which calls off the moves to it and sends the next elsewhere.
+//! A node may reach the map's leader but not a shard's leader, and then a move to it would never
+//! end. A move has no timeout, because shards are large and copying may be throttled. Instead, its
+//! node must keep receiving files, or its replica must keep changing. A node that does neither is
+//! *excluded* for a while, which cancels the moves to it and sends the next ones elsewhere.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,20 +12,20 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
 use snapdex_protocol::status::{NodeReport, ReplicaReport};
 
-/// Long enough for a piece of a file to get its turn under the tightest throttle.
+/// Long enough for one chunk of a file to pass the tightest throttle.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 
 /// What the map's leader remembers of the copies that are being made.
 #[derive(Default)]
 pub struct StalledCopies {
-    /// How far each had got, and for how long it has been there.
+    /// The progress of each copy, and how long it has been unchanged.
     copies: HashMap<(ReplicaGroup, MemberId), (CopyProgress, Duration)>,
-    /// With the time that each has left.
+    /// The excluded nodes, each with the time that it has left.
     excluded: HashMap<MemberId, Duration>,
 }
 
-/// Figures that change when a copy is getting anywhere.
+/// Counters that change while a copy makes progress.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct CopyProgress {
     copied_bytes: u64,
@@ -33,8 +33,8 @@ struct CopyProgress {
 }
 
 impl StalledCopies {
-    /// Takes in a round of reports, which came `passed` after the last. Returns the nodes that now
-    /// begin to rest.
+    /// Takes a round of reports, which came `passed` after the previous round. Returns the newly
+    /// excluded nodes.
     pub fn update(
         &mut self,
         map: &ClusterMap,
@@ -44,7 +44,7 @@ impl StalledCopies {
         self.excluded.retain(|_, left| left.checked_sub(passed).map(|less| *left = less).is_some());
         let copies = map.moves.iter().filter_map(|(&replica_group, each)| {
             let MoveStage::Copying { to, .. } = each.stage else { return None };
-            // Without a leader there is nothing to be had, which is no fault of this node's.
+            // Without a leader there is nothing to copy, which is not this node's fault.
             reports.values().find(|report| leads(report, replica_group))?;
             let now = copy_progress(reports.get(&to)?, replica_group);
             let before = self.copies.get(&(replica_group, to)).filter(|(before, _)| *before == now);
@@ -59,7 +59,7 @@ impl StalledCopies {
         nodes.filter(|&node| self.excluded.insert(node, EXCLUSION_TIME).is_none()).collect()
     }
 
-    /// The nodes that are to be given nothing just now.
+    /// The nodes that must not be given replicas at present.
     pub fn excluded(&self) -> impl Iterator<Item = MemberId> {
         self.excluded.keys().copied()
     }
@@ -92,7 +92,7 @@ mod tests {
     const LEADER: MemberId = MemberId(1);
     const NEWCOMER: MemberId = MemberId(2);
 
-    /// Runs a round a second, and returns those after which the newcomer is resting.
+    /// Runs one round per second, and returns the rounds after which the new node is excluded.
     fn rests(seconds: u64, is_led: bool, copied_bytes: impl Fn(u64) -> u64) -> Vec<u64> {
         let stage = MoveStage::Copying { to: NEWCOMER, from: None };
         let moves = [(ReplicaGroup::Map, ReplicaMove { stage, since: 1 })].into();

@@ -1,4 +1,5 @@
-//! The map as the planner sees it: nodes by number, loads counted, and moves under way taken as made.
+//! The planner's model of the cluster. Nodes are numbered by their index in `hosts`, replicas are
+//! counted per node, and moves in progress count as finished.
 
 use std::collections::HashMap;
 
@@ -7,7 +8,7 @@ use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, R
 
 use super::NodeReports;
 
-/// The map is kept on this many nodes, if there are so many.
+/// The map is replicated on this many nodes, if the cluster has that many.
 pub const MAP_VOTERS: usize = 5;
 
 pub struct ClusterModel {
@@ -15,7 +16,7 @@ pub struct ClusterModel {
     pub hosts: Vec<NodeModel>,
     /// The map's own group, and then each generation.
     pub indexes: Vec<IndexPlacement>,
-    /// How many shards each seat holds, of all generations.
+    /// How many shard replicas each node has, over all generations.
     pub loads: Vec<i32>,
 }
 
@@ -27,27 +28,27 @@ pub struct NodeModel {
     pub condition: NodeCondition,
 }
 
-/// What a node is good for, best first.
+/// A node's ability to hold replicas, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeCondition {
-    /// It may be given more.
+    /// It may be given more replicas.
     Open,
-    /// It is down, and may be back soon, or it is short of room. It keeps what it has.
+    /// It is down but may be back soon, or it is short of disk space. It keeps its replicas.
     Closed,
     Away,
     Draining,
     Removing,
 }
 
-/// The shards of one generation.
+/// The placement of one generation's shards, or of the map.
 pub struct IndexPlacement {
     pub copies: usize,
     pub placements: Vec<ShardPlacement>,
-    /// How many of them each seat holds.
+    /// How many replicas of these shards each node has.
     pub loads: Vec<i32>,
 }
 
-/// One subject.
+/// The nodes of one shard's replicas, or of the map's.
 pub struct ShardPlacement {
     pub replica_group: ReplicaGroup,
     pub replica_nodes: Vec<usize>,
@@ -55,7 +56,7 @@ pub struct ShardPlacement {
     pub is_free: bool,
 }
 
-/// A change of one holder.
+/// Adds, removes or moves one replica.
 #[derive(Clone, Copy, Debug)]
 pub struct PlannedMove {
     pub index: usize,
@@ -106,7 +107,7 @@ impl ClusterModel {
         to.inspect(|&host| self.count(index, host, 1));
     }
 
-    /// Puts the holders of the free rows in the map, as they stand here.
+    /// Writes the model's placements to the map, for the groups that are free to move.
     pub fn write_replica_nodes(&self, map: &mut ClusterMap) {
         for placement in self
             .indexes
@@ -131,7 +132,7 @@ impl ClusterModel {
         self.hosts[host].condition == NodeCondition::Open
     }
 
-    /// A replica of the map weighs nothing.
+    /// Updates the loads. A replica of the map does not count.
     fn count(&mut self, index: usize, host: usize, change: i32) {
         if index > 0 {
             self.indexes[index].loads[host] += change;
@@ -140,7 +141,7 @@ impl ClusterModel {
     }
 }
 
-/// How many copies a subject should have, given nodes enough.
+/// How many copies a group should have, given nodes enough.
 pub fn copies(map: &ClusterMap, replica_group: ReplicaGroup) -> usize {
     let ReplicaGroup::Shard(shard) = replica_group else { return MAP_VOTERS };
     map.routings

@@ -1,8 +1,9 @@
-//! The first places of a generation's shards.
+//! The initial placement of a generation's shards.
 //!
-//! They are laid out in order round a ring of nodes, each on a few in a row. With three copies, every
-//! third node covers the whole index, so a search need not talk to more. The rows overlap like tiles,
-//! which lets searches even out their work, and share that of a lost node among many:
+//! The nodes form a ring, and each shard goes to a few consecutive nodes, as in chained
+//! declustering (Hsiao and DeWitt, 1990). With three replicas, every third node together covers the
+//! whole index, so a search needs no more nodes than that. The shards' ranges overlap, which lets
+//! searches balance their load, and spreads the load of a lost node over many:
 //!
 //! ```text
 //!   shard 0   a b c
@@ -11,8 +12,9 @@
 //!   shard 3       c d e
 //! ```
 //!
-//! Where the shards divide evenly among threes of nodes they do not overlap, since a node then has
-//! only two others to send its logs to. Neighbours are in different zones as far as they can be.
+//! If the shards divide evenly among groups of three nodes, the ranges do not overlap, because a
+//! node then sends its logs to only two others. Neighbours in the ring are in different zones where
+//! possible.
 
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::MemberId;
@@ -59,7 +61,7 @@ pub fn place_generation(
     model.indexes[index].placements.iter().map(|placement| model.nodes(placement)).collect()
 }
 
-/// The first keepers of a map that has only its roster.
+/// The first map voters of a map that has only its roster.
 pub fn place_map_voters(map: &ClusterMap) -> Vec<MemberId> {
     let versions = map.roster.keys().map(|&node| (node, map.version)).collect();
     let mut model = ClusterModel::new(map, &NodeReports { versions, ..NodeReports::default() });
@@ -72,13 +74,13 @@ pub fn place_map_voters(map: &ClusterMap) -> Vec<MemberId> {
     model.nodes(&model.indexes[0].placements[0])
 }
 
-/// Where in a ring of so many `hosts` a shard's row begins.
+/// The position in the ring of a shard's first replica.
 fn first_host(shard: usize, shards: usize, copies: usize, hosts: usize) -> usize {
     let is_even = hosts.is_multiple_of(copies) && (shards * copies).is_multiple_of(hosts);
     if is_even || shards * copies <= hosts { shard * copies } else { shard * hosts / shards }
 }
 
-/// The seats to deal to. The emptiest come first, since they get what is left over.
+/// The nodes of the ring. The emptiest come first, because the first nodes get any remainder.
 fn ring(model: &ClusterModel, copies: usize) -> Vec<usize> {
     let at_worst = |worst| model.hosts.iter().filter(|host| host.condition <= worst).count();
     let mut left: Vec<_> = (0..model.hosts.len()).collect();

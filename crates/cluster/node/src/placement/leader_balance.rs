@@ -1,23 +1,23 @@
 //! Spreading the preferred leaders, which take the writes and send the log to the rest.
 //!
-//! A shard can be led only by a holder, so the node that leads most may share no shard with the one
-//! that leads least. The lead is then passed along a chain, in which each node gives up one shard and
-//! takes on another.
+//! Only a node with a replica can lead a shard, and the node that leads most shards may have none
+//! in common with the node that leads fewest. Leadership is then passed along a chain (an
+//! augmenting path), in which each node gives up one shard and takes on another.
 //!
-//! In a large cluster, only some of the nodes lead. The database sends a packet to every leading node
-//! for each group of commits, hundreds of times per second, and each of those nodes starts its own
-//! round of messages and fsyncs. So the cost grows with the number of leading nodes, and hardly with
-//! the number of shards that each one leads.
+//! In a large cluster, only some of the nodes lead. The database sends a packet to every leading
+//! node for each group of commits, hundreds of times per second, and each of those nodes starts its
+//! own round of messages and fsyncs. So the cost grows with the number of leading nodes, and hardly
+//! with the number of shards that each one leads.
 
 use std::collections::VecDeque;
 
 use super::cluster_model::{ClusterModel, ShardPlacement};
 
-/// More nodes than this lead shards only if no fewer hold a copy of every shard between them.
+/// More nodes than this lead shards only if fewer nodes cannot cover all the shards.
 pub const MAX_LEADING_NODES: usize = 12;
 
-/// Reorders the holders of the free rows, until each rack's leaders are spread as evenly as they can
-/// be over the nodes that may lead, and within that, the leaders of all racks together.
+/// Reorders the replicas of the movable shards, to spread leaders as evenly as possible over the
+/// nodes that may lead: first within each index, and then over all indexes.
 pub fn even_out(model: &mut ClusterModel) {
     let may_lead = choose_leading_hosts(model);
     for index in 1..model.indexes.len() {
@@ -34,10 +34,10 @@ pub fn even_out(model: &mut ClusterModel) {
     }
 }
 
-/// Says of each seat whether it may lead. It finds a minimal set cover, by leaving out one seat after
-/// another as long as every shard still has a holder that can lead it.
+/// Returns for each node whether it may lead. It finds a minimal set cover by leaving out one node
+/// after another, as long as every shard still has a replica that can lead it.
 ///
-/// The seats that lead nothing at present are left out first, so a choice that has been made stays.
+/// The nodes that lead nothing at present are left out first, so the choice is stable.
 fn choose_leading_hosts(model: &ClusterModel) -> Vec<bool> {
     let mut held: Vec<Vec<&ShardPlacement>> = vec![Vec::new(); model.hosts.len()];
     for placement in model.indexes.iter().skip(1).flat_map(|index| &index.placements) {
@@ -77,7 +77,7 @@ fn even_out_index(model: &mut ClusterModel, index: usize, may_lead: &[bool]) {
     }
 }
 
-/// Rows, each with its new leader, that would between them make things more even.
+/// A list of shards, each with its new leader, that together would improve the balance.
 fn find_chain(
     model: &ClusterModel,
     index: usize,
@@ -101,7 +101,8 @@ fn find_chain(
     })
 }
 
-/// The shortest chain from a seat to any that `gains`, given the rows that each seat leads.
+/// Breadth-first search for the shortest chain from a node to any node that `gains`. `led` has the
+/// shards that each node leads.
 fn chain_from(
     model: &ClusterModel,
     index: usize,

@@ -1,9 +1,9 @@
-//! Which nodes should hold which replicas. Everything here is a pure function of the map and of what
-//! the nodes have just reported, so the map's leader needs no memory of its own to carry on another's
+//! Replica placement: which nodes should hold which replicas. Everything here is a pure function of
+//! the map and the nodes' latest reports, so a new leader of the map can continue the old leader's
 //! work.
 //!
-//! A new generation is dealt round a ring (`initial_placement.rs`). From then on `planner.rs` says which move is
-//! worth making next, `move_stages.rs` takes each move through its stages, and `leader_balance.rs` evens out the
+//! `initial_placement.rs` places a new generation. After that, `planner.rs` picks the best next
+//! move, `move_stages.rs` takes each move through its stages, and `leader_balance.rs` spreads the
 //! preferred leaders when nothing is left to move.
 
 mod cluster_model;
@@ -30,7 +30,7 @@ const ARRIVALS_PER_NODE: usize = 2;
 /// The most moves that are begun in one version of the map.
 const MAX_MOVES_PER_ROUND: usize = 32;
 
-/// Changes `map`, which is to be the next version, in every way that `node_reports` shows to be due.
+/// Applies to `map`, which will be the next version, every change that the reports call for.
 pub fn update_placement(map: &mut ClusterMap, node_reports: &NodeReports) {
     move_stages::advance(map, node_reports);
     begin_moves(map, node_reports);
@@ -47,7 +47,7 @@ pub fn is_settled(map: &ClusterMap, node_reports: &NodeReports) -> bool {
     map.moves.is_empty() && planner::next_step(&ClusterModel::new(map, node_reports)).is_none()
 }
 
-/// Whether a subject has fewer copies than it should, and than there are nodes to take them.
+/// Whether a group has fewer copies than it should, and than there are nodes to take them.
 pub fn lacks_copies(map: &ClusterMap, replica_group: ReplicaGroup) -> bool {
     let serving = map
         .roster
@@ -57,8 +57,8 @@ pub fn lacks_copies(map: &ClusterMap, replica_group: ReplicaGroup) -> bool {
         < cluster_model::copies(map, replica_group).min(serving.count())
 }
 
-/// Begins the best moves, until the next is to a node that is busy. To pass over that one would be
-/// to make a move that may have to be undone.
+/// Begins the best moves, until the next one is to a busy node. Skipping that one could start a
+/// move that has to be undone later.
 fn begin_moves(map: &mut ClusterMap, node_reports: &NodeReports) {
     let mut model = ClusterModel::new(map, node_reports);
     for _ in 0..MAX_MOVES_PER_ROUND {
@@ -87,7 +87,7 @@ fn arrivals(map: &ClusterMap, node_reports: &NodeReports, node: MemberId) -> usi
     arriving.count()
 }
 
-/// Takes removed nodes off the roster, once nothing names them.
+/// Deletes removed nodes from the roster, once no group refers to them.
 fn drop_removed_nodes(map: &mut ClusterMap) {
     let removing =
         map.roster.iter().filter(|(_, node)| node.desired_state == DesiredState::Removing);

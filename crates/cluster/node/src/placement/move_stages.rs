@@ -1,14 +1,15 @@
-//! Taking moves through their stages, and turning them round when a node is lost on the way.
+//! Taking moves through their stages, and redirecting them when a node is lost meanwhile.
 //!
-//! [`snapdex_protocol::map::MoveStage`] has the picture. A stage ends only on evidence that was gathered
-//! after every node that is up had learnt of it, so that none is still acting on the stage before.
+//! [`snapdex_protocol::map::MoveStage`] describes the stages. A stage ends only on reports that
+//! were made after every reachable node had learnt of it, so no node is still acting on the
+//! previous stage.
 
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, ReplicaMove};
 
 use super::NodeReports;
 
-/// Begins to replace a holder, to add one, or to do without one.
+/// Begins to replace, add or remove a replica.
 pub fn begin(
     map: &mut ClusterMap,
     replica_group: ReplicaGroup,
@@ -22,7 +23,7 @@ pub fn begin(
     enter(map, replica_group, stage);
 }
 
-/// Notes the memberships that the groups have committed, and ends the stages that are over.
+/// Records the memberships that the groups have committed, and ends the stages that are over.
 pub fn advance(map: &mut ClusterMap, node_reports: &NodeReports) {
     for (replica_group, known) in &mut map.memberships {
         let seen = node_reports.groups.get(replica_group).map(|group| &group.membership);
@@ -57,8 +58,9 @@ fn next_stage(
             switch(map, replica_group, from, Some(to))
         }
         MoveStage::Switching(from) => Some(MoveStage::Retiring(from)),
-        // A newcomer that was given up may be in a change that is logged and not yet committed. Then
-        // members that restart wait for its word, so it must stay until a leader has none pending.
+        // A cancelled new member may be in a membership change that is logged but not committed.
+        // Members that restart would then wait for it, so it must stay until a leader has no change
+        // pending.
         MoveStage::Retiring(from) if !is_member(from) && node_reports.is_settled(replica_group) => {
             None
         }
@@ -66,7 +68,7 @@ fn next_stage(
     }
 }
 
-/// What a move must become, if a node has changed so that it is useless or would never end.
+/// The new stage of a move that has become useless, or would never end, because a node has changed.
 fn redirected(
     map: &ClusterMap,
     node_reports: &NodeReports,
@@ -90,7 +92,7 @@ fn redirected(
             .is_some_and(is_gone))
         .then_some(MoveStage::Copying { to, from: lost_replica_node }),
         MoveStage::Copying { to, .. } if is_draining(to) => Some(MoveStage::Retiring(to)),
-        // The group will not let a live member go while it is short of one.
+        // The group will not remove a live member while it has a lost one.
         MoveStage::Switching(from) | MoveStage::Retiring(from)
             if !is_gone(from) && !node_reports.is_unfit_target(from) =>
         {
@@ -100,7 +102,7 @@ fn redirected(
     }
 }
 
-/// Steers searches from one node to the other, and returns the stage that follows.
+/// Redirects searches from one node to the other, and returns the next stage.
 fn switch(
     map: &mut ClusterMap,
     replica_group: ReplicaGroup,

@@ -12,15 +12,15 @@ use snapdex_protocol::{MemberId, Membership};
 pub struct NodeReports {
     /// The version of the map that each node has, of those that answered.
     pub(super) versions: HashMap<MemberId, u64>,
-    /// Those of them whose disks are not sound.
+    /// The nodes that answered, but whose disks are not healthy.
     pub(super) bad_disks: HashMap<MemberId, DiskState>,
-    /// Nodes that have not answered for some rounds, though they are not yet given up, or to which a
-    /// copy has lately stood still.
+    /// Nodes that have been silent for a while but are not being replaced yet, or to which a copy
+    /// has recently stalled.
     pub avoided: HashSet<MemberId>,
     pub(super) groups: HashMap<ReplicaGroup, GroupSummary>,
 }
 
-/// What the replicas of one subject said.
+/// What the replicas of one group said.
 #[derive(Default)]
 pub(super) struct GroupSummary {
     /// The latest that any of them knows to be committed.
@@ -30,13 +30,13 @@ pub(super) struct GroupSummary {
     pub settled: (u64, bool),
     /// Those that vote and can answer searches, and how far each is in the feed.
     pub in_sync: Vec<(MemberId, Position)>,
-    /// How far the furthest had got by the round before. Reports are not made at one instant, so
-    /// under writes nobody could be seen to have caught up with this round's.
+    /// The highest position of the previous round. Reports are not simultaneous, so under writes no
+    /// replica would appear to have caught up with this round's highest.
     pub previous_position: Option<Position>,
 }
 
 impl NodeReports {
-    /// The survey made of `reports`, which came after those of `last`.
+    /// Summarises `reports`. `last` is the previous round.
     pub fn new(reports: &HashMap<MemberId, NodeReport>, last: &NodeReports) -> NodeReports {
         let mut node_reports = NodeReports::default();
         for (&node, report) in reports {
@@ -65,12 +65,12 @@ impl NodeReports {
         node_reports
     }
 
-    /// Whether the node answered, and can keep what it has.
+    /// Whether the node answered, and its disk has not failed.
     pub fn is_up(&self, node: MemberId) -> bool {
         self.versions.contains_key(&node) && self.bad_disks.get(&node) != Some(&DiskState::Failed)
     }
 
-    /// Whether it is plain that the node can take no more just now.
+    /// Whether the node is known to be unable to take more replicas at present.
     pub(super) fn is_unfit_target(&self, node: MemberId) -> bool {
         self.bad_disks.contains_key(&node) || self.avoided.contains(&node)
     }
@@ -80,7 +80,7 @@ impl NodeReports {
         self.versions.values().all(|&known| known >= version)
     }
 
-    /// Whether the subject has a leader with something sound to copy.
+    /// Whether the group has a leader whose replica can be copied.
     pub(super) fn is_movable(&self, replica_group: ReplicaGroup) -> bool {
         let is_led = |group: &GroupSummary| {
             group.in_sync.iter().any(|&(node, _)| group.leader == Some(node))
@@ -88,12 +88,12 @@ impl NodeReports {
         self.groups.get(&replica_group).is_some_and(is_led)
     }
 
-    /// Whether the subject's committed membership is also the one in force.
+    /// Whether the group's committed membership is also the one in force.
     pub(super) fn is_settled(&self, replica_group: ReplicaGroup) -> bool {
         self.groups.get(&replica_group).is_some_and(|group| group.settled.1)
     }
 
-    /// Whether the node's replica is as good as any: it votes, and answers without delay.
+    /// Whether the node's replica votes and has caught up with the feed.
     pub(super) fn has_caught_up(&self, replica_group: ReplicaGroup, node: MemberId) -> bool {
         self.groups.get(&replica_group).is_some_and(
             |GroupSummary { membership, in_sync, previous_position, .. }| {

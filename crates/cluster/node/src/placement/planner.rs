@@ -1,14 +1,15 @@
-//! The one move that is most worth making next.
+//! Choosing the best next move.
 //!
-//! What a subject *needs* comes first: a copy in place of one that is gone, a copy that it has never
-//! had, and then a home for one that is being drained. After that a move must improve things, in this
-//! order: fewer copies that share a zone, a generation spread more evenly, and all generations
-//! together spread more evenly. No move undoes an earlier aim for a later, so the moves come to an end,
-//! and as each goes from the fullest node to the emptiest there are hardly more than there must be.
+//! Necessary moves come first: replacing a lost replica, adding a missing one, and then moving one
+//! off a draining node. Any other move must improve these goals, in this order: fewer replicas that
+//! share a zone, a more even spread of the generation, and a more even spread of all generations
+//! together. No move trades an earlier goal for a later one, so the moves end. Each goes from the
+//! fullest node to the emptiest, so there are few more than necessary.
 //!
-//! That usually leaves a choice. A search asks one copy of each shard, and is cheapest when few nodes
-//! have them all between them, which is so when nodes that share one shard share many. So the choice
-//! falls on the move that brings a replica to the node with most in common with its other holders.
+//! That usually leaves a choice. A search uses one replica of each shard, and is cheapest when a
+//! few nodes cover all the shards. That is so when nodes that have one shard in common have many in
+//! common. So ties go to the destination that has most shards in common with the shard's other
+//! nodes.
 
 use std::cmp::Reverse;
 
@@ -18,7 +19,7 @@ use super::cluster_model::{
     ClusterModel, IndexPlacement, NodeCondition, PlannedMove, ShardPlacement,
 };
 
-/// The map does without a keeper that is away, as long as this many are left.
+/// A map voter that is away is removed without a replacement, as long as this many are left.
 const FEWEST_MAP_VOTERS: usize = 3;
 
 pub fn next_step(model: &ClusterModel) -> Option<PlannedMove> {
@@ -35,7 +36,7 @@ enum MoveReason {
     Drain,
 }
 
-/// Plans for one rack.
+/// Plans the moves of one generation, or of the map.
 struct MovePlanner<'a> {
     model: &'a ClusterModel,
     index: usize,
@@ -72,8 +73,8 @@ impl MovePlanner<'_> {
         })
     }
 
-    /// Whether a subject may do without a holder for which no other node can be found. A shard never
-    /// gives up a live copy.
+    /// Whether a group may lose a replica for which there is no other node. A shard never gives up
+    /// a live replica.
     fn can_spare(&self, placement: &ShardPlacement, replica_node: Option<usize>) -> bool {
         let left = placement.replica_nodes.len().saturating_sub(1);
         let is_map = placement.replica_group == ReplicaGroup::Map;
@@ -99,7 +100,7 @@ impl MovePlanner<'_> {
         );
         self.best(steps, |step| {
             let (from, to) = ends(step);
-            // A gap of one is only turned round by a move, so it counts as none.
+            // A move would only reverse a difference of one, so that counts as no gain.
             let change = |loads: &[i32]| loads[to] + 1 - from.map_or(0, |from| loads[from]);
             let cost =
                 (self.crowding(step), change(&self.index().loads), change(&self.model.loads));
@@ -107,7 +108,8 @@ impl MovePlanner<'_> {
         })
     }
 
-    /// Of the steps that have the lowest cost, the one that keeps the best company.
+    /// Among the cheapest moves, the one whose destination has most shards in common with the other
+    /// replicas' nodes.
     fn best<C: Ord>(
         &self,
         steps: impl Iterator<Item = PlannedMove>,
@@ -120,7 +122,7 @@ impl MovePlanner<'_> {
         cheapest.min_by_key(|step| Reverse(self.change(step, |a, b| shared[a][b])))
     }
 
-    /// Every step that gives the row a new holder, in place of `from`.
+    /// Every move that gives the shard a new replica in place of the one on `from`.
     fn steps(
         &self,
         at: usize,
@@ -133,12 +135,12 @@ impl MovePlanner<'_> {
         free.map(move |to| PlannedMove { index: self.index, placement: at, from, to: Some(to) })
     }
 
-    /// How many more pairs of the row's copies would share a zone.
+    /// How many more pairs of the shard's replicas would be in the same zone.
     fn crowding(&self, step: &PlannedMove) -> i32 {
         self.change(step, |a, b| i32::from(self.model.hosts[a].zone == self.model.hosts[b].zone))
     }
 
-    /// How the step changes the sum of `bond` over the pairs of the row's holders.
+    /// How the move changes the sum of `bond` over all pairs of the shard's nodes.
     fn change(&self, step: &PlannedMove, bond: impl Fn(usize, usize) -> i32) -> i32 {
         let (from, to) = ends(step);
         let staying = self.index().placements[step.placement]
@@ -148,7 +150,7 @@ impl MovePlanner<'_> {
         staying.map(|&host| bond(to, host) - from.map_or(0, |from| bond(from, host))).sum()
     }
 
-    /// How many of the rack's rows each pair of seats has in common.
+    /// How many of this generation's shards each pair of nodes has in common.
     fn shared(&self) -> Vec<Vec<i32>> {
         let mut shared = vec![vec![0; self.model.hosts.len()]; self.model.hosts.len()];
         for ShardPlacement { replica_nodes, .. } in &self.index().placements {

@@ -1,4 +1,4 @@
-//! Placement against a model of the nodes, whose groups take one step towards their aim each round.
+//! Placement against a model of the nodes, whose groups take one step towards their target each round.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -116,7 +116,7 @@ impl SimulatedCluster {
         }
     }
 
-    /// The holders that a search could be answered by.
+    /// The replicas that a search could be answered by.
     fn live_copies(&self, replica_group: ReplicaGroup) -> usize {
         let is_live =
             |node: &&MemberId| self.is_up(**node) && self.groups[&replica_group].includes(**node);

@@ -30,7 +30,7 @@ const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::fr
 /// An overload is over when no search has been refused for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
-/// So many searches are always admitted. A few heavy ones make a long delay without any overload.
+/// This many searches are always admitted. A few heavy ones make a long delay without any overload.
 const MIN_CONCURRENCY: usize = 32;
 const MIN_CONCURRENCY_PER_CORE: usize = 4;
 /// With so many in progress, the queue is in this node's own threads, which no report shows.

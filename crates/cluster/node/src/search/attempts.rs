@@ -1,15 +1,16 @@
-//! Getting a response from every leaf of one round, with retries and hedged requests.
+//! Getting a response from every leaf of one round, with retries and hedged requests (Dean and
+//! Barroso, "The Tail at Scale", 2013).
 //!
-//! An *attempt* is one sending of a leaf request. If it fails, or if it is hedged, the same shards go to
-//! *backups* on other nodes, so the work of the other leaves stands. No single node need hold all of
-//! those shards, so there may be several backups, and each may need backups in its turn. Whichever side
-//! loses the race is cancelled.
+//! An *attempt* is one sending of a leaf request. If it fails or is hedged, its shards go to
+//! *backups* on other nodes, and the other leaves' work is kept. There may be several backups,
+//! because no single node may hold all those shards, and each backup may need backups of its own.
+//! The side that loses the race is cancelled.
 //!
-//! A late attempt is hedged if its node is silent, or is still waiting for a replica to catch up. One
-//! that is running may be late because the search is heavy, and it would be no lighter elsewhere. The
-//! other leaves show whether that is so, and it is hedged only if they have left it far behind. While
-//! most of them are late too, the trouble is not with one node, and hedges would only add to it. Only a
-//! node that blocks a request is avoided by later searches. How busy the others are, they say themselves.
+//! A late attempt is hedged if its node is silent, or is still waiting for a replica to catch up. A
+//! running attempt may be late only because the search is heavy, and it would be no faster
+//! elsewhere. So it is hedged only if the other leaves finished far sooner. While most leaves are
+//! late, the problem is not one node, and hedges would only add load. Later searches avoid a node
+//! only if it blocked a request. Otherwise they use the load that nodes report.
 
 use std::future::pending;
 use std::pin::pin;
@@ -33,7 +34,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// An attempt is left behind when it has taken so many times as long as the others of its round.
 const LEFT_BEHIND_FACTOR: u32 = 4;
 
-/// The shards that one node searches, with the name under which it keeps state between rounds.
+/// The shards that one node searches, with the id under which it keeps state between rounds.
 pub struct LeafAssignment {
     context: ContextId,
     node: MemberId,
@@ -73,7 +74,7 @@ impl LeafAssignment {
     }
 }
 
-/// Has `work` done over the shards of each assignment, and returns the responses in the same order.
+/// Runs `work` on the shards of each assignment, and returns the responses in the same order.
 pub async fn run(
     plan: &SearchPlan<'_>,
     work: &LeafWork,
@@ -85,7 +86,8 @@ pub async fn run(
 }
 
 impl RoundAttempts<'_> {
-    /// Has an assignment carried out by its own node, or else by any that has not been `tried`.
+    /// Runs an assignment on its own node. If that fails or stalls, uses nodes that have not been
+    /// `tried`.
     async fn run(
         &self,
         assignment: Arc<LeafAssignment>,
@@ -153,7 +155,7 @@ impl RoundAttempts<'_> {
         running.boxed()
     }
 
-    /// Has other nodes take over after an error, unless a whole new selection would do better.
+    /// Retries a failed attempt on other nodes, unless a whole new selection would do better.
     async fn retry(
         &self,
         failed: &LeafAttempt,
@@ -199,7 +201,8 @@ impl RoundAttempts<'_> {
         backups.len() == 1 || matches!(self.work, LeafWork::Round { .. })
     }
 
-    /// Ends when an attempt is later than most, and is either left behind or not known to be running.
+    /// Returns when the attempt should be hedged: it is later than most, and is either far behind
+    /// the others or not known to be running.
     async fn stalls(&self, attempt: &LeafAttempt) -> HedgeReason {
         let leaves = self.plan.leaves;
         let node = attempt.assignment.node;
@@ -225,7 +228,7 @@ impl RoundAttempts<'_> {
 }
 
 impl FinishedAttempts {
-    /// Whether they are about half of so many leaves. Half of one is none.
+    /// Whether about half of `leaves` have finished. That is always true of a single leaf.
     fn are_half_of(self, leaves: usize) -> bool {
         self.attempts as usize >= leaves / 2
     }

@@ -1,10 +1,11 @@
-//! What leaves keep between two rounds, while the root adds up the statistics that scores need. Only
-//! searches whose hits cannot be ranked provisionally, such as those with `search_after`, need this.
+//! Search contexts: the state that a leaf keeps between two rounds, while the root sums the
+//! statistics for scoring. Only searches whose hits cannot be ranked provisionally need one, such
+//! as those with `search_after`.
 //!
-//! The views are immutable and were proved at the search's snapshot, so to go on with them is the same
-//! as to have taken longer over one round. Nothing depends on their being here: a leaf whose context has
-//! been dropped, or that takes over from another, proves and matches again. So the memory is bounded,
-//! and what a dead root leaves is soon swept up.
+//! The views are immutable and were proved at the search's snapshot, so reusing them is the same as
+//! one longer round. A context is only a cache: a leaf whose context has been dropped, or that
+//! takes over from another leaf, proves and matches again. So the memory can be bounded, and the
+//! contexts of a dead root are soon removed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,13 +43,13 @@ pub struct SearchContext {
 pub struct SearchContexts(Mutex<ContextStore<SearchContext>>);
 
 struct ContextStore<T> {
-    /// With their sizes: those put since the last sweep, and those from before it.
+    /// The contexts and their sizes: first those added since the last sweep, then the older ones.
     ages: [HashMap<ContextId, (T, usize)>; 2],
     room_bytes: usize,
 }
 
 impl ContextId {
-    /// An answer depends on no two searches having the same, so it is long.
+    /// Correct answers depend on ids being unique, so an id has 128 random bits.
     pub fn random() -> ContextId {
         ContextId(rand::random())
     }
@@ -70,7 +71,7 @@ impl SearchContexts {
         self.0.lock().take(id)
     }
 
-    /// Drops what nobody comes back for. It never ends.
+    /// Drops the contexts that have expired. It never returns.
     pub async fn sweep(&self) {
         loop {
             sleep(SWEEP_INTERVAL).await;
@@ -79,7 +80,7 @@ impl SearchContexts {
     }
 }
 
-/// What it gives up is returned, to be dropped once the lock is free.
+/// Each method returns what it removes, so that the caller can drop it after releasing the lock.
 impl<T> ContextStore<T> {
     fn new(room_bytes: usize) -> Self {
         ContextStore { ages: Default::default(), room_bytes }

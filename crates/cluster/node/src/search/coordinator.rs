@@ -29,12 +29,12 @@ use crate::lease::SearchLease;
 use crate::metrics::Metrics;
 use crate::shards::LocalReplicas;
 
-/// A limit, since an index that the nodes have lost looks dropped every time.
+/// There must be a limit, because an index that the nodes have lost looks dropped on every attempt.
 const MAX_REBUILD_RETRIES: usize = 8;
 
 /// How long this node's map may lag another coordinator's before a leaf request is handed back.
 const MAP_TIMEOUT: Duration = Duration::from_millis(200);
-/// How often a search that waits for the database looks whether there is any hope.
+/// How often a search that waits for the database checks whether this node is partitioned.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Coordinates the searches that arrive at this node.
@@ -113,7 +113,7 @@ impl Coordinator {
         self.leaves.local.scheduler.memory()
     }
 
-    /// Does what searches need doing between them. It never ends.
+    /// Exchanges load reports and expires search contexts. It never returns.
     pub async fn run_background_tasks(&self) {
         tokio::join!(
             self.leaves.exchange_load_reports(),
@@ -174,7 +174,8 @@ impl Coordinator {
         }
     }
 
-    /// A node that is cut off says so, since the client would do better at any other.
+    /// Waits for the database's snapshot. If this node is partitioned it fails early, so that the
+    /// client can try another node.
     async fn wait_for_snapshot(
         &self,
         call: impl Future<Output = Result<SearchSnapshot>>,
@@ -260,7 +261,7 @@ impl Coordinator {
         retry_across_rebuilds(attempt).await
     }
 
-    /// Where a generation lives. This node's copy of the map may need a moment to learn of it.
+    /// A generation's routing table. It waits if this node's copy of the map does not have it yet.
     pub async fn routing(
         &self,
         generation: Generation,
@@ -278,8 +279,8 @@ impl Coordinator {
     }
 }
 
-/// Repeats `attempt`, which asks the database for a generation, while the map has dropped that one.
-/// One that the database goes on naming was not dropped, but lost.
+/// Repeats `attempt`, which asks the database for a generation, while the map says that the
+/// generation has been dropped. If the database keeps returning it, the nodes have lost the index.
 async fn retry_across_rebuilds<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T> {

@@ -86,7 +86,7 @@ pub struct RemoteLeafRequest {
     pub timeout: Duration,
 }
 
-/// Asks whether an attempt is past its proofs, and so needs only a core.
+/// Asks whether an attempt's replicas have caught up, so that it waits only for a core.
 #[derive(Serialize, Deserialize)]
 pub struct IsRunning(pub AttemptId);
 
@@ -130,7 +130,7 @@ pub struct Leaf {
     shards: Arc<LocalReplicas>,
     pub scheduler: Scheduler,
     pub shared: Arc<LeafShared>,
-    /// The attempts that are past their proofs.
+    /// The attempts whose replicas have caught up.
     running: Mutex<HashSet<AttemptId>>,
     /// The attempts of other nodes. Dropping one's sender cancels it.
     remote: Mutex<HashMap<AttemptId, oneshot::Sender<()>>>,
@@ -209,7 +209,7 @@ impl Leaf {
         self.shards.get(shard).is_some_and(|handle| handle.seems_current())
     }
 
-    /// Whether an attempt is past its proofs, and so needs only a core.
+    /// Whether an attempt's replicas have caught up, so that it waits only for a core.
     pub fn is_running(&self, attempt: AttemptId) -> bool {
         self.running.lock().contains(&attempt)
     }
@@ -364,8 +364,8 @@ impl Drop for RunningGuard<'_> {
 fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
     let mut views = Vec::new();
     for state in states {
-        // The replica keeps what it works out for pins and for writers. To charge that to the search
-        // would refuse the first search of a writer that has made a very large edit.
+        // The replica caches the views that it computes for pins and writers. Charging those to the
+        // search would reject the first search of a writer that has made a very large edit.
         views.extend(
             snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(proof_error)?,
         );
@@ -373,7 +373,8 @@ fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
     Ok(views)
 }
 
-/// Whatever came of reading a damaged segment is thrown away, and other replicas are tried.
+/// Fails if a replica has a damaged segment, so that the result is discarded and other replicas are
+/// tried.
 fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafError> {
     if are_intact(states.iter().flat_map(ReplicaState::segments)) {
         return Ok(());

@@ -1,4 +1,5 @@
-//! The leaves that a root can call on: this node directly, and the others over the network.
+//! The root's client for leaves. It calls this node's leaf directly, and the others over the
+//! network.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +37,7 @@ impl Message for BusyNotice {
     const METHOD: u16 = 59;
 }
 
-/// What all the searches that one node receives have in common.
+/// Sends leaf requests, and tracks the other nodes' load. All the searches of one root share it.
 pub struct LeafClient {
     pub me: MemberId,
     pub network: Network,
@@ -97,7 +98,7 @@ impl LeafClient {
         matches!(reply, Ok(Ok(true)))
     }
 
-    /// Keeps this node and the others informed about one another. It never ends.
+    /// Keeps this node and the others informed about one another. It never returns.
     pub async fn exchange_load_reports(&self) {
         let measuring = self.round_trips.measure(&self.network, || self.others());
         tokio::join!(measuring, self.report_when_busy());

@@ -3,11 +3,11 @@
 //! The node that receives a search is its *root*. Each node that searches some shards for it is a *leaf*.
 //!
 //! ```text
-//!   coordinator ──► root ──► attempts ──► leaves ┄┄ network ┄┄► leaf ──► scheduler
-//!   snapshot,       rounds,  retries,                           proofs,  a core
-//!   admission       merging  hedges                             views
-//!                     │
-//!                     └── plan, pruning: which shards;  selection: which replicas, by their costs
+//!   coordinator ──► root ──► attempts ──► leaf_client ┄┄ network ┄┄► leaf ──► scheduler
+//!   snapshot,       rounds,  retries,                                proofs,  a core
+//!   admission       reduce   hedges                                  views
+//!        │
+//!        └── plan, shard_pruning: which shards;  replica_selection, replica_costs: which replicas
 //! ```
 //!
 //! Every replica gives the same answer at a snapshot, and needs nothing from an earlier round. So a

@@ -1,11 +1,13 @@
-//! What a root expects of each node. It only steers: no answer depends on it.
+//! The load that a root expects on each node, for adaptive replica selection. No answer depends on
+//! it.
 //!
-//! With every reply a node says how busy it has been and how long its queue is. A node that keeps a
-//! request waiting for anything but a core is recorded for that too. All of it fades, so a node that was
-//! slow is soon tried again.
+//! With every reply, a node reports how busy it has been and how long its queue is. A node that
+//! blocks a request for anything but a core gets a penalty too. All of these decay exponentially,
+//! so a node that was slow is soon tried again.
 //!
-//! A request is *late* when it has taken well over the usual time, reckoned as TCP does for its
-//! timeouts. Hedges are paid for out of budgets that finished requests refill, as gRPC's retries are.
+//! A request is *late* when it has taken much longer than usual, computed like TCP's retransmission
+//! timeout (RFC 6298). Hedges are paid for from budgets that finished requests refill, like gRPC's
+//! retries.
 
 use std::time::Duration;
 
@@ -27,12 +29,12 @@ const MAX_LATENESS: Duration = Duration::from_millis(100);
 /// The usual time is over about this many requests.
 const MEMORY: u32 = 32;
 
-/// How a node's cores are doing.
+/// The load on a node's cores.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// How long a request would wait for one.
+    /// How long a request would wait for a core.
     pub wait: Duration,
-    /// How many searches there have been for each, lately.
+    /// The recent mean number of searches per core.
     pub load: f32,
 }
 
@@ -148,7 +150,7 @@ fn faded((status, since): (NodeStatus, Instant), now: Instant) -> NodeStatus {
     }
 }
 
-/// How much is left of something that fades.
+/// The fraction that is left after `time` of exponential decay.
 pub fn left_after(time: Duration, half_life: Duration) -> f32 {
     (-time.div_duration_f32(half_life)).exp2()
 }

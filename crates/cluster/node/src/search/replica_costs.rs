@@ -1,7 +1,7 @@
-//! What one search expects each replica to cost it.
+//! The expected cost of each replica for one search.
 //!
-//! That is the node's queue and its distance, and the search's own experience too: a replica that has
-//! failed it is tried again only when the others have failed as often.
+//! The cost combines the node's queue, its round-trip time, and the search's own failures. A
+//! replica that has failed the search is tried again only when the others have failed as often.
 
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use super::replica_selection::{self, CostModel, SelectedNode};
 
 /// The wait that is expected of a replica that is down or far behind.
 pub const UNAVAILABLE_WAIT: Duration = Duration::from_secs(60);
-/// The same for each time that it has failed this search, so that replicas take turns.
+/// The wait that is added each time a replica fails this search, so that replicas are tried in
+/// turn.
 const WAIT_PER_FAILURE: Duration = Duration::from_secs(3600);
 
 /// What a search expects of the replicas, at one moment.

@@ -1,11 +1,13 @@
 //! Choosing the replicas that answer a search.
 //!
-//! Three things are wanted. Few nodes should be asked, since each costs messages and may be the slow
-//! one. All should be equally busy, since a search waits for the busiest. And a query should go where
-//! it went before, with the same shards, since its counts are cached there. So there are two steps.
+//! Three things are wanted. Few nodes should be asked, since each costs messages and may be the
+//! slow one. All should be equally busy, since a search waits for the busiest. And a query should
+//! go where it went before, with the same shards, since its counts are cached there. So there are
+//! two steps.
 //!
-//! First, the query alone picks its *usual* nodes, by a greedy set cover. The shards are taken in turn,
-//! from one that the query picks. Each that is not yet covered adds the holder with most of what is left:
+//! First, the query alone picks its *usual* nodes, by a greedy set cover. The shards are taken in
+//! turn, from one that the query picks. Each that is not yet covered adds the replica's node with
+//! most of what is left:
 //!
 //! ```text
 //!   shards   0 1 2 3 4 5 6 7 8
@@ -15,12 +17,13 @@
 //!   node d           ━━━━━━━━━       and of those with shard 4, d has
 //! ```
 //!
-//! Then single shards move off nodes that are unavailable, or much busier than another holder. A move
-//! leaves the rest of the cover alone. The difference in load that it takes is drawn from the query, so a
-//! busy node always sheds the same queries first, and they warm the caches where they go.
+//! Then single shards move off nodes that are unavailable, or much busier than another node with
+//! that shard. A move leaves the rest of the cover alone. The difference in load that it takes is
+//! drawn from the query, so a busy node always sheds the same queries first, and they warm the
+//! caches where they go.
 //!
-//! To avoid every node that has a queue would be unstable. The diverted searches miss the cache, which
-//! makes queues on the neighbours, which divert more searches (see `journal/even-covers.md`).
+//! To avoid every node that has a queue would be unstable. The diverted searches miss the cache,
+//! which makes queues on the neighbours, which divert more searches (see `journal/even-covers.md`).
 
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -40,7 +43,7 @@ const QUEUE_DIVISOR: u32 = 10;
 
 // The rest are in the units of `LoadReport::load`, in which 1 means that all of a node's cores are busy.
 
-/// Every query leaves a node that is this much busier than another holder.
+/// Every query leaves a node that is this much busier than another node with that shard.
 const MAX_STICKINESS: f32 = 0.25;
 /// What is added for a node that would not be asked otherwise.
 const EXTRA_LEAF_COST: f32 = 0.04;
@@ -159,7 +162,7 @@ fn usual_nodes(replica_nodes: &[Vec<MemberId>], shards: &[u16], query: u64) -> V
         let of_shard =
             replica_nodes[usize::from(shards[place])].iter().map(|node| &candidates[node]);
         let best = of_shard.min_by(|a, b| cost(a).total_cmp(&cost(b)));
-        let best = best.expect("the map gives every shard a holder");
+        let best = best.expect("the map gives every shard a replica");
         // A shard that several of the chosen nodes hold goes to any of them, as the query decides.
         for &place in &best.places {
             if cover[place].is_none_or(|other| best.jitter < other.jitter) {
@@ -196,7 +199,7 @@ pub mod tests {
         }
     }
 
-    /// Chooses for node 7, and checks that every shard is answered for once, by a holder.
+    /// Chooses for node 7, and checks that every shard is answered for once, by a replica.
     fn cover(
         replica_nodes: &[Vec<MemberId>],
         query: u64,

@@ -50,7 +50,7 @@ impl BoundRequest {
         &self.routing.definition.mapping
     }
 
-    /// A share that has yet to do anything.
+    /// Creates the engine's search over this leaf's views.
     pub fn share<'a>(&'a self, views: &'a [View], permit: CorePermit) -> LeafSearch<'a> {
         LeafSearch::new(&self.parsed, self.mapping(), views, self.cache(), permit)
     }

@@ -1,7 +1,7 @@
-//! The root of one search: it selects the replicas, sends the rounds, and merges the responses.
+//! The root of one search: it sends each round to the leaves, and reduces their responses.
 //!
-//! Shards that other nodes took over stay with those nodes for the later rounds. If no node can take
-//! them over, the search starts again with a new selection.
+//! Shards that other nodes took over stay with those nodes for the later rounds. If no node can
+//! take them over, the search starts again with a new selection.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
@@ -21,13 +21,15 @@ use super::request::Response;
 use crate::executor::offload_if;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// A round that has so many asks, over all its leaves, takes milliseconds to send and to add up.
+/// A round with this many aggregation requests, over all its leaves, takes milliseconds to send and
+/// reduce.
 const LARGE_ROUND_ASKS: usize = 10_000;
 /// Leaves that have taken this long may have much to send back, such as many hits or groups.
 const LARGE_ROUND_TIME: Duration = Duration::from_millis(25);
 
-/// Goes on, from a first `selection`, until there is a response or an error. After a leaf has failed,
-/// it stops with neither if its layout `is_outdated`. It does not watch the time.
+/// Runs the search, starting with `selection`, until there is a response or an error. It returns
+/// `None` if a leaf has failed and the routing table `is_outdated`. The caller enforces the
+/// deadline.
 pub async fn run(
     plan: &SearchPlan<'_>,
     mut selection: Vec<SelectedNode>,
@@ -73,7 +75,7 @@ async fn run_on(
     }
 }
 
-/// Sends one round and merges what comes back. Returns the response, or else the next round.
+/// Sends one round and reduces its responses. Returns the final response, or else the next round.
 async fn run_round(
     plan: &SearchPlan<'_>,
     gather: &mut RootSearch<'_>,

@@ -1,8 +1,8 @@
-//! How far away the other nodes are, so that a search prefers replicas at its own site.
+//! Round-trip times to the other nodes, so that a search prefers nearby replicas.
 //!
-//! Distances are measured, not configured: zones of one region may be a millisecond apart, and then all
-//! their replicas should share the work. A busy machine only ever adds to a round trip, so the distance
-//! is the shortest of the last few.
+//! They are measured and not configured, because zones of one region may be only a millisecond
+//! apart, and then all their replicas should share the work. Load can only add to a round trip, so
+//! the minimum of the last few is used.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use snapdex_protocol::to_node::Ping;
 use snapdex_protocol::{MemberId, Network};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Each interval, so many nodes are pinged, in turn. That keeps the cost the same in any cluster.
+/// Each interval, this many nodes are pinged, in turn. That keeps the cost the same in any cluster.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const NODES_PER_PROBE: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ impl RoundTripTimes {
         samples.into_iter().flatten().copied().min().unwrap_or_default()
     }
 
-    /// Keeps measuring the distances to the nodes that `others` lists. It never ends.
+    /// Keeps measuring the distances to the nodes that `others` lists. It never returns.
     pub async fn measure(&self, network: &Network, others: impl Fn() -> Vec<MemberId>) {
         loop {
             let others = others();

@@ -1,21 +1,24 @@
-//! Who gets a core next, and who is turned away. There are no threads or clocks here.
+//! The run queue: which search gets a core next, and which is rejected. It has no threads or
+//! clocks.
 //!
-//! Nobody knows beforehand what a search will cost, so it is charged as it goes. Each has a time at
-//! which it is *due*, at first its arrival, and the earliest runs. Each slice of work puts that time
-//! back by as long as the slice took. So the order is that of arrival, which is best for the slowest
-//! percent, but no few searches can hold every core for long.
+//! The cost of a search is not known in advance, so it is charged as it runs. Each search has a
+//! virtual deadline, the time at which it is *due*, and the earliest runs. It starts as the arrival
+//! time, and each slice of work postpones it by the length of that slice. So searches run in order
+//! of arrival, which is best for tail latency, but a few searches cannot hold every core for long.
 //!
-//! Searches that are past [`SHORT`] are charged more when there are many, so that between them they
-//! leave half of the node to the rest. One that has worked for [`LONG`] needs one of as many *places*
-//! as there are cores, and is charged by how many of those are taken. So long searches share a quarter
-//! of a busy node and all of an idle one, and their memory is bounded.
+//! Searches that have run for more than [`SHORT`] are charged more when there are many, so that
+//! together they leave half of the node to the rest. A search that has run for [`LONG`] needs a
+//! *long slot*. There is one for each core, and the charge rises with the number that are taken. So
+//! long searches share a quarter of a busy node and all of an idle one, and their memory is
+//! bounded.
 //!
-//! A writer who searches holds row locks meanwhile, and has already waited for its changes to arrive.
-//! So it is *favoured*: it goes to the front, for as long as it is short. Favours are paid for in
-//! advance, from a credit that grows by a quarter of the node's time, so writers starve nobody.
+//! A writer holds row locks while it searches, and has already waited for its changes to arrive. So
+//! it is *boosted*: it goes to the front for as long as it is short. Boosts are paid for in
+//! advance, from a credit that grows by a quarter of the node's time, so writers cannot starve
+//! other searches.
 //!
-//! Overload is refused before a search is sent here (see `admission`), so this queue refuses only as
-//! a last resort.
+//! Admission control rejects overload before a search is sent here (see `admission`), so this queue
+//! rejects searches only as a last resort.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -28,12 +31,12 @@ const SHORT: Duration = Duration::from_millis(10);
 pub const LONG: Duration = Duration::from_millis(100);
 /// On a busy node, long searches together get one core in so many.
 const CORES_PER_LONG_CORE: usize = 4;
-/// Long searches that may wait for each place.
+/// How many long searches may wait for each long slot.
 pub const LONG_QUEUE_PER_CORE: usize = 16;
 
-/// How much earlier a favoured search is due. It is longer than a standing queue.
+/// How much earlier a boosted search is due. It is longer than a standing queue.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// A search is favoured for this much work. A writer's first view of a large edit takes over 10 ms.
+/// A search is boosted for this much work. A writer's first view of a large edit takes over 10 ms.
 const MAX_BOOSTED_WORK: Duration = Duration::from_millis(30);
 const CORES_PER_BOOSTED_CORE: u32 = 4;
 const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
@@ -52,7 +55,7 @@ const MAX_LOAD: f32 = 2.0;
 /// Finds a search in the queue.
 pub type QueueKey = (Instant, u64);
 
-/// The searches that want a core, each with a `T` by which to set it going.
+/// The searches that want a core, each with a `T` that starts or resumes it.
 pub struct RunQueue<T> {
     cores: usize,
     running: usize,
@@ -64,9 +67,9 @@ pub struct RunQueue<T> {
     /// Searches that are past [`SHORT`], and have not finished.
     heavy: usize,
     long_slots_taken: usize,
-    /// Long searches that wait for a place.
+    /// Long searches that wait for a long slot.
     long_queue: VecDeque<(QueueKey, T)>,
-    /// The work that could be favoured, when that was last worked out.
+    /// The work time that may be boosted, and when that was last computed.
     credit: (Duration, Instant),
 }
 
@@ -85,7 +88,7 @@ pub struct CpuAccount {
 #[derive(Debug, PartialEq, Eq)]
 pub enum SliceOutcome {
     Continue,
-    /// It has given up its core, until it comes out of [`RunQueue::next`] or is recalled.
+    /// It has given up its core, until [`RunQueue::next`] returns it or it is cancelled.
     Wait(QueueKey),
 }
 
@@ -109,7 +112,8 @@ impl CpuAccount {
         self.due
     }
 
-    /// Notes that the search has come out of [`RunQueue::next`]. If it sat out, it now has a place.
+    /// Records that [`RunQueue::next`] has returned the search. If it waited for a long slot, it
+    /// now has one.
     pub fn resume(&mut self, now: Instant) {
         if self.worked >= LONG && !self.has_long_slot {
             (self.has_long_slot, self.due) = (true, now);
@@ -166,7 +170,8 @@ impl<T> RunQueue<T> {
         first.map_or(Duration::ZERO, |(since, _)| now.saturating_duration_since(*since))
     }
 
-    /// Brings a search that has yet to join forward, if the credit covers the most that it may take.
+    /// Boosts a search before it joins the queue, if the credit covers the most that a boost may
+    /// use.
     pub fn boost(&mut self, account: &mut CpuAccount, now: Instant) {
         let (cores, (credit, since)) = (self.cores as u32, &mut self.credit);
         let idle = now.saturating_duration_since(std::mem::replace(since, now));
@@ -200,7 +205,8 @@ impl<T> RunQueue<T> {
         Some(search)
     }
 
-    /// Charges a running search for a slice. It gives way only if `may_wait`, or it needs a place.
+    /// Charges a running search for a slice. It yields only if `may_wait`, or if it needs a long
+    /// slot.
     pub fn charge(
         &mut self,
         account: &mut CpuAccount,
@@ -259,7 +265,7 @@ impl<T> RunQueue<T> {
         self.waiting.contains_key(&key) || self.long_queue.iter().any(|(other, _)| *other == key)
     }
 
-    /// Sets a waiting search going out of turn, so that it can end.
+    /// Takes a cancelled search out of the queue and lets it run, so that it can end.
     pub fn remove_cancelled(&mut self, key: QueueKey, account: &mut CpuAccount) {
         self.long_queue.retain(|(other, _)| *other != key);
         if let Some((since, _)) = self.waiting.remove(&key) {
@@ -268,7 +274,7 @@ impl<T> RunQueue<T> {
         self.running += 1;
     }
 
-    /// Frees the core, and any place, of a search that has ended with `last_slice`.
+    /// Frees the core, and any long slot, of a search that has ended with `last_slice`.
     pub fn finish(&mut self, account: &CpuAccount, last_slice: Duration, now: Instant) {
         self.load(now);
         self.running -= 1;

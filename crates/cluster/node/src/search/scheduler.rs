@@ -34,13 +34,13 @@ use super::run_queue::{CpuAccount, LONG_QUEUE_PER_CORE, QueueKey, RunQueue, Slic
 const SLICE_PER_CORE: Duration = Duration::from_millis(1);
 const MIN_SLICE: Duration = Duration::from_millis(2);
 const MAX_SLICE: Duration = Duration::from_millis(8);
-/// With this many searches asleep, no more give way.
+/// With this many searches asleep, no more of them yield.
 const ASLEEP_PER_CORE: usize = LONG_QUEUE_PER_CORE + 8;
 /// A new search is expected to wait this long at most, to save a wake-up.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(200);
 /// If the search ahead turns out to be long, it is given a free core after this time.
 const MAX_NEEDLESS_WAIT: Duration = Duration::from_micros(500);
-/// How soon a search that is asleep notices that nobody wants it any more.
+/// How often a sleeping search checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Shares a node's cores among searches.
@@ -75,7 +75,7 @@ struct SearchThread {
     has_core: Condvar,
 }
 
-/// What gives a search its place in the queue.
+/// What determines a search's place in the queue.
 #[derive(Clone, Copy, Default)]
 pub struct SearchPriority {
     /// How long ago it began.
@@ -398,7 +398,7 @@ mod tests {
         drop((reports, alive));
         while signs.recv().await.is_some() {}
 
-        // The one core and the one place are free again.
+        // The only core and the only long slot are free again.
         let (alive, mut signs) = mpsc::channel(1);
         let report = tokio::spawn(endless(scheduler, alive));
         signs.recv().await.unwrap();

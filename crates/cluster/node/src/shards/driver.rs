@@ -1,8 +1,8 @@
 //! The task that owns one replica.
 //!
-//! It hands the replica its two inputs, the shard's Raft log and the feed, runs the replica's disk
-//! work on other threads, and publishes each new state for searches to read without a lock. It takes
-//! all that has gathered of both inputs in one *turn*, and then [rests](super::rest).
+//! It gives the replica its two inputs, the shard's Raft log and the feed. It runs the replica's
+//! disk work on other threads, and publishes each new state for searches to read without a lock. It
+//! takes all that is queued of both inputs in one *turn*, and then [lingers](super::linger).
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -39,7 +39,8 @@ use crate::metrics::Stopwatch;
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A turn ends with the entries that bring it to this size, and no rest follows: more may be waiting.
+/// A turn ends with the entries that bring it to this size. It does not linger then, because more
+/// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
 
 /// A replica at one moment.
@@ -188,7 +189,8 @@ impl ReplicaDriver {
         }
     }
 
-    /// Takes `first`, and all that waits behind it. False if it must now read the feed by itself.
+    /// Applies `first` and all the input that is queued behind it. Returns false if the replica has
+    /// missed part of the feed, and must now read the feed by itself.
     async fn turn(
         &mut self,
         first: ReplicaInput,
@@ -218,7 +220,7 @@ impl ReplicaDriver {
         Ok(true)
     }
 
-    /// A replica whose disk is short of room takes no entries, so that cleanup has the rest.
+    /// A replica whose disk is low accepts no entries, which leaves the remaining space to cleanup.
     pub(super) fn follow_disk(&self) {
         self.group.abstain(self.disk.state() != DiskState::Healthy);
     }
@@ -253,13 +255,16 @@ impl ReplicaDriver {
         ));
     }
 
-    /// Moves the replica past the feed that it was not sent, unless it has yet to get that far.
+    /// Advances the replica over the range of the feed that has nothing for it, if it has reached
+    /// that range.
     fn pass(&mut self, empty_range: &mut EmptyFeedRange) {
         let Range { start: after, end: through } = empty_range.range();
         let _ = self.replica.feed(&FeedBatch { after, through, records: Vec::new() });
     }
 
-    /// Whoever sees that the wish has been taken also sees that the work has begun.
+    /// Starts an operator's cleanup once the replica has reached its position. The state is
+    /// published before `cleanup_wanted` is cleared. Otherwise `ReplicaHandle::clean_up` could see
+    /// no request and no cleanup in progress, and report that it is done.
     fn start_wanted_cleanup(&mut self, empty_range: &mut EmptyFeedRange) {
         let Some(through) = *self.cleanup_wanted.borrow() else { return };
         self.pass(empty_range);
@@ -291,7 +296,8 @@ impl ReplicaDriver {
             Event::Committed(entries) => _ = self.apply(entries),
             Event::Export(export) => {
                 let checkpoint = self.replica.checkpoint();
-                // One that has nothing would take the place of the peer's, which has something.
+                // An empty checkpoint is not offered, because it would replace the peer's data with
+                // nothing.
                 if checkpoint.log_index > 0 {
                     block_in_place(|| export.provide(checkpoint.log_index, &checkpoint.files));
                 }
@@ -400,7 +406,8 @@ impl ReplicaDriver {
         self.disk.state() != DiskState::Failed && self.is_intact()
     }
 
-    /// A job that reads a damaged segment may well panic.
+    /// Applies a finished job, unless the replica is damaged. A job that read a damaged segment may
+    /// have panicked.
     fn apply_job_result(&mut self, done: Result<Result<FinishedJob>, JoinError>) -> Result<()> {
         if self.is_intact() {
             let done = done??;

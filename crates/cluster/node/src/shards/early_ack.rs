@@ -1,13 +1,13 @@
-//! Where a shard's stream will stand once its replica has applied what is committed.
+//! Acknowledging a batch as soon as it is committed, before the replica has applied it.
 //!
-//! A commit needs its changes to be durable, and not to be indexed. But a batch in the log may be a
-//! repeat, follow a gap or be fenced off, so the link must be told what the stream made of it. That
-//! depends on the log alone. A leader that has seen every entry since the replica's last, because it
-//! proposed them, can therefore work the answer out, and commits do not wait for the replica's
-//! thread, which shares its cores with searches and merges.
+//! A commit needs its changes to be durable, but not to be indexed. However, a batch in the log may
+//! be a duplicate, follow a gap or be fenced off, so the link must be told the stream's resulting
+//! serial. That depends only on the log. A leader that proposed every entry since the last applied
+//! one can therefore compute it exactly. So commits do not wait for the replica's thread, which
+//! competes with searches and merges for cores.
 //!
-//! Large batches are not forecast, nor is anything far ahead of the replica. Their answers wait until
-//! they are applied, which keeps a link from outrunning the index.
+//! Large batches are not acknowledged early, nor are entries far ahead of the replica. They wait
+//! until they are applied, which keeps a link from outrunning the index.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ use snapdex_protocol::to_node::AppliedSerial;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 const MAX_ENTRIES_AHEAD: u64 = 64;
 
-/// The stream as of some committed entry.
+/// The stream's progress as of some committed entry, which the replica may not have applied yet.
 #[derive(Default)]
 pub struct EarlyAck {
     log_index: u64,
@@ -27,7 +27,7 @@ pub struct EarlyAck {
     early: BTreeMap<u64, BatchHeader>,
 }
 
-/// All of a batch that bears on the stream's numbers.
+/// The fields of a batch that determine the stream's serial.
 pub struct BatchHeader {
     incarnation: Incarnation,
     first: Serial,
@@ -44,7 +44,8 @@ impl BatchHeader {
 }
 
 impl EarlyAck {
-    /// Takes in that `header` was committed at `log_index`, and what the replica has `applied`.
+    /// Records that the batch with `header` was committed at `log_index`, and what the replica has
+    /// `applied`.
     pub fn add(&mut self, log_index: u64, header: BatchHeader, applied: (u64, AppliedSerial)) {
         let (applied_index, AppliedSerial { incarnation, serial }) = applied;
         if applied_index > self.log_index {

@@ -1,24 +1,24 @@
-//! The node's one subscription to the feed, dealt out to its replicas.
+//! The node's single subscription to the feed, which is dispatched to its replicas.
 //!
 //! A replica is sent only the records that concern it, and is not even woken for a batch that has
-//! none. Yet it must prove that it has missed nothing up to a snapshot's position. So the node keeps
-//! one position for all, how far it has dealt, and one for each, where it last dealt to that replica.
-//! Between the two lies the replica's *lull*:
+//! none. But it must still prove that it has missed nothing up to a snapshot's position. So the
+//! node keeps one shared position, how far it has dispatched, and for each replica the position of
+//! the last batch that it sent there. Between the two lies the replica's [`EmptyFeedRange`]:
 //!
 //! ```text
 //!   the feed     ─▪──▫──▫──▪──▫─┃─▫──▫──▫──▫─┃        ▪ concerns the shard
-//!                             since        dealt
+//!                             since      dispatched
 //! ```
 //!
-//! Whoever finds a replica at the start of its lull may take it to be at the end. The work for a
-//! batch is thus in proportion to its commits, however many replicas the node has.
+//! A replica that has reached the start of this range counts as having reached its end. So the work
+//! for a batch is proportional to its commits, however many replicas the node has.
 //!
-//! A node with few replicas asks only for their shards' commits. A replica that opens while such a
-//! request is under way has no part in the reply, and so has missed that stretch.
+//! A node with few replicas asks only for their shards' commits. The reply has nothing for a
+//! replica that opened while the request was in flight, so that replica has missed the range.
 //!
-//! Each replica has its own position, which is saved with its files. One that has fallen behind the
-//! subscription, by restarting or by overflowing its inbox, sees a gap and reads the feed by itself
-//! until it is level again. So an inbox need not be reliable.
+//! Each replica has its own position, which is saved with its files. A replica that has fallen
+//! behind the subscription, by restarting or by overflowing its inbox, sees a gap and reads the
+//! feed by itself until it has caught up. So an inbox need not be reliable.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -48,7 +48,8 @@ const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 #[derive(Default)]
 pub struct FeedDispatcher {
     subscribers: Mutex<HashMap<ShardId, Subscriber>>,
-    /// Every inbox has been offered its records up to here. It moves under the lock.
+    /// Every inbox has been offered its records up to here. It changes only under the `subscribers`
+    /// lock.
     dispatched: watch::Sender<Position>,
     pub time: Stopwatch,
 }
@@ -65,17 +66,17 @@ pub struct FeedInbox {
     pub empty_range: EmptyFeedRange,
 }
 
-/// The latest stretch of the feed, as far back as it has no record for one shard.
+/// The latest range of the feed that has no record for one shard.
 #[derive(Clone)]
 pub struct EmptyFeedRange {
     since: Arc<AtomicU64>,
-    /// What was dealt up to here is not to be believed.
+    /// What was dispatched up to this position must not be trusted.
     invalidated: Arc<AtomicU64>,
     dispatched: watch::Receiver<Position>,
 }
 
 impl FeedDispatcher {
-    /// Starts dealing to `shard`, until the inbox is dropped.
+    /// Starts dispatching to `shard`, until the inbox is dropped.
     pub fn subscribe(&self, shard: ShardId) -> FeedInbox {
         let (inbox, batches) = mpsc::channel(INBOX_BATCHES);
         let mut subscribers = self.subscribers.lock();
@@ -93,7 +94,7 @@ impl FeedDispatcher {
         }
     }
 
-    /// Follows the feed from the present on. It never ends.
+    /// Follows the feed from the present on. It never returns.
     pub async fn follow(&self, database: &DatabaseClient, metrics: &Metrics) {
         let present =
             database.fresh().await.map(|search_snapshot| search_snapshot.snapshot.position);
@@ -118,7 +119,8 @@ impl FeedDispatcher {
         (subscribers.len() <= MAX_NAMED_SHARDS).then(|| subscribers.keys().copied().collect())
     }
 
-    /// Deals a batch that was read for `shards`, or for all. Returns how many replicas it woke.
+    /// Dispatches a batch that was read for `shards`, or for all shards. Returns how many replicas
+    /// it woke.
     fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
         if batch.after > *self.dispatched.borrow() {
@@ -155,7 +157,8 @@ impl FeedDispatcher {
 }
 
 impl Subscriber {
-    /// Sends the records that have gathered, and begins a new lull whether or not they arrive.
+    /// Sends the collected records, and begins a new empty range whether or not they fit in the
+    /// inbox.
     fn offer(&mut self, through: Position) {
         let after = Position(self.empty_since.load(SeqCst));
         let records = std::mem::take(&mut self.records);
@@ -171,7 +174,7 @@ impl Subscriber {
 }
 
 impl Drop for Subscriber {
-    /// Nobody looks out for the shard's records any more, so a lull that is still held is over.
+    /// The shard's records are no longer tracked, so any remaining handle must see no empty range.
     fn drop(&mut self) {
         self.empty_since.store(u64::MAX, SeqCst);
     }
@@ -188,7 +191,7 @@ impl FeedInbox {
         if received.0 < self.empty_range.invalidated.load(SeqCst) {
             return None;
         }
-        // The lull is read first: batches are in the inbox before it moves.
+        // `since` is read first, because a batch is put in the inbox before `since` advances.
         if received.0 < self.empty_range.since.load(SeqCst) && self.batches.is_empty() {
             return None;
         }
@@ -204,14 +207,15 @@ impl EmptyFeedRange {
         Position(self.since.load(SeqCst).max(self.invalidated.load(SeqCst)))..dispatched
     }
 
-    /// Makes the replica read by itself all that has been dealt so far. It must call this before it
-    /// learns of an incarnation from elsewhere: if the database has been restored, what was dealt is
-    /// of another history, and would carry the replica past commits of this one.
+    /// Makes the replica read by itself everything that has been dispatched so far. It must call
+    /// this before it learns of an incarnation from another source. If the database has been
+    /// restored, the dispatched records are from another history, and would move the replica past
+    /// commits of this one.
     pub fn invalidate(&self) {
         self.invalidated.store(self.dispatched.borrow().0, SeqCst);
     }
 
-    /// Waits until the feed has moved on from the last [`range`](Self::stretch).
+    /// Waits until the feed has moved on from the last [`range`](Self::range).
     pub async fn changed(&mut self) {
         if self.dispatched.changed().await.is_err() {
             std::future::pending().await

@@ -1,8 +1,8 @@
-//! How much of a node its replicas' disk work may take.
+//! Limits on the cores that the replicas' background jobs may use.
 //!
 //! Writes wait for seals, so those run at once. Nothing waits for a merge or a cleanup, so together
-//! they get a third of the cores and searches keep the rest. Where a third is not a whole number, a
-//! slot stands idle for a while after each job.
+//! they get a third of the cores, and searches keep the rest. If a third is not a whole number, a
+//! slot stays idle for a while after each job.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,7 +28,7 @@ pub struct JobPools {
 pub struct JobPool {
     count: usize,
     free: Arc<Semaphore>,
-    /// How long a slot rests after a job, as a multiple of the time that the job took.
+    /// How long a slot pauses after a job, as a multiple of the time that the job took.
     rest: f64,
 }
 
@@ -42,7 +42,7 @@ impl JobPools {
 }
 
 impl JobPool {
-    /// How many are running a job, or resting after one.
+    /// How many are running a job, or pausing after one.
     pub fn busy(&self) -> usize {
         self.count - self.free.available_permits()
     }

@@ -1,12 +1,12 @@
-//! A busy replica rests between turns, unless somebody needs it.
+//! Batching a replica's input: a busy replica lingers between turns, unless its state is needed.
 //!
-//! Applying a change costs far less than waking up to do it: the caches are cold, and whatever the
-//! change touches must be copied, since searches hold the last state. Yet nobody can tell whether a
-//! change has been applied, except by asking for a state that has it. So after a turn the replica
-//! lets its inputs gather, until somebody does ask or a little time has passed.
+//! Applying a change costs far less than waking up to do it. The CPU caches are cold, and whatever
+//! the change touches must be copied, because searches hold the previous state. But the only way to
+//! observe whether a change has been applied is to ask for a state that has it. So after a turn the
+//! replica lets its input accumulate, until such a request comes or a short time has passed.
 //!
-//! A search asks its replicas one after another. When the first can answer, the feed has come for
-//! them all, so all are roused then and take their turns side by side.
+//! A search checks its replicas one after another. When the first has caught up, the feed has
+//! arrived for all of them, so they are all woken then and catch up in parallel.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use snapdex_mvcc::Position;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep};
 
-/// The longest rest. No answer depends on it, and no search or commit waits for it.
+/// No answer depends on this limit, and no search or commit waits for it.
 const MAX_LINGER: Duration = Duration::from_millis(25);
 
 /// The latest position at which any of a node's replicas has been searched.
@@ -28,14 +28,14 @@ pub struct SearchedPosition {
     risen: Notify,
 }
 
-/// Ends one replica's rest.
+/// Wakes one lingering replica.
 #[derive(Clone)]
 pub struct ReplicaWaker {
     own: Arc<Notify>,
     searched: Arc<SearchedPosition>,
 }
 
-/// One replica's rest.
+/// One replica's pause between turns.
 pub struct Linger {
     waker: ReplicaWaker,
     end: Pin<Box<Sleep>>,
@@ -47,8 +47,8 @@ impl ReplicaWaker {
         ReplicaWaker { own: Arc::default(), searched }
     }
 
-    /// Asks for a turn, now or with the next input. Whoever is not content with the state that it
-    /// publishes must ring again.
+    /// Asks for a turn, now or with the next input. If the published state is still too old, call
+    /// this again.
     pub fn wake(&self) {
         self.own.notify_one();
     }
@@ -67,14 +67,15 @@ impl Linger {
         Linger { waker, end: Box::pin(sleep(Duration::ZERO)), is_on: false }
     }
 
-    /// Begins a rest. It answers those who have rung, so a state must be published afterwards.
+    /// Begins to linger. This consumes any pending wake-up, so a state must be published
+    /// afterwards.
     pub fn begin(&mut self) {
         let _ = self.waker.own.notified().now_or_never();
         self.end.as_mut().reset(Instant::now() + MAX_LINGER);
         self.is_on = true;
     }
 
-    /// Waits until the rest is over. It is cancel-safe.
+    /// Waits until the replica should take its next turn. It is cancel-safe.
     pub async fn over(&mut self, has_feed: impl Fn() -> bool) {
         while self.is_on {
             self.is_on = tokio::select! {

@@ -246,7 +246,8 @@ impl LocalReplicas {
         Ok(())
     }
 
-    /// Keeps the files of a shard's only copy, which is of no use, until its generation is dropped.
+    /// Keeps the files of a shard's only replica, which is unusable, until its generation is
+    /// dropped.
     async fn leave_closed(
         &self,
         shard: ShardId,
@@ -258,8 +259,9 @@ impl LocalReplicas {
         Ok(())
     }
 
-    /// A process that was running before the generation existed has forgotten nothing of it, unless
-    /// it has since been left out and deleted its replica. So it is new only to an unchanged group.
+    /// A process that was running before the generation existed has lost none of its data, unless
+    /// it was removed from the group since and deleted its replica. So it starts as new only if the
+    /// membership has never changed.
     fn origin(&self, map: &ClusterMap, shard: ShardId) -> StartMode {
         let replica_group = ReplicaGroup::Shard(shard);
         let routing = &map.routings[&shard.generation];
@@ -285,7 +287,8 @@ impl LocalReplicas {
         entries.filter_map(|entry| shard(entry.file_name().to_str()?)).collect()
     }
 
-    /// The folder goes last, since it is what reminds a restarted node to finish the job.
+    /// The folder is deleted last, so that a node which restarts midway finds it and finishes the
+    /// deletion.
     fn delete(&self, shard: ShardId) {
         self.consensus.remove(group_id(shard));
         let dir = self.dir.join(shard.to_string());

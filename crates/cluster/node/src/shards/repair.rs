@@ -1,11 +1,13 @@
-//! What a replica does about damage to its files.
+//! Repairing a replica whose files are damaged.
 //!
-//! Replicas of a shard seal and merge in their own ways, so no peer has the same file, and a damaged
-//! replica is replaced whole. Nor would one file be enough: commits find the versions that they end
-//! by reading segments, so what the replica has worked out since the damage is in doubt too.
+//! Each replica of a shard seals and merges independently, so no peer has the same file, and a
+//! damaged replica is replaced whole. Replacing one file would not be enough anyway. Commits find
+//! the versions that they end by reading segments, so everything that the replica has computed
+//! since the damage may be wrong.
 //!
-//! Meanwhile it takes no part in its group, writes nothing and gives nothing to a peer. Its files go
-//! only once a peer's have been verified, so the last copy of a shard is never thrown away.
+//! Meanwhile the replica takes no part in its group, writes nothing, and gives nothing to a peer.
+//! Its files are deleted only after a peer's have been verified, so the last copy of a shard is
+//! never discarded.
 
 use std::path::Path;
 use std::pin::pin;
@@ -28,8 +30,8 @@ use super::driver::ReplicaDriver;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
-/// Opens a replica. A damaged one starts again from nothing, to be refilled by its peers; without
-/// any, it stays shut.
+/// Opens a replica. A damaged one starts empty, to be refilled by its peers. If it has no peers,
+/// the result is `None`.
 pub fn open(
     disk: &DiskMonitor,
     dir: &Path,
@@ -56,7 +58,8 @@ impl ReplicaDriver {
         self.damage.is_none()
     }
 
-    /// Takes in why a job failed. Either way the replica starts no more.
+    /// Records why a job failed: the replica is damaged, or the disk has failed. Either way it
+    /// starts no more jobs.
     pub(super) fn note_failure(&mut self, error: IndexError) {
         match error.or_missing() {
             damage @ IndexError::Damaged { .. } => self.damage = Some(damage.to_string()),
@@ -79,7 +82,7 @@ impl ReplicaDriver {
         }
     }
 
-    /// Replaces the replica with a peer's, however long it takes for one to be had.
+    /// Replaces the replica with a peer's. It retries until that succeeds.
     pub(super) async fn repair(&mut self, events: &mut Events) -> Result<()> {
         self.damage.iter().for_each(|damage| self.disk.note_damage(damage));
         self.replica.state().segments().for_each(|segment| segment.mark_damaged());

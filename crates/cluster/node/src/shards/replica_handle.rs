@@ -27,7 +27,7 @@ pub struct ReplicaHandle {
     empty_range: EmptyFeedRange,
     waker: ReplicaWaker,
     early_ack: watch::Sender<EarlyAck>,
-    /// The last position at which it kept a search waiting in vain.
+    /// The last position that a search waited for until it timed out.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
 }
@@ -93,7 +93,7 @@ impl ReplicaHandle {
         })
     }
 
-    /// Takes the link's word that an entry is committed.
+    /// Passes on the link's notice that an entry is committed.
     pub fn committed(&self, LogEntryId { index, term }: LogEntryId) {
         self.group.hear_of_commit(term, index);
     }
@@ -113,7 +113,7 @@ impl ReplicaHandle {
         verdict.map(|()| self.waker.wake_siblings(snapshot.position)).map(|()| state)
     }
 
-    /// The first state that `is_acceptable`, or the latest when the time is up.
+    /// The first state that is acceptable, or the latest state at the deadline.
     async fn state(
         &self,
         until: Instant,
@@ -136,7 +136,8 @@ impl ReplicaHandle {
         }
     }
 
-    /// Whether it has made up for the last time that it was late. This only steers searches.
+    /// Whether it has reached the last position that it was late for. It is only a hint for replica
+    /// selection.
     pub fn seems_current(&self) -> bool {
         let missed = Position(self.missed.load(Relaxed));
         missed == Position(0) || {

@@ -1,7 +1,8 @@
-//! How much of a node's memory its replicas' tails may take.
+//! The memory budget for the replicas' tails.
 //!
-//! A tail takes eight times the bytes of a segment, and on the heap. With a fixed size for each, a
-//! node that is sent rows for dozens of replicas at once would fill gigabytes. So they share one sum.
+//! A tail takes eight times the bytes of a segment, all on the heap. With a fixed size for each, a
+//! node that receives rows for dozens of replicas at once would use gigabytes. So they share one
+//! budget.
 
 use std::sync::Arc;
 
@@ -13,7 +14,8 @@ const NODE_BYTES: usize = 256 << 20;
 /// Smaller tails would make too many small segments.
 const MIN_BYTES: usize = 4 << 20;
 
-/// A share in the sum. The node keeps one that takes nothing, and each replica has a clone.
+/// A handle on the shared budget. The node keeps one, which does not count, and each replica has a
+/// clone.
 #[derive(Clone, Default)]
 pub struct TailBudget(Arc<()>);
 

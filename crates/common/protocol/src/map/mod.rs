@@ -1,8 +1,8 @@
-//! The cluster's map: which nodes and generations there are, and which nodes hold which shards.
+//! The cluster map: which nodes and generations exist, and which nodes hold which shards.
 //!
-//! It is a Raft group on a few nodes, and everybody else keeps a copy that may be old. An old copy
-//! can delay a search but not falsify it, because the database says which generation to ask and
-//! each replica proves for itself that it is caught up.
+//! A Raft group on a few nodes replicates it, and every other process caches a copy that may be
+//! stale. A stale copy can delay a search but never make it wrong, because the database says which
+//! generation to search, and each replica proves that it is caught up.
 
 mod moves;
 mod roster;
@@ -21,9 +21,11 @@ use crate::{Member, MemberId, Membership};
 /// One version of the map.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// Each change adds one. It is 0 only in the blank that stands for no map at all.
+    /// Each change adds one. It is 0 only in the placeholder that a process has before it has seen
+    /// a map.
     pub version: u64,
-    /// Drawn when the first map was made. If every copy is lost, the next first map has another.
+    /// A random id, chosen when the first map was made. If every copy is lost, the next first map
+    /// has another.
     pub bootstrap_id: u32,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
@@ -31,9 +33,9 @@ pub struct ClusterMap {
     pub routings: BTreeMap<Generation, Arc<IndexRouting>>,
     /// The nodes.
     pub roster: BTreeMap<MemberId, RosterEntry>,
-    /// Nodes that may no longer be where a process's own list of addresses says.
+    /// Nodes whose address may differ from the one that a process was started with.
     pub moved: BTreeSet<MemberId>,
-    /// The nodes that hold the map. The first is the preferred leader.
+    /// The nodes that replicate the map. The first is the preferred leader.
     pub map_voters: Vec<MemberId>,
     /// The moves that are under way.
     pub moves: BTreeMap<ReplicaGroup, ReplicaMove>,
@@ -43,7 +45,7 @@ pub struct ClusterMap {
     pub settings: PlacementSettings,
 }
 
-/// One generation, and where it lives.
+/// The routing table of one generation of an index: its definition, and the nodes of each shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexRouting {
     /// The generation.
@@ -54,8 +56,8 @@ pub struct IndexRouting {
     pub start: Position,
     /// For each shard, the nodes that hold it and may be asked. The first is the preferred leader.
     pub shards: Vec<Vec<MemberId>>,
-    /// The processes that were running before the generation existed. They alone know that they
-    /// cannot have forgotten anything of it, so they may vote at once.
+    /// The processes that were running before the generation existed. Only they can be sure that
+    /// they have lost none of its data, so they may vote without recovering first.
     pub initial_boots: Vec<BootId>,
 }
 
@@ -63,13 +65,14 @@ pub struct IndexRouting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootId(pub u64);
 
-/// Orders maps. If all the map's members lose their disks, its versions start again from nothing,
-/// so the latest generation counts first: the next to be added puts the new map ahead of the old.
+/// Orders maps. If all the map's voters lose their disks, `version` starts again from 1. So the
+/// latest generation is compared first, and the next generation to be added puts the new map ahead
+/// of the old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MapVersion(Generation, u64, u32);
 
 impl ClusterMap {
-    /// Its place among other copies.
+    /// The value by which copies of the map are ordered.
     pub fn full_version(&self) -> MapVersion {
         MapVersion(self.latest, self.version, self.bootstrap_id)
     }
@@ -86,7 +89,7 @@ impl ClusterMap {
         nodes
     }
 
-    /// Whether `generation` is gone for good, as opposed to not added yet.
+    /// Whether `generation` is gone permanently, as opposed to not added yet.
     pub fn has_dropped(&self, generation: Generation) -> bool {
         generation <= self.latest && !self.routings.contains_key(&generation)
     }

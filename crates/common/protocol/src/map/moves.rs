@@ -1,11 +1,12 @@
-//! A replica's way from one node to another.
+//! Moving a replica from one node to another (relocation).
 //!
-//! Three parties must follow a move: the two nodes, which open and delete a replica; the Raft group,
-//! which changes its members; and the coordinators, which choose whom to ask. Each acts on its own
-//! copy of the map, so a move goes in stages, and no stage begins until the last is seen to be over.
+//! Three parties take part in a move: the two nodes, which open and delete a replica; the Raft
+//! group, which changes its members; and the roots of searches, which choose replicas. Each acts on
+//! its own copy of the map, so a move has stages, and a stage begins only when the previous one is
+//! known to be over.
 //!
 //! ```text
-//!                searches ask     the group aims for     replicas are open on
+//!                searches use     target members         replicas are open on
 //!   before       a b FROM         a b FROM               a b FROM
 //!   Copying      a b FROM         a b FROM TO            a b FROM TO
 //!   Switching    a b TO           a b FROM TO            a b FROM TO
@@ -13,7 +14,7 @@
 //!   after        a b TO           a b TO                 a b TO
 //! ```
 //!
-//! So nobody asks a replica that is not ready, or one that the log no longer reaches.
+//! So no search goes to a replica that is not ready, or that no longer receives the log.
 
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ use snapdex_mvcc::ShardId;
 use super::{ClusterMap, RosterEntry};
 use crate::MemberId;
 
-/// What one of the nodes' Raft groups replicates.
+/// Identifies one of the nodes' Raft groups by what it replicates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ReplicaGroup {
     /// The map itself.
@@ -32,7 +33,7 @@ pub enum ReplicaGroup {
     Shard(ShardId),
 }
 
-/// A move that is under way. A subject has one at a time.
+/// A move in progress. A group has at most one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMove {
     /// How far it has got.
@@ -48,17 +49,17 @@ pub enum MoveStage {
     Copying {
         /// Where.
         to: MemberId,
-        /// The holder that it will replace, unless the subject is gaining a copy.
+        /// The node that it will replace, or `None` if the group is gaining a replica.
         from: Option<MemberId>,
     },
-    /// The old replica is no longer a holder, but not everybody knows.
+    /// The old replica is no longer listed for searches, but some nodes may not know that yet.
     Switching(MemberId),
     /// The old replica is leaving its group.
     Retiring(MemberId),
 }
 
 impl MoveStage {
-    /// The node that has a replica and is not a holder.
+    /// The node that has a replica which is not listed for searches.
     pub fn moving_node(self) -> MemberId {
         match self {
             MoveStage::Copying { to: node, .. }
@@ -75,7 +76,7 @@ impl ClusterMap {
         [ReplicaGroup::Map].into_iter().chain(shards.map(|(shard, _)| ReplicaGroup::Shard(shard)))
     }
 
-    /// The nodes that may be asked about `replica_group`, its preferred leader first.
+    /// The nodes whose replicas of the group may be searched, with the preferred leader first.
     pub fn replica_nodes(&self, replica_group: ReplicaGroup) -> &[MemberId] {
         let ReplicaGroup::Shard(shard) = replica_group else { return &self.map_voters };
         let routing = self.routings.get(&shard.generation);
@@ -89,7 +90,8 @@ impl ClusterMap {
         routing.shards.get_mut(usize::from(shard.number))
     }
 
-    /// The nodes that have a replica of `replica_group`, any of which may lead its group.
+    /// All the nodes that have a replica of the group, including one that is moving. Any of them
+    /// may lead.
     pub fn member_nodes(&self, replica_group: ReplicaGroup) -> Vec<MemberId> {
         let moving_node = self.stage(replica_group).map(MoveStage::moving_node);
         self.replica_nodes(replica_group).iter().copied().chain(moving_node).collect()
@@ -103,8 +105,8 @@ impl ClusterMap {
         held.count() + self.moves.values().filter(|each| each.stage.moving_node() == node).count()
     }
 
-    /// The members that the group should come to have. A replica that is gone serves no searches,
-    /// so it need not wait for its successor to be ready.
+    /// The members that the group should have. A lost replica serves no searches, so it is removed
+    /// without waiting for its replacement.
     pub fn target_members(&self, replica_group: ReplicaGroup) -> Vec<MemberId> {
         let is_gone = |node| self.roster.get(&node).is_none_or(RosterEntry::is_gone);
         let left_out = match self.stage(replica_group) {
@@ -120,7 +122,7 @@ impl ClusterMap {
             .collect()
     }
 
-    /// The stage of the subject's move, if it is being moved.
+    /// The stage of the group's move, if it is being moved.
     pub fn stage(&self, replica_group: ReplicaGroup) -> Option<MoveStage> {
         self.moves.get(&replica_group).map(|each| each.stage)
     }

@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::Member;
 
-/// What a node says of itself when it joins, and whenever that changes.
+/// What a node reports about itself when it joins, and whenever that changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// Its name and address.
     pub member: Member,
-    /// What it may fail together with.
+    /// Its failure domain.
     pub zone: Option<String>,
 }
 
@@ -31,7 +31,7 @@ pub enum DesiredState {
     Serving,
     /// It hands over all that it holds.
     Draining,
-    /// It is gone, and leaves the roster once nothing names it.
+    /// It is gone, and leaves the roster once no group refers to it.
     Removing,
 }
 
@@ -45,7 +45,7 @@ pub struct PlacementSettings {
 }
 
 impl Default for PlacementSettings {
-    /// Long enough for a reboot, and most of a gigabit.
+    /// The delay allows for a reboot, and the rate is most of a gigabit per second.
     fn default() -> Self {
         PlacementSettings { replace_after_seconds: 300, copy_bytes_per_second: 100 << 20 }
     }
@@ -57,7 +57,7 @@ impl RosterEntry {
         RosterEntry { info, desired_state: DesiredState::Serving, is_away: false }
     }
 
-    /// Whether its replicas are given up for lost.
+    /// Whether its replicas are treated as lost.
     pub fn is_gone(&self) -> bool {
         self.is_away || self.desired_state == DesiredState::Removing
     }

@@ -109,8 +109,8 @@ impl Network {
         }
     }
 
-    /// As [`Network::learn`], unless this process was told where the member is. That may be a way to
-    /// it which is this process's own, such as a tunnel.
+    /// As [`Network::learn`], unless this process was configured with the member's address. That
+    /// address may be specific to this process, such as a tunnel.
     pub fn learn_unless_told(&self, member: &Member) {
         let is_told = self.cluster.members().any(|told| told.name == member.name);
         if !is_told || self.peer(member.id()).is_none() {
@@ -198,7 +198,7 @@ impl Network {
         reply.ok_or(error)
     }
 
-    /// Calls all of `members` at once, and returns the replies that come within `time_limit`.
+    /// Calls all of `members` at once, and returns the replies that arrive within `time_limit`.
     pub async fn call_all<R: Request>(
         &self,
         members: &[Member],

@@ -49,7 +49,7 @@ pub struct Frame {
 pub static RECEIVED: ReceivedTotals =
     ReceivedTotals { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
 
-/// Running totals of frames, beats included.
+/// Running totals of frames, heartbeats included.
 pub struct ReceivedTotals {
     /// How many there were.
     pub frames: AtomicU64,
@@ -198,7 +198,7 @@ async fn read_frames(
     }
 }
 
-/// Has the whole frames of `buffer` received, and says whether any was a beat.
+/// Has the whole frames of `buffer` received, and says whether any was a heartbeat.
 fn deliver_frames(
     buffer: &mut BytesMut,
     mut receive: impl FnMut(Frame) -> io::Result<()>,

@@ -1,12 +1,12 @@
-//! Telling that the other end of a connection has fallen silent, without chatter.
+//! Keepalive: detecting a silent peer with few heartbeats.
 //!
 //! A cluster has a connection for each pair of members, and most are idle most of the time, so they
-//! cannot all beat. Only the caller needs to know soon, and only while it is owed something: a reply,
-//! or a sign that what it sent is being read. If that is slow in coming it sends a beat, which the
-//! callee returns. An idle connection beats now and then, so that neither end outlasts the other for
-//! long.
+//! cannot all send frequent heartbeats. Only the client needs to know quickly, and only while it
+//! waits for a reply, or for a sign that its data is being read. If that is late it sends a
+//! heartbeat, which the server echoes. An idle connection sends one occasionally, so that each end
+//! notices when the other is gone.
 //!
-//! Silence is counted in ticks rather than time, so that a process which was itself paused does not
+//! Silence is counted in ticks and not in time, so that a process which was itself paused does not
 //! blame its peers.
 
 use std::io;
@@ -17,26 +17,27 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use super::outbox::Outbox;
 
 const TICK: Duration = Duration::from_millis(250);
-/// A caller that is owed something beats after so many ticks of silence, and then gives up.
+/// A waiting client sends a heartbeat after this many ticks of silence, and later gives up.
 const TICKS_TO_HEARTBEAT: u32 = 3;
 const TICKS_TO_GIVE_UP: u32 = 8;
 pub const SILENCE_TIMEOUT: Duration = TICK.saturating_mul(TICKS_TO_GIVE_UP);
-/// After so many ticks of silence a caller wants a sign of life, though it is owed nothing.
+/// After this many ticks of silence, a client checks the connection even if it waits for nothing.
 const IDLE_TICKS: u32 = 40;
 
-/// A beat may be stuck behind much else, so a callee also shows this often that it is reading.
+/// A heartbeat may be queued behind much data, so a server that is reading also sends one this
+/// often.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
 const CALLEE_TICK: Duration = TICK.saturating_mul(IDLE_TICKS);
 
-/// One end's part in it. A `true` means that a beat is to be sent.
+/// One end's keepalive logic. A result of `true` means that a heartbeat must be sent.
 pub trait Keepalive {
     /// When [`Keepalive::tick`] is to be called.
     fn ticks(&self) -> Interval;
 
-    /// Notes that bytes have come, and whether there was a beat among them.
+    /// Records that bytes have come, and whether there was a heartbeat among them.
     fn on_receive(&mut self, has_heartbeat: bool) -> bool;
 
-    /// Fails if the other end is to be given up.
+    /// Fails if the connection should be closed.
     fn tick(&mut self) -> io::Result<bool>;
 }
 
@@ -124,7 +125,7 @@ fn unless_over(ticks: u32) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    /// The ticks at which a caller beats, in a hundred, and the one at which it gives up.
+    /// The ticks at which a client sends a heartbeat, in a hundred, and the one at which it gives up.
     fn story(has_calls: bool, has_sent: bool, is_answered: bool) -> (Vec<u32>, Option<u32>) {
         let outbox = Outbox::default();
         let mut sends_heartbeat = Vec::new();

@@ -1,9 +1,9 @@
 //! Typed requests and messages over TCP, with one connection to each peer for each [`Channel`].
 //!
-//! Senders append frames to the connection's outbox, and one task writes whatever has gathered, so
-//! batching grows with load and costs no delay. A connection that falls silent is given up, which
-//! turns a paused or cut-off peer into an ordinary error. Nothing is resent: whoever asked knows
-//! whether it is safe to ask again.
+//! Senders append frames to the connection's outbox, and one task writes everything that is queued.
+//! So batching grows with load and adds no delay. A silent connection is closed, which turns a
+//! paused or partitioned peer into an ordinary error. Nothing is resent, because only the caller
+//! knows whether a retry is safe.
 
 mod client;
 mod frame;

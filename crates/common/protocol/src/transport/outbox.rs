@@ -16,7 +16,7 @@ use super::Channel;
 
 /// An outbox that holds this much takes no more.
 const MAX_BYTES: usize = 64 << 20;
-/// A sender has better things to do than to copy more than this into a socket.
+/// A sender writes at most this much to the socket itself. Larger frames are left to the task.
 const MAX_DIRECT_BYTES: usize = 64 << 10;
 const RETAINED_CAPACITY_BYTES: usize = 256 << 10;
 
@@ -34,7 +34,7 @@ struct SendQueue {
     has_sent: bool,
 }
 
-/// Keeps senders off a connection that has ended, and the rest of a frame off the next.
+/// When a connection ends, this stops direct writes to it, and discards any partly written frame.
 struct DrainGuard<'a>(&'a Outbox);
 
 impl Outbox {
@@ -53,8 +53,9 @@ impl Outbox {
         written == frame.len() || self.append(&mut queue, &frame[written..])
     }
 
-    /// Sends a request or a reply in the way that suits its channel. Searches are spread over so many
-    /// connections that a frame seldom has company, and waiting for some would only cost a wake-up.
+    /// Sends a request or a reply in the way that suits its channel. Searches are spread over so
+    /// many connections that there is seldom anything to batch with, and queueing would only cost a
+    /// wake-up.
     pub fn send_on(&self, channel: Channel, frame: &[u8]) -> bool {
         match channel {
             Channel::Control => self.push(frame),

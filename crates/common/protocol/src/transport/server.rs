@@ -80,7 +80,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 impl Router {
-    /// A router that turns away whoever was looking for any member but this.
+    /// A router that rejects connections that are meant for any other member.
     pub fn of(member: MemberId) -> Self {
         Router { member: Some(member), ..Router::default() }
     }

@@ -1,9 +1,9 @@
-//! The allocator, budgets for the memory of requests, and giving free memory back to the system.
+//! The allocator, memory budgets for requests, and returning free memory to the system.
 //!
 //! jemalloc returns free pages to the system by itself. But each thread also has a cache of free
-//! blocks, which shrinks only while that thread allocates. So every lasting thread must [`flush_thread_cache`]
-//! now and then. Those with a loop of their own call it there, and the workers of a [`runtime`] are
-//! woken for it.
+//! blocks, which shrinks only while that thread allocates. So every long-lived thread must call
+//! [`flush_thread_cache`] regularly. Threads with their own loop call it there, and the workers of
+//! a [`runtime`] are woken to call it.
 
 mod allocator;
 mod budget;
@@ -24,7 +24,7 @@ pub use self::allocator::{
 };
 pub use self::budget::{BudgetExceeded, MemoryBudget, Reservation};
 
-/// How often a thread should release.
+/// How often a thread should flush its allocator cache.
 pub const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// A runtime is idle if all its workers together were busy for less than this in half a period.
 const IDLE_WORK: Duration = Duration::from_millis(100);
@@ -55,10 +55,11 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     })
 }
 
-/// Builds a runtime that is to last as long as the process. Its workers release when it is idle, and
-/// its threads for blocking work soon end, which does as well.
+/// Builds a runtime that lasts as long as the process. Its workers flush their allocator caches
+/// when it is idle, and its blocking threads exit soon, which has the same effect.
 ///
-/// It is for servers. A process started from a quiet one would inherit its ban on huge pages.
+/// Use it only in servers. It turns huge pages off while the process is quiet, and a child process
+/// would inherit that.
 pub fn runtime(builder: &mut Builder, priority: Priority) -> io::Result<Runtime> {
     builder.on_thread_start(move || priority.adopt());
     let runtime = builder.thread_keep_alive(FLUSH_INTERVAL).build()?;
@@ -66,11 +67,11 @@ pub fn runtime(builder: &mut Builder, priority: Priority) -> io::Result<Runtime>
     Ok(runtime)
 }
 
-/// Starts the thread that wakes idle workers, so that they release.
+/// Starts the thread that wakes idle workers, so that they flush their allocator caches.
 fn start_cache_flusher(runtime: Handle) -> io::Result<()> {
     let flushing = move || {
         loop {
-            // The last roll call is work too, and must not be counted.
+            // Waking the workers is work too, and must not be counted.
             std::thread::sleep(FLUSH_INTERVAL / 2);
             let earlier = time_worked(&runtime);
             let earlier_cpu = process_cpu_time();
@@ -103,8 +104,9 @@ fn time_worked(runtime: &Handle) -> Duration {
     (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
 }
 
-/// No task can be sent to a given worker. So there is one for each, which holds on to its worker
-/// until all have begun, or `max_wait` runs out.
+/// Runs `work` on every worker. Tokio cannot send a task to a given worker. So this spawns one task
+/// per worker, and each blocks its worker at a barrier until all have begun or `max_wait` has
+/// passed.
 fn on_each_worker(runtime: &Handle, work: impl Fn() + Clone + Send + 'static, max_wait: Duration) {
     let workers = runtime.metrics().num_workers();
     let barrier = Arc::new((Mutex::new(workers), Condvar::new()));

@@ -47,7 +47,7 @@ impl ThreadAffinity {
         }
     }
 
-    /// Notes that it is working. Only the thread itself may call this.
+    /// Records that it is working. Only the thread itself may call this.
     pub fn start(&mut self) {
         if let Some(full_mask) = self.full_mask.take() {
             let _ = sched_setaffinity(self.id, &full_mask);
@@ -55,7 +55,7 @@ impl ThreadAffinity {
         self.core = sched_getcpu().ok();
     }
 
-    /// Notes that it is about to sleep.
+    /// Records that it is about to sleep.
     pub fn stop(&mut self) {
         self.core = None;
     }

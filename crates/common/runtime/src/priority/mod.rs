@@ -30,13 +30,13 @@ const BACKGROUND_NICENESS: i32 = SEARCH_NICENESS + 3;
 /// What a thread is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// It passes things on, and many wait for it: the network, and Raft.
+    /// It forwards messages, and much waits for it: the network and Raft.
     Urgent,
-    /// It works for somebody who waits: a statement or a replica.
+    /// A client waits for it: a statement or a replica.
     Ordinary,
     /// It executes searches. However many there are, they must not delay commits.
     Search,
-    /// Nobody waits for it yet: a seal, or a merge.
+    /// Nothing waits for it yet: a seal or a merge.
     Background,
 }
 

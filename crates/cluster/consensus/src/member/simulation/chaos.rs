@@ -1,5 +1,6 @@
 //! Random faults: a bad network, slow disks, crashes, and lost or rolled-back disks on a minority.
-//! Where there are spare machines, the aim keeps changing too, often before it has been reached.
+//! Where there are spare machines, the target members keeps changing too, often before it has been
+//! reached.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -32,7 +33,7 @@ struct Chaos {
     has_map: bool,
     /// Whether members are told who is down, and so pair up.
     has_monitors: bool,
-    /// The member that monitors call down, truly or not.
+    /// The member that failure detectors call down, truly or not.
     suspected: Option<usize>,
 }
 
@@ -160,7 +161,7 @@ fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-/// Runs one seed, and returns how many commits, confirmations, imports and changes it saw.
+/// Runs one seed, and returns how many commits, ReadIndex calls, imports and changes it saw.
 fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
     let mut chaos = Chaos::new(seed, size, spares);
     (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
@@ -170,7 +171,7 @@ fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
     (0..world.size()).for_each(|at| world.start(at));
     world.recover();
     if spares > 0 {
-        // Those that were left out are gone for good, and must not be waited for.
+        // Those that were left out are gone permanently, and must not be waited for.
         world.run(1);
         world.machines.iter_mut().for_each(|machine| machine.crash(0));
         world.recover();
@@ -186,7 +187,7 @@ fn survives(size: usize, spares: usize) {
     let [commits, read_indexes, imports, changes] =
         [0, 1, 2, 3].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
     println!(
-        "{size} members, {spares} spares: {commits} commits, {read_indexes} confirmations, \
+        "{size} members, {spares} spares: {commits} commits, {read_indexes} ReadIndex calls, \
          {imports} imports, {changes} changes"
     );
     assert!(

@@ -117,7 +117,7 @@ impl InvariantChecker {
         self.read_indexes.retain_mut(|(commit, outcome)| {
             let answer = outcome.try_recv();
             if let Ok(Ok(confirmed)) = answer {
-                assert!(confirmed.index >= *commit, "a confirmation was stale");
+                assert!(confirmed.index >= *commit, "a ReadIndex was stale");
                 self.confirmed += 1;
             }
             answer == Err(TryRecvError::Empty)

@@ -5,7 +5,7 @@ use super::scenarios::{A, B, C, D, nobody_leads, raft_message, restart, settled,
 use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
 
-/// Has the monitors of A and B say which members are down, and lets them act on it.
+/// Has the failure detectors of A and B say which members are down, and lets them act on it.
 fn observe(world: &mut SimulatedGroup, down: &[usize]) {
     let down: Vec<_> = down.iter().copied().map(id).collect();
     for at in [A, B] {

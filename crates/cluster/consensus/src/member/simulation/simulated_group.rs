@@ -81,7 +81,7 @@ impl SimulatedGroup {
         self.disk_speeds.resize(self.size(), 1.0);
     }
 
-    /// Tells one member the aim.
+    /// Tells one member the target members.
     pub fn tell(&mut self, at: usize) {
         let target = self.target.iter().copied().map(id).collect();
         if let Some(member) = self.member(at) {
@@ -198,7 +198,7 @@ impl SimulatedGroup {
                 let is_bound = giver.pairing.given_to() == Some(holder.me());
                 assert!(
                     is_bound || giver.rejoin.min_term().is_none(),
-                    "a pledge is held but not kept"
+                    "a promise is held but not kept"
                 );
             }
         }
@@ -246,7 +246,7 @@ impl SimulatedGroup {
         }
     }
 
-    /// Proposes to whoever leads until something is acknowledged, and returns the time taken.
+    /// Proposes to the current leader until something is acknowledged, and returns the time taken.
     #[track_caller]
     pub fn commit(&mut self) -> u64 {
         let before = self.checker.acknowledged;
