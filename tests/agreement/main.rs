@@ -1,7 +1,7 @@
-//! The index's search against the scan, in one process.
+//! The index's search against the oracle, in one process.
 //!
 //! Each seed makes a table, and scatters its rows among tails and segments together with versions
-//! that must stay invisible. Then random searches must give the scan's response to the byte,
+//! that must stay invisible. Then random searches must give the oracle's response to the byte,
 //! however the parts are shared out. A failure names its seed; `SNAPDEX_SEEDS=17..18` replays it,
 //! and a wider range searches for longer.
 

@@ -1,4 +1,4 @@
-//! A bitmap of some stretch of a part's docs.
+//! A bitmap over a range of a part's docs.
 //!
 //! In a sorted segment a query's matches often lie together, so a bitmap need not begin at doc 0.
 
@@ -6,16 +6,16 @@ use std::ops::Range;
 
 use snapdex_segment::{ColumnSketch, Doc, PostingsChunk, View, push_bits, vectorised};
 
-/// Docs as bits. All before and after its words are absent.
+/// One bit per doc. Docs before and after the stored words are not in the set.
 #[derive(Clone, Default)]
 pub(crate) struct DocBitmap {
-    /// The place of the first word in a bitmap of the whole part.
+    /// The index that the first stored word would have in a bitmap of the whole part.
     first: usize,
     words: Vec<u64>,
 }
 
 impl DocBitmap {
-    /// No docs, with room for those of a part.
+    /// An empty bitmap, with room for all the docs of a part.
     pub fn with_room(part_docs: u32) -> Self {
         DocBitmap { first: 0, words: vec![0; part_docs.div_ceil(64) as usize] }
     }
@@ -47,7 +47,7 @@ impl DocBitmap {
         bits
     }
 
-    /// Adds the docs that it lacks, and takes out those that it has. It ignores those beyond its words.
+    /// Flips the bit of each given doc. Docs outside the stored words are ignored.
     #[inline]
     pub fn toggle(&mut self, piece: PostingsChunk) {
         let DocBitmap { first: own_first, words: own } = self;
@@ -66,7 +66,7 @@ impl DocBitmap {
         }
     }
 
-    /// Takes out the docs that a view does not show.
+    /// Removes the docs that a view does not show.
     pub fn keep_visible(&mut self, view: &View) {
         view.mask(self.first, &mut self.words);
     }
@@ -75,7 +75,8 @@ impl DocBitmap {
         count_bits(&self.words)
     }
 
-    /// Clears the bits that it lacks, in some words of which the first is at this place.
+    /// Clears the bits of `words` that are not set in this bitmap. `place` is the index of
+    /// `words[0]`.
     pub fn mask(&self, place: usize, words: &mut [u64]) {
         let end = place + words.len();
         let [from, to] = [self.span().start, self.span().end].map(|at| at.clamp(place, end));
@@ -95,18 +96,18 @@ impl DocBitmap {
         size_of_val(&self.words[..])
     }
 
-    /// The places of the words that it keeps.
+    /// The indexes of the stored words.
     pub fn span(&self) -> Range<usize> {
         self.first..self.first + self.words.len()
     }
 
-    /// The word at any place.
+    /// The word at an index. It is 0 outside the stored words.
     #[inline]
     pub fn word(&self, at: usize) -> u64 {
         self.words.get(at.wrapping_sub(self.first)).copied().unwrap_or(0)
     }
 
-    /// The words, so many at a time, each piece with the doc of its first bit.
+    /// The stored words in chunks of the given length, each with the doc of its first bit.
     pub fn pieces_mut(&mut self, words: usize) -> impl Iterator<Item = (Doc, &mut [u64])> {
         let firsts = (self.first..).step_by(words).map(|at| Doc(64 * at as u32));
         firsts.zip(self.words.chunks_mut(words))
@@ -134,13 +135,14 @@ impl DocBitmap {
         }
     }
 
-    /// Adds docs that lie from one doc to another.
+    /// Adds docs that all lie in `least..=most`.
     #[inline]
     pub fn extend_within(&mut self, docs: &[Doc], least: Doc, most: Doc) {
         let first = least.index() / 64;
         let words = self.words_mut(first..most.index() / 64 + 1);
         let mut add = |doc: &Doc| words[doc.index() / 64 - first] |= 1 << (doc.0 % 64);
-        // Neighbours often share a word, and each would wait for the one before.
+        // Neighbouring docs are often in the same word, so each store would wait for the previous
+        // one. Alternating between the two halves lets the stores overlap.
         let (front, back) = docs.split_at(docs.len() / 2);
         for (a, b) in front.iter().zip(back) {
             add(a);
@@ -177,14 +179,14 @@ impl DocBitmap {
         }
     }
 
-    /// The places of the words from the first that has a doc to the last.
+    /// The indexes of the words from the first non-zero word to the last.
     pub fn occupied(&self) -> Range<usize> {
         let end = self.words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
         let start = self.words[..end].iter().position(|&word| word != 0).unwrap_or(0);
         self.first + start..self.first + end
     }
 
-    /// Appends the docs of the words at some places.
+    /// Appends the docs of the words with these indexes.
     #[inline]
     pub fn push_docs(&self, docs: &mut Vec<Doc>, places: Range<usize>) {
         let span = self.span();

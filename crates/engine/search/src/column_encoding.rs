@@ -1,4 +1,4 @@
-//! The numbers that stand for a request's values in a column.
+//! Converts the values in a request to the integers that a numeric column stores.
 
 use std::ops::RangeInclusive;
 

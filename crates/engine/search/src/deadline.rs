@@ -1,4 +1,5 @@
-//! Giving up in time, or giving way to other searches, without reading the clock for every doc.
+//! Lets a search stop at its deadline, or yield to other searches, without reading the clock for
+//! every doc.
 
 use std::cell::Cell;
 use std::time::Instant;
@@ -10,9 +11,11 @@ const WORK_BETWEEN_CHECKS: usize = 8192;
 /// Copying this many bytes is about as much work as handling one doc.
 const BYTES_PER_WORK: usize = 64;
 
-/// Whoever decides when a share may work. An [`Instant`] lets it work until then.
+/// Decides whether a leaf may continue, like PostgreSQL's `CHECK_FOR_INTERRUPTS`. An [`Instant`]
+/// lets it continue until that time.
 pub trait YieldCheck: 'static {
-    /// Fails if the share must stop. It may block for a while first, so the caller holds no lock.
+    /// Fails if the search must stop. It may first block for a while, so the caller must not hold a
+    /// lock.
     fn check(&self) -> Result<()>;
 }
 
@@ -26,7 +29,7 @@ impl YieldCheck for Instant {
     }
 }
 
-/// Counts a share's work, and asks its [`YieldCheck`] now and then.
+/// Counts a leaf's work, and calls its [`YieldCheck`] after each fixed amount.
 pub(crate) struct Deadline {
     yield_check: Box<dyn YieldCheck>,
     unchecked: Cell<usize>,
@@ -42,7 +45,7 @@ impl Deadline {
         }
     }
 
-    /// Fails if the share must stop.
+    /// Fails if the leaf must stop.
     pub fn check(&self) -> Result<()> {
         self.checked.set(self.spent());
         self.unchecked.set(0);
@@ -54,15 +57,16 @@ impl Deadline {
         self.checked.get() + self.unchecked.get() as u64
     }
 
-    /// Notes one step and some more work, and [checks](Self::check) if enough has been done since
-    /// the last time.
+    /// Counts one step and `work` more units, and [checks](Self::check) if enough work has been
+    /// done since the last check.
     #[inline]
     pub fn spend(&self, work: usize) -> Result<()> {
         self.unchecked.set(self.unchecked.get() + work + 1);
         if self.unchecked.get() < WORK_BETWEEN_CHECKS { Ok(()) } else { self.check() }
     }
 
-    /// The same for a step that copies so many bytes. One value may have megabytes.
+    /// Like [`spend`](Self::spend), for a step that copies `size_bytes` bytes. One value may have
+    /// megabytes.
     #[inline]
     pub fn spend_bytes(&self, size_bytes: usize) -> Result<()> {
         self.spend(size_bytes / BYTES_PER_WORK)

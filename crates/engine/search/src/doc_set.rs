@@ -1,8 +1,19 @@
-//! Sets of docs, handed out a block at a time.
+//! Sets of docs, which are read a block at a time.
 //!
-//! Every loop over docs in this crate takes an ascending block, so that choosing what to do costs
-//! once a block, and the loads of scattered docs overlap. A set is a list while it is sparse and a
-//! bitmap after that, so none takes much more than a bit for each doc of its part.
+//! Every loop over docs in this crate takes a block of ascending docs. Dispatch then costs once per
+//! block, and the loads of scattered docs overlap. A set is a sorted list while it is sparse and a
+//! bitmap otherwise, so no set takes much more than one bit per doc of its part.
+//!
+//! The crate has several types for sets of docs. Each adds one thing to another:
+//!
+//! | type | is | is used for |
+//! |---|---|---|
+//! | [`DocBitmap`] | one bit per doc, over a range of one part | the dense form of a `DocSet` |
+//! | [`DocSet`] | a sorted list or a `DocBitmap` | any docs of one part |
+//! | [`LazyDocSet`] | a `DocSet` of known size that is built on first use | a query's matches in one part |
+//! | [`LeafDocs`] | a `LazyDocSet` for each part of a leaf | the input of aggregations |
+//! | [`LazyMatches`](crate::matching::LazyMatches) | a `LazyDocSet` and queries that have not been run yet | finding hits in a few zones only |
+//! | `cache::CompressedDocSet` | a `DocSet` whose list is bit-packed | cache entries |
 
 use std::cell::OnceCell;
 use std::ops::{Deref, Range};
@@ -27,10 +38,10 @@ pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 pub(crate) const WINDOW_WORDS: usize = 256;
 pub(crate) type WindowWords = SmallVec<[u64; WINDOW_WORDS]>;
 
-/// Sorting a doc costs as much as clearing and reading so many bits of a bitmap.
+/// Sorting one doc costs as much as clearing and reading this many bits of a bitmap.
 const DOCS_PER_SORTED_DOC: u32 = 512;
 
-/// Some docs of one part.
+/// A set of docs of one part. A list becomes a bitmap when it would grow beyond `max_len`.
 #[derive(Clone)]
 pub(crate) enum DocSet {
     List { docs: Vec<Doc>, max_len: usize },
@@ -42,7 +53,8 @@ impl DocSet {
         DocSet::List { docs: Vec::new(), max_len: BLOCK_DOCS.max(part_docs as usize / 16) }
     }
 
-    /// A set for about so many docs that will come out of order, but for a `last_run`.
+    /// An empty set for about `docs` docs. They will arrive out of order, except for the last
+    /// `last_run` of them.
     pub fn for_union(part_docs: u32, docs: u64, last_run: u64) -> Self {
         let unsorted = docs.saturating_sub(last_run) + last_run / 8;
         if unsorted > u64::from(part_docs / DOCS_PER_SORTED_DOC) {
@@ -53,12 +65,12 @@ impl DocSet {
         set
     }
 
-    /// What it costs to make the union of so many postings, in units of the time to read one.
+    /// The cost of building the union of `postings` postings, in units of the time to read one.
     pub fn union_cost(part_docs: u32, postings: u64) -> u64 {
         postings + (8 * postings).min(u64::from(part_docs) / 32)
     }
 
-    /// The docs of some bands, which have so many together.
+    /// The union of the docs of some bands. `postings` is their total number of postings.
     pub fn of_bands(
         part_docs: u32,
         postings: u64,
@@ -73,7 +85,8 @@ impl DocSet {
         Ok(docs)
     }
 
-    /// The docs of some terms, which have at least so many postings together.
+    /// The union of the docs of some terms. `postings` is a lower bound on their total number of
+    /// postings.
     pub fn of_terms(
         part_docs: u32,
         postings: u64,
@@ -121,7 +134,7 @@ impl DocSet {
         }
     }
 
-    /// Makes room for so many more.
+    /// Reserves room for `more` docs.
     pub fn reserve(&mut self, more: usize) {
         if let DocSet::List { docs, max_len } = self {
             docs.reserve(more.min(*max_len));
@@ -149,7 +162,8 @@ impl DocSet {
         postings.try_each_chunk(|piece| deadline.spend(self.add_piece(piece)))
     }
 
-    /// The same docs and those of a term, without some that are `unwanted`, which ascend.
+    /// The union of this set and a term's postings, without the `unwanted` docs, which must be
+    /// ascending.
     pub fn with_postings(self, part_docs: u32, postings: Postings, unwanted: &[Doc]) -> Self {
         let docs = self.len() + u64::from(postings.len());
         let mut set = DocSet::for_union(part_docs, docs, postings.len().into());
@@ -176,7 +190,7 @@ impl DocSet {
         terms.each_chunk(ordinals, |piece| deadline.spend(self.add_piece(piece)))
     }
 
-    /// Returns about how much work it was.
+    /// Adds a chunk of postings, and returns roughly how much work that was.
     #[inline]
     fn add_piece(&mut self, piece: PostingsChunk) -> usize {
         match (piece, &mut *self) {
@@ -201,7 +215,7 @@ impl DocSet {
         }
     }
 
-    /// Its docs that another set lacks.
+    /// The docs of this set that are not in `other`.
     pub fn without(&self, other: &DocSet) -> DocSet {
         match self.clone() {
             DocSet::List { mut docs, max_len } => {
@@ -231,7 +245,7 @@ impl DocSet {
         })
     }
 
-    /// Takes out the docs that a view does not show.
+    /// Removes the docs that a view does not show.
     pub fn keep_visible(&mut self, view: &View) {
         match self {
             DocSet::List { docs, .. } => view.retain(docs),
@@ -260,7 +274,7 @@ impl DocSet {
         }
     }
 
-    /// Keeps those of some ascending docs that are in the set.
+    /// Removes from `docs`, which must be ascending, the docs that are not in this set.
     pub fn retain(&self, docs: &mut Vec<Doc>) {
         match (self, &docs[..]) {
             (DocSet::List { docs: own, .. }, &[first, .., last]) => {
@@ -272,7 +286,8 @@ impl DocSet {
         }
     }
 
-    /// The same for words of a bitmap whose first bit is `first`, a multiple of 64.
+    /// Like [`retain`](Self::retain), for words of a bitmap whose first bit is `first`, a multiple
+    /// of 64.
     pub fn mask(&self, first: Doc, words: &mut [u64]) {
         match self {
             DocSet::List { docs, .. } => {
@@ -315,7 +330,8 @@ impl DocSet {
         }
     }
 
-    /// Replaces `to` with about `count` docs, the first from `from` on. It is empty only at the end.
+    /// Replaces `to` with about `count` docs, starting at `from`. The result is empty only at the
+    /// end of the set.
     pub fn next_docs(&self, from: Doc, count: usize, to: &mut Vec<Doc>) {
         to.clear();
         match self {
@@ -334,7 +350,7 @@ impl DocSet {
         }
     }
 
-    /// The docs that a test of blocks keeps.
+    /// The docs that `retain` keeps. It is called with one block at a time.
     pub fn filtered(
         &self,
         deadline: &Deadline,
@@ -359,7 +375,7 @@ impl DocSet {
         self.each_block_of(BLOCK_DOCS, deadline, each)
     }
 
-    /// The same with blocks of `len` docs, or up to [`BLOCK_DOCS`] more.
+    /// Visits the docs in blocks of `len` docs, or of up to [`BLOCK_DOCS`] more.
     pub fn each_block_of(
         &self,
         len: usize,
@@ -384,7 +400,7 @@ impl DocSet {
     }
 }
 
-/// Sorts docs that are a few runs, and drops those that repeat.
+/// Sorts docs that consist of a few ascending runs, and removes duplicates.
 fn sort_runs(docs: &mut Vec<Doc>) {
     const SKEW: usize = 4;
     let first = docs.windows(2).rposition(|pair| pair[0] >= pair[1]).map_or(0, |at| at + 1);
@@ -425,7 +441,8 @@ fn remove_all(docs: &mut Vec<Doc>, unwanted: &[Doc]) {
     docs.drain(written..read);
 }
 
-/// How many of some ascending docs are before `target`, where that is expected to be few.
+/// How many of the ascending `docs` are before `target`. It is a linear search, for cases where the
+/// answer is expected to be small.
 #[inline]
 pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
     const STEP: usize = 16;
@@ -434,17 +451,17 @@ pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
     STEP * steps + rest.filter(|&&doc| doc < target).count()
 }
 
-/// A [`DocSet`] whose size is known, and which may not have been listed yet. It is listed when it is
-/// first dereferenced. A search for a common word can often take its hits and its aggregations from the
-/// caches, and then never visits its matches.
+/// A [`DocSet`] of known size that is built only when it is first dereferenced. A search for a
+/// common term can often take its hits and its aggregations from the caches, and then never needs
+/// the list of its matches.
 #[derive(Clone)]
 pub(crate) struct LazyDocSet {
     len: u64,
-    /// If the set has all the visible docs of some word.
+    /// Present if the set contains all the visible docs of some term.
     visibility: Option<(Arc<TermVisibility>, Part)>,
-    /// The docs that lack that word. If there is no census, that is all of them.
+    /// The docs without that term. If `visibility` is `None`, these are all the docs.
     others: DocSet,
-    /// Both together, if there is a census.
+    /// The union of the term's docs and `others`, once it has been built.
     all: OnceCell<DocSet>,
     is_only_counted: bool,
 }
@@ -480,7 +497,8 @@ impl LazyDocSet {
         self.len
     }
 
-    /// The word whose docs it has without listing them, if there is one, and its other docs.
+    /// The term whose docs are in the set without being listed, if there is one, and the other
+    /// docs.
     pub fn visibility_and_others(&self) -> (Option<&Arc<TermVisibility>>, &DocSet) {
         assert!(!self.is_only_counted, "matches that were only counted are being read");
         (self.visibility.as_ref().map(|(visibility, _)| visibility), &self.others)
@@ -491,7 +509,7 @@ impl LazyDocSet {
         self.others.size_bytes() + self.all.get().map_or(0, DocSet::size_bytes)
     }
 
-    /// Adds docs to a set that has no census.
+    /// Adds docs. The set must not stand for the docs of a term.
     fn extend(&mut self, more: &[Doc]) {
         assert!(self.visibility.is_none(), "the matches of a word were added to");
         self.others.extend(more);
@@ -521,7 +539,7 @@ impl Deref for LazyDocSet {
     }
 }
 
-/// Some visible docs of a share: the matches of a query, or the contents of a bucket.
+/// Some docs of a leaf, grouped by part. They are usually the matches of a query.
 #[derive(Default)]
 pub(crate) struct LeafDocs<'a> {
     parts: Vec<(&'a View, LazyDocSet)>,

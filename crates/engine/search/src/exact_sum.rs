@@ -1,10 +1,11 @@
-//! Sums that are exact, and so the same in any order.
+//! Exact sums, which therefore do not depend on the order of the rows. This is a superaccumulator
+//! (Kulisch; Neal, "Fast exact summation using small and large superaccumulators", 2015).
 //!
-//! Every finite double is a whole number of 2^−1074, so doubles can be added as integers and
-//! rounded once, at the end. While values go by, the sum is a row of wide limbs, each worth 2^16
-//! of the one before. A value is added to one limb, shifted by fewer than 32 bits, which leaves room for
-//! the carries of 2^42 others. Only a finished sum becomes a big integer, to be shipped and added to
-//! those of other shares.
+//! Every finite double is a whole multiple of 2^−1074, so doubles can be added as integers and
+//! rounded once, at the end. During collection a sum is an array of wide limbs, each worth 2^16
+//! times the previous one. A value is shifted by fewer than 32 bits and added to one limb, which
+//! leaves room for the carries of 2^42 other values. Only a finished sum becomes a big integer,
+//! which is sent to the root and added to those of other leaves.
 
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,8 @@ const FINITE_LIMBS: usize = 128;
 
 /// A sum in progress for each of many buckets, of integers or else of doubles.
 ///
-/// It has only the limbs that are used, each after its number and indexed by bucket. Real values use few.
+/// Only the limbs in use are stored, each with its index and one value per bucket. Real data uses
+/// few limbs.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ExactSums(Vec<(usize, Vec<i128>)>);
 
@@ -67,7 +69,7 @@ impl ExactSums {
         sums
     }
 
-    /// Each of a bucket's limbs that is not zero, after its number.
+    /// The non-zero limbs of a bucket, each with its index.
     fn limbs(&self, bucket: usize) -> impl Iterator<Item = (usize, i128)> {
         let limbs = self.0.iter().filter_map(move |(limb, sums)| Some((*limb, *sums.get(bucket)?)));
         limbs.filter(|&(_, units)| units != 0)
@@ -125,8 +127,9 @@ fn parts_of(double: f64) -> (u64, u64) {
     (fraction | u64::from(exponent > 0) << FRACTION_BITS, exponent.saturating_sub(1))
 }
 
-/// The limbs that take all of some doubles, given as a column's numbers, if those are finite and few
-/// limbs do. Doubles whose exponents differ by no more than 16 need only one.
+/// The limbs that some doubles, given as a column's numbers, are added to. It is `None` if a double
+/// is not finite, or if many limbs are needed. Doubles whose exponents differ by at most 16 need
+/// only one.
 pub(crate) fn limbs_of(numbers: &[i64]) -> Option<impl Iterator<Item = usize> + use<>> {
     const MAX_LIMBS: usize = 3;
     /// The shift of the infinities and NaN.
@@ -137,7 +140,8 @@ pub(crate) fn limbs_of(numbers: &[i64]) -> Option<impl Iterator<Item = usize> + 
             let mut least = u64::MAX;
             let mut most = 0;
             for &number in numbers {
-                // These are the bits of the double's magnitude. A zero wraps round, and is left out.
+                // These are the bits of the double's magnitude. A zero wraps round, and is left
+                // out.
                 let magnitude = (number ^ number >> 63) as u64;
                 least = least.min(magnitude.wrapping_sub(1));
                 most = most.max(magnitude);
@@ -151,8 +155,8 @@ pub(crate) fn limbs_of(numbers: &[i64]) -> Option<impl Iterator<Item = usize> + 
     (most < NOT_FINITE && limbs.len() <= MAX_LIMBS).then_some(limbs)
 }
 
-/// Numbers cut into two digits each, so that [`SumDigits::MAX_ROWS`] of either add up within 64 bits.
-/// A number is `low + high × 2^32`.
+/// Numbers split into two digits each, so that [`SumDigits::MAX_ROWS`] digits can be added within
+/// 64 bits. A number is `low + high × 2^32`.
 #[derive(Default)]
 pub(crate) struct SumDigits {
     pub low: Vec<i64>,
@@ -161,7 +165,7 @@ pub(crate) struct SumDigits {
 
 impl SumDigits {
     pub const MAX_ROWS: usize = 1024;
-    /// No digit is further from zero.
+    /// The largest magnitude of a digit.
     pub const MAX: u64 = 1 << 52;
 
     /// Cuts integers, and multiplies them by a `sign` of 1 or −1.
@@ -173,7 +177,8 @@ impl SumDigits {
         );
     }
 
-    /// The same for what each double has in one of [their limbs](limbs_of), which is all or nothing.
+    /// Splits the doubles that belong to one of [their limbs](limbs_of). The other doubles get zero
+    /// digits.
     pub fn cut_doubles(&mut self, numbers: &[i64], limb: usize, sign: i64) {
         let start = (limb * LIMB_BITS) as u64;
         self.cut(
@@ -205,7 +210,8 @@ impl SumDigits {
 
 /// The double nearest to `units / 2^shift`, with ties to even. `shift` is at most [`DOUBLE_SHIFT`].
 pub(crate) fn nearest_double(units: &BigInt, shift: u64) -> f64 {
-    // The top 64 bits round as the whole would, if the last of them tells whether any are below.
+    // The top 64 bits round as the whole number would, if the lowest of them is a sticky bit for
+    // the rest.
     let dropped = units.bits().saturating_sub(64);
     let top = (units.magnitude() >> dropped).iter_u64_digits().next().unwrap_or(0);
     let inexact = units.trailing_zeros().is_some_and(|zeros| zeros < dropped);

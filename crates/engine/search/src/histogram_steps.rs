@@ -1,7 +1,7 @@
-//! Which step of a histogram a value is in.
+//! Finds the step (the bucket interval) of a histogram that a value falls in.
 //!
-//! A step is named by a number: for dates its start, and otherwise the double `n` of the
-//! specification, from which both its key and the next step follow.
+//! A step is identified by a number. For dates it is the start of the step. Otherwise it is the
+//! double `n` of `docs/search.md`, from which both the bucket's key and the next step follow.
 
 use std::ops::Range;
 
@@ -28,8 +28,8 @@ pub(crate) fn step_of(steps: &HistogramInterval, field: FieldType, number: i128)
     }
 }
 
-/// A stretch around `micros` that is all in its step. It stops where the local clock jumps, since
-/// a clock that goes back may cross into an earlier step.
+/// A range of time around `micros` that lies entirely in `step`. The range ends where the local
+/// clock jumps, because a clock that goes back may cross into an earlier step.
 pub(crate) fn stretch_around(dates: &DateBucketing, micros: i64, step: i64) -> Option<Range<i64>> {
     let shifted = micros.checked_sub(dates.offset_micros)?;
     let instant = Timestamp::from_microsecond(shifted).ok()?;
@@ -61,7 +61,7 @@ pub(crate) fn key_of(steps: &HistogramInterval, step: i128) -> i128 {
 /// The step after this one, unless there is none.
 pub(crate) fn next_step(steps: &HistogramInterval, step: i128) -> Option<i128> {
     let next = match steps {
-        // The bound keeps a peer's nonsense from overflowing the calendar's sums.
+        // The clamp keeps an invalid value from a peer from overflowing the calendar arithmetic.
         HistogramInterval::Dates(dates) => {
             dates.next(as_micros(step).clamp(-1 << 62, 1 << 62)).into()
         }

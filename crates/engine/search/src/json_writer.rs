@@ -10,7 +10,7 @@ use snapdex_segment::number_to_double;
 
 use crate::metric_state::{MetricValue, scale};
 
-/// JSON being written. It puts in the commas.
+/// Writes JSON text, and inserts the commas.
 #[derive(Default)]
 pub(crate) struct JsonWriter(String);
 
@@ -107,7 +107,7 @@ impl JsonWriter {
     }
 }
 
-/// Whether a text needs no escapes. For a literal, that is worked out while compiling.
+/// Whether a text needs no escapes. For a literal, that is computed while compiling.
 #[inline(always)]
 pub(crate) fn is_plain(text: &str) -> bool {
     const ONES: u64 = u64::MAX / 255;

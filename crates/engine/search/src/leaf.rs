@@ -1,10 +1,11 @@
-//! One share's side of a round.
+//! A leaf's side of one round.
 //!
-//! First each part's matches are found, and its words counted. Only then are the scores known, and
-//! the best hits picked from the matches. The aggregations see the same matches, before `post_filter`.
+//! First the leaf finds each part's matches and counts the scored terms. Only then are the scores
+//! known, so the best hits are picked afterwards. Aggregations see the same matches, before
+//! `post_filter`.
 //!
-//! With several shares the scores are known only in the next round. A share that is given back its
-//! [`SavedMatches`] goes on from where it was, and any other finds the matches again.
+//! With several leaves, the true scores are known only in the next round. A leaf that is given its
+//! [`SavedMatches`] continues from them. Otherwise it finds the matches again.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -32,23 +33,23 @@ pub struct LeafSearch<'a> {
     views: &'a [View],
     cache: CacheHandle<'a>,
     deadline: Deadline,
-    /// If this share has found them already.
+    /// The matches, once they have been found.
     matches: Option<MatchAggregator<'a>>,
-    /// One for each part of the matches, if they were found for the sake of hits.
+    /// One for each part that has matches, if the matches were found for hits.
     candidates: Option<Vec<HitCandidates>>,
 }
 
-/// Those of one part's matches that can be hits.
+/// The matches of one part that can be hits.
 struct HitCandidates {
     ordinals: TermOrdinals,
-    /// Which they are, if `post_filter` leaves any out.
+    /// The matches that pass `post_filter`, unless all of them do.
     narrowed: Option<LazyDocSet>,
     count: u64,
 }
 
-/// What a share has found, to be kept until its next round.
+/// A leaf's matches, saved between two rounds.
 pub struct SavedMatches {
-    /// Each with the place of its view.
+    /// Each set comes with the index of its view.
     matches: Vec<(usize, LazyDocSet)>,
     candidates: Vec<HitCandidates>,
 }
@@ -63,7 +64,7 @@ impl SavedMatches {
 }
 
 impl<'a> LeafSearch<'a> {
-    /// A share that has done nothing yet. It fails as `Unavailable` once past the deadline.
+    /// Creates a leaf search. It fails with `Unavailable` once the deadline has passed.
     pub fn new(
         request: &'a Request,
         mapping: &'a Mapping,
@@ -76,7 +77,7 @@ impl<'a> LeafSearch<'a> {
         LeafSearch { request, mapping, views, cache, deadline, matches: None, candidates: None }
     }
 
-    /// Goes on from what a share found with the very same request and views.
+    /// Continues from matches that were saved for exactly the same request and views.
     pub fn resume(&mut self, SavedMatches { matches, candidates }: SavedMatches) {
         let mut rows = LeafDocs::default();
         matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
@@ -84,7 +85,7 @@ impl<'a> LeafSearch<'a> {
             (Some(MatchAggregator::new(self.request, rows)), Some(candidates));
     }
 
-    /// What it has found, if that would help it to pick its hits.
+    /// The matches so far, if they would help a later round to pick hits.
     pub fn into_saved_matches(self) -> Option<SavedMatches> {
         let mut places = self.views.iter().enumerate();
         let place =
@@ -93,7 +94,7 @@ impl<'a> LeafSearch<'a> {
         Some(SavedMatches { matches, candidates: self.candidates? })
     }
 
-    /// Works out the reply to a round.
+    /// Computes the response to one round.
     pub fn reply(&mut self, round: &RoundRequest) -> Result<RoundResponse> {
         self.deadline.check()?;
         let terms = ScoredTerms::of(self.request);
@@ -114,7 +115,7 @@ impl<'a> LeafSearch<'a> {
             }
             HitsRequest::Rank(hits, StatisticsSource::Local) => {
                 let statistics = self.find(&terms, true)?;
-                // This share has all the rows, so it knows which hits come before the page.
+                // This leaf has all the rows, so it knows which hits come before the page.
                 Some(self.rank(self.request.from..*hits, &terms, statistics)?)
             }
             HitsRequest::Rank(hits, StatisticsSource::Global(statistics)) => {
@@ -128,13 +129,15 @@ impl<'a> LeafSearch<'a> {
         Ok(response)
     }
 
-    /// Finds the matches, and gives the statistics of the words if it `counts_terms`.
+    /// Finds the matches. If `counts_terms` is set, it also returns the statistics of the scored
+    /// terms.
     fn find(&mut self, terms: &ScoredTerms, counts_terms: bool) -> Result<Vec<TermStatistics>> {
         let request = self.request;
         let mut statistics = terms.empty_statistics();
         let mut rows = LeafDocs::default();
         let mut candidates = Vec::new();
-        // A page that is ranked by several words or clauses needs all the matches, as aggregations do.
+        // A page that is ranked by several terms or clauses needs all the matches, as aggregations
+        // do.
         let is_plain = terms.is_empty() || matches!(request.query, Query::Word { .. });
         let may_count =
             is_plain && request.aggregations.is_empty() && request.post_filter.is_none();
@@ -161,8 +164,8 @@ impl<'a> LeafSearch<'a> {
         Ok(statistics)
     }
 
-    /// The best of the matches that have been found, up to the end of `page`. Those before its start
-    /// need no `_source`.
+    /// The best of the matches that have been found, up to the end of `page`. Those before its
+    /// start need no `_source`.
     fn rank(
         &self,
         page: Range<usize>,
@@ -178,7 +181,8 @@ impl<'a> LeafSearch<'a> {
         collector.finish(self.total(), page.start, self.mapping, &self.deadline)
     }
 
-    /// The same by this leaf's own statistics, with what the root needs to score them again.
+    /// Like [`rank`](Self::rank), but by this leaf's own statistics. The result has what the root
+    /// needs to score the hits again.
     fn rank_provisionally(
         &self,
         hits: usize,
@@ -202,7 +206,7 @@ impl<'a> LeafSearch<'a> {
         candidates.finish(self.mapping, &self.deadline).map(Some)
     }
 
-    /// The parts in which matches have been found that can be hits.
+    /// The parts that have matches which can be hits.
     fn parts_with_candidates(
         &self,
     ) -> impl Iterator<Item = ((&View, &LazyDocSet), &HitCandidates)> {

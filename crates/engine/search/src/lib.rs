@@ -1,22 +1,24 @@
-//! Runs a request over views, and gives the one answer that `docs/search.md` specifies.
+//! Runs a search request over views, and returns the one answer that `docs/search.md` specifies.
 //!
-//! Nothing here knows of snapshots: a view says which docs exist, and no other doc is scored or
-//! counted. The views of an index are spread over *shares*, one for each node that takes part. What
-//! a share cannot know alone, such as a word's frequency or whether its tenth brand is the tenth of
-//! all, is settled in rounds:
+//! This crate knows nothing of snapshots. A view says which docs of a part (a segment or the tail)
+//! are visible, and no other doc is scored or counted. The views of an index are spread over
+//! *leaves*, one for each node that takes part, and a *root* combines the leaves' responses. Some
+//! facts cannot be known by one leaf alone, such as a term's document frequency, or whether the
+//! leaf's tenth brand is the tenth overall. The root works these out in *rounds*:
 //!
 //! ```text
-//!   Gather ─── Round ───► each Share                 matching ─► scoring ─► hits
-//!     ▲                      │                          └──────► aggregation
-//!     └────── Partials ──────┘
-//!     └─► merging ─► Answer ─► json
+//!   RootSearch ─── RoundRequest ───► each LeafSearch     matching ─► scoring ─► hits
+//!     ▲                                 │                   └──────► aggregation
+//!     └──────── RoundResponse ──────────┘
+//!     └─► reduce ─► SearchResult ─► json
 //! ```
 //!
-//! A share needs nothing from an earlier round, though its [`SavedMatches`] and its [`SearchCaches`] may save
-//! it work. With only one share, [`search_locally`] takes the same steps in place. There is no I/O here,
-//! and there are no threads.
+//! A leaf needs nothing from an earlier round, although [`SavedMatches`] and [`SearchCaches`] can
+//! save it work. If there is only one leaf, [`search_locally`] runs the same steps in one call.
+//! This crate does no I/O and starts no threads.
 
-// A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
+// Matches list every variant, so that the compiler shows each place that must handle a new kind of
+// query, aggregation or field.
 #![warn(clippy::wildcard_enum_match_arm)]
 
 mod aggregation;

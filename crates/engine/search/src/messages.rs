@@ -1,7 +1,7 @@
-//! What a gatherer asks of its shares, and what they say.
+//! The messages between the root and its leaves.
 //!
-//! Aggregations form a tree, but asks and replies travel as flat lists, in the order of a walk of
-//! that tree. Both ends have the request, so both know the shape, and no message can be nested
+//! Aggregations form a tree, but their requests and replies travel as flat lists, in pre-order.
+//! Both sides have the search request, so both know the shape of the tree. No message can be nested
 //! deeply enough to overflow a stack.
 
 use serde::{Deserialize, Serialize};
@@ -12,14 +12,14 @@ use crate::hits::ProvisionalHits;
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
 
-/// One question, the same for every share that is asked.
+/// What the root asks in one round. Every leaf that is asked gets the same request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundRequest {
     pub(crate) task: HitsRequest,
     pub(crate) requests: AggregationRequests,
 }
 
-/// One share's reply to a [`RoundRequest`].
+/// One leaf's response to a [`RoundRequest`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResponse {
     pub(crate) statistics: Vec<TermStatistics>,
@@ -33,29 +33,29 @@ pub struct RoundResponse {
 pub(crate) enum HitsRequest {
     /// Nothing.
     None,
-    /// How many matches there are, and the statistics that their scores depend on. The leaf may also
-    /// send so many [`ProvisionalHits`], which can make a second round needless.
+    /// The number of matches, and the statistics that their scores depend on. The leaf may also
+    /// send `provisional_hits` [`ProvisionalHits`], which can make a second round unnecessary.
     Count { provisional_hits: usize },
-    /// The best so many.
+    /// The given number of best hits.
     Rank(usize, StatisticsSource),
 }
 
-/// Whose statistics the scores come from.
+/// Which statistics a leaf must score with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum StatisticsSource {
-    /// The share's, since it has all the rows.
+    /// The leaf's own, because it has all the rows.
     Local,
     Global(Vec<TermStatistics>),
 }
 
-/// BM25's figures for one scored word, over visible docs.
+/// The BM25 statistics of one scored term, over visible docs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermStatistics {
-    /// The docs with any word in the field.
+    /// The number of docs that have any term in the field.
     pub field_docs: u64,
-    /// How many words they have there.
+    /// The total length of the field in those docs.
     pub field_length: u64,
-    /// The docs with this word.
+    /// The number of docs that have this term (its document frequency).
     pub term_docs: u64,
 }
 
@@ -65,10 +65,11 @@ pub(crate) struct TopHits {
     pub total: u64,
     pub max_score: Option<f32>,
     pub best: Vec<Hit>,
-    /// Whether asking for a whole page might bring others, which would come after all of these.
+    /// Whether the leaf has more hits for the page. They would all sort after `best`.
     pub has_more: bool,
 }
 
+/// One hit, as a leaf sends it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hit {
     /// Its sort values, and then its key.
@@ -78,15 +79,17 @@ pub(crate) struct Hit {
     pub source: String,
 }
 
+/// What one round asks about aggregations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AggregationRequests {
-    /// One for each top-level aggregation, each followed by those that it announces.
+    /// One request for each top-level aggregation, each followed by the requests for its
+    /// sub-aggregations.
     pub list: Vec<AggregationRequest>,
     /// The most groups that any one reply may list.
     pub group_limit: usize,
 }
 
-/// A question about one aggregation, in one bucket.
+/// What the root asks about one aggregation, in one parent bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AggregationRequest {
     /// Nothing, and there is no reply.
@@ -95,23 +98,29 @@ pub(crate) enum AggregationRequest {
     Metric,
     /// The [`AggregationReply::Count`] of distinct values.
     Distinct,
-    /// The first distinct numbers after one: a [`AggregationReply::Numbers`].
+    /// The first distinct numbers after `after`. The reply is an [`AggregationReply::Numbers`].
     DistinctNumbers { after: Option<i64> },
-    /// The `size` largest groups, and up to `spare` more that come close: a [`AggregationReply::TopGroups`].
+    /// The `size` largest groups, and up to `spare` more that come close: a
+    /// [`AggregationReply::TopGroups`].
     TopByCount { size: usize, spare: usize },
     /// The first `size` groups by the aggregation's [`ranking_key`], of those with at least
-    /// `min_count` rows: a [`AggregationReply::TopGroups`]. It has more if later keys are needed to break a tie.
+    /// `min_count` rows: a [`AggregationReply::TopGroups`]. It has more if later keys are needed to
+    /// break a tie.
     TopByOrder { size: usize, min_count: u64 },
-    /// The first groups after a label: a [`AggregationReply::Page`].
+    /// The first groups after a key. The reply is an [`AggregationReply::Page`].
     Page { after: Option<OrderedKey>, limit: usize },
-    /// A [`AggregationReply::Count`] for each of these groups, each followed by its [`inline_metrics`].
+    /// A [`AggregationReply::Count`] for each of these groups, each followed by its
+    /// [`inline_metrics`].
     CountGroups(Vec<OrderedKey>),
-    /// Goes into each of these groups. An ask follows for each sub-aggregation of each.
+    /// Runs sub-aggregations inside each of these groups. One request follows for each
+    /// sub-aggregation of each group.
     EnterGroups(Vec<OrderedKey>),
-    /// The same for every bucket that the request spells out, with a [`AggregationReply::Count`] before each.
+    /// Like `EnterGroups`, for every bucket that the search request lists. An
+    /// [`AggregationReply::Count`] precedes the replies of each bucket.
     FixedBuckets,
 }
 
+/// A leaf's reply to one [`AggregationRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AggregationReply {
     Count(u64),
@@ -119,11 +128,12 @@ pub(crate) enum AggregationReply {
     TopGroups(Box<TopGroups>),
     Page(GroupPage),
     Numbers(DistinctNumbersPage),
-    /// In place of a top or a count of distinct values: the groups must be read in pages.
+    /// Replaces top groups or a distinct count: the root must read the groups in pages instead.
     TooManyGroups,
 }
 
-/// The rows that have one key. It becomes a bucket if it is chosen.
+/// The count and the metrics of the rows that have one key. It becomes a bucket if the root selects
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupResult {
     pub ordered_key: OrderedKey,
@@ -132,11 +142,11 @@ pub(crate) struct GroupResult {
     pub metrics: Vec<MetricState>,
 }
 
-/// Groups in columns. Most of those in a top are only compared and dropped, and like this they cost
-/// no allocation to make, to decode or to free.
+/// A list of groups, stored column by column. The root only compares and drops most of a leaf's top
+/// groups. In this form they need no allocation to be built, decoded or freed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GroupColumns {
-    /// All the labels, end to end.
+    /// All the ordered keys, end to end.
     pub ordered_keys: OrderedKey,
     pub key_lengths: Vec<u32>,
     pub counts: Vec<u64>,
@@ -144,17 +154,18 @@ pub(crate) struct GroupColumns {
     pub metrics: Vec<MetricState>,
 }
 
-/// A share's largest groups.
+/// A leaf's largest groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TopGroups {
     pub groups: GroupColumns,
-    /// The first, in the order that was asked for, of those left out.
+    /// The first of the groups that were left out, in the requested order. It bounds all the
+    /// others.
     pub best_omitted: Option<GroupResult>,
     /// The sum of the counts of all its groups.
     pub total: u64,
 }
 
-/// A run of a share's groups, in the order of their labels.
+/// A run of a leaf's groups, in the order of their ordered keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupPage {
     pub groups: Vec<GroupResult>,
@@ -163,15 +174,15 @@ pub(crate) struct GroupPage {
     pub total: u64,
 }
 
-/// A run of a share's distinct numbers, ascending.
+/// A run of a leaf's distinct numbers, ascending.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DistinctNumbersPage {
     pub numbers: Vec<i64>,
     pub has_more: bool,
 }
 
-/// The metrics directly below an aggregation that are sent with each of its groups, each after its
-/// place among the sub-aggregations. They then need no round, and no pass, of their own.
+/// The direct sub-metrics of an aggregation that are sent with each of its groups, each with its
+/// index among the sub-aggregations. They then need no round and no pass of their own.
 pub(crate) fn inline_metrics(of: &Aggregation) -> impl Iterator<Item = (usize, &Metric)> {
     /// This bounds what a group can take.
     const MAX_INLINE_METRICS: usize = 6;
@@ -182,16 +193,18 @@ pub(crate) fn inline_metrics(of: &Aggregation) -> impl Iterator<Item = (usize, &
     metrics.take(MAX_INLINE_METRICS)
 }
 
-/// The first key of the order of a `terms`, if a share can rank its groups by that.
+/// The first key of the order of a `terms`, if a leaf can rank its groups by that.
 #[derive(Clone, Copy)]
 pub(crate) struct BucketOrderKey {
-    /// A place among the [`inline_metrics`], and which of its figures. `None` is the count.
+    /// An index into the [`inline_metrics`], and which value of that metric. `None` means the doc
+    /// count.
     pub metric: Option<(usize, MetricKind)>,
     pub descending: bool,
-    /// Whether only labels break its ties.
+    /// Whether its ties are broken only by the groups' keys.
     pub is_only_key: bool,
 }
 
+/// The key by which a leaf can rank the groups of a `terms`, if there is one.
 pub(crate) fn ranking_key(of: &Aggregation) -> Option<BucketOrderKey> {
     let AggregationKind::Terms(terms) = &of.kind else { return None };
     let first = terms.order.first().filter(|_| terms.min_doc_count > 0)?;
@@ -209,7 +222,8 @@ pub(crate) fn ranking_key(of: &Aggregation) -> Option<BucketOrderKey> {
     })
 }
 
-/// Sorts groups by label, and adds up those that have the same. Runs that are in order are merged.
+/// Sorts groups by ordered key, and adds up those that have the same. Runs that are in order are
+/// merged.
 pub(crate) fn add_up_groups(groups: &mut Vec<GroupResult>) {
     groups.sort_by(|a, b| a.ordered_key.cmp(&b.ordered_key));
     groups.dedup_by(|later, first| {
@@ -222,13 +236,13 @@ pub(crate) fn add_up_groups(groups: &mut Vec<GroupResult>) {
 }
 
 fn max_key_bytes(group_limit: usize) -> usize {
-    /// What a label may take on average, and what all may take beyond that.
+    /// The average size allowed for a key, and the extra bytes allowed for all keys together.
     const BYTES_PER_KEY: usize = 16;
     const SPARE_BYTES: usize = 256;
     group_limit.saturating_mul(BYTES_PER_KEY).saturating_add(SPARE_BYTES)
 }
 
-/// How many of the first groups are within a reply's allowance. One always is.
+/// How many of the first groups fit within a reply's group limit. It is at least one.
 pub(crate) fn groups_that_fit(groups: &[GroupResult], group_limit: usize) -> usize {
     let mut room = max_key_bytes(group_limit);
     let fits = |group: &&GroupResult| {
@@ -238,7 +252,7 @@ pub(crate) fn groups_that_fit(groups: &[GroupResult], group_limit: usize) -> usi
     groups.iter().take(group_limit).take_while(fits).count().max(1)
 }
 
-/// Whether a `cardinality` of these values can be told in [`DistinctNumbersPage`]s.
+/// Whether a `cardinality` of these values can be sent as [`DistinctNumbersPage`]s.
 pub(crate) fn are_plain_numbers(values: &ValuesSource, mapping: &Mapping) -> bool {
     let kind = mapping.field(values.field).kind;
     values.missing.is_none()
@@ -246,14 +260,14 @@ pub(crate) fn are_plain_numbers(values: &ValuesSource, mapping: &Mapping) -> boo
 }
 
 impl RoundRequest {
-    /// How many questions about aggregations it has.
+    /// How many requests about aggregations it has.
     pub fn aggregation_request_count(&self) -> usize {
         self.requests.list.len()
     }
 }
 
 impl RoundResponse {
-    /// Whether the share that gave this is sure to be asked again, for its hits.
+    /// Whether the leaf that sent this is certain to be asked again for its hits.
     pub fn awaits_statistics(&self) -> bool {
         !self.statistics.is_empty()
             && self.provisional.is_none()
@@ -266,7 +280,8 @@ impl GroupColumns {
         self.counts.len()
     }
 
-    /// Each group's label and count, as far as the columns agree.
+    /// Each group's key and count. If a peer sent columns of different lengths, it stops at the
+    /// shortest.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let mut bytes = self.ordered_keys.bytes();
         let ordered_keys =
@@ -304,7 +319,7 @@ impl GroupColumns {
         groups
     }
 
-    /// Adds a group that has no rows, and so many metrics.
+    /// Adds a group with no rows and `metrics` empty metric states.
     pub fn push_empty(&mut self, ordered_key: &OrderedKey, metrics: usize) {
         self.ordered_keys.append(ordered_key);
         self.key_lengths.push(ordered_key.bytes().len() as u32);
@@ -312,7 +327,7 @@ impl GroupColumns {
         self.metrics.resize_with(self.metrics.len() + metrics, MetricState::default);
     }
 
-    /// Whether it is within a reply's allowance.
+    /// Whether it fits within a reply's group limit.
     pub fn fits(&self, group_limit: usize) -> bool {
         self.len() <= group_limit && self.ordered_keys.bytes().len() <= max_key_bytes(group_limit)
     }
@@ -334,7 +349,7 @@ impl GroupResult {
     }
 }
 
-/// The error for a round or a partial that cannot belong to the request.
+/// The error for a message that cannot belong to the search request.
 pub(crate) fn malformed() -> Error {
     ErrorKind::Unavailable.because(
         "a node sent a message that does not fit the search; check that all run the same version",

@@ -1,6 +1,7 @@
-//! The count, extremes and exact sum of some values: all that any metric but `cardinality` needs.
+//! The count, minimum, maximum and exact sum of some values. Every metric except `cardinality` is
+//! computed from these.
 //!
-//! Figures of different shares add up with no loss. Whatever rounds is worked out last.
+//! The states of different leaves are added without loss. Anything that rounds is computed last.
 
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
@@ -11,18 +12,20 @@ use snapdex_segment::number_to_double;
 use crate::exact_sum::{DOUBLE_SHIFT, nearest_double};
 use crate::ordered_key::number_of_double;
 
-/// What is known of a field's values in some rows.
+/// The partial result of a metric over some rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MetricState {
     pub count: u64,
-    /// The least and the greatest, as a column's numbers. Of these figures, only those that the
-    /// metric needs are true. For a sum of doubles, that is any extreme that is not finite.
+    /// The minimum and the maximum, as a column's numbers. Only the fields that the metric needs
+    /// are valid. A sum of doubles needs the extremes that are not finite.
     pub extremes: Option<(i128, i128)>,
-    /// In the field's own units, or for doubles those of [`ExactSums`](crate::exact_sum::ExactSums).
+    /// In the field's own units, or for doubles those of
+    /// [`ExactSums`](crate::exact_sum::ExactSums).
     pub sum: BigInt,
 }
 
-/// One result of a metric. Those of one metric are of one variant, and order as their values do.
+/// One result of a metric. All the results of one metric have the same variant, and compare as
+/// their values do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MetricValue {
     Count(u64),
@@ -40,7 +43,7 @@ impl MetricState {
         self.sum += other.sum;
     }
 
-    /// One figure, of a field of this type. `None` is `null`.
+    /// Computes one metric for a field of this type. `None` is `null`.
     pub fn get(&self, metric_value: MetricKind, field: FieldType) -> Option<MetricValue> {
         let is_double = field == FieldType::Double;
         let value = |number| {

@@ -1,8 +1,9 @@
-//! Values written so that the order of their bytes is the order that was asked for.
+//! Order-preserving keys: values encoded so that comparing the bytes gives the requested order.
+//! MyRocks and TiKV call this a memcomparable format.
 //!
 //! A hit's sort values and a bucket's key are both short lists of numbers, texts and NULLs, each
-//! ascending or descending. As a label, such a list is hashed, compared and shipped with no
-//! knowledge of the request. Each value starts with a tag:
+//! ascending or descending. As an [`OrderedKey`], such a list can be hashed, compared and sent
+//! without knowing the request. Each value starts with a tag:
 //!
 //! | value | tag | then |
 //! |---|---|---|
@@ -26,11 +27,11 @@ const TEXT: u8 = 0x80;
 const TEXT_DESCENDING: u8 = 0x81;
 const NULL_LAST: u8 = 0xff;
 
-/// A list of values, in a form that orders as they should.
+/// A list of values, encoded so that the order of the bytes is the sort order.
 #[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct OrderedKey(SmallVec<[u8; 24]>);
 
-/// One value of a label. A number is what a column holds, so it may stand for a double.
+/// One value of an ordered key. A number is what a column holds, so it may stand for a double.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum DecodedValue {
     Null,
@@ -119,7 +120,7 @@ impl OrderedKey {
         str::from_utf8(buffer).ok()
     }
 
-    /// A number that orders as the label does, except for ties.
+    /// The first eight bytes as a number. It orders as the key does, except that it may tie.
     #[inline]
     pub fn head(&self) -> u64 {
         let bytes = self.bytes();
@@ -136,20 +137,20 @@ impl OrderedKey {
         if let DecodedValue::Number(number) = self.values().next()? { Some(number) } else { None }
     }
 
-    /// Whether the label is exactly `count` values, as one from a peer may not be.
+    /// Whether the key decodes to exactly `count` values. A key from a peer may not.
     pub fn has_values(&self, count: usize) -> bool {
         let mut rest = self.bytes();
         if let ([TEXT, text @ .., 0], 1) = (rest, count)
             && text.iter().all(|byte| (1..=0x80).contains(byte))
         {
-            // The usual label is one text of ASCII, which need not be decoded.
+            // The usual ordered key is one text of ASCII, which need not be decoded.
             return true;
         }
         (0..count).all(|_| read(&mut rest).is_some()) && rest.is_empty()
     }
 }
 
-// What would be derived takes the bytes one at a time.
+// A derived `Clone` would copy the bytes one at a time.
 
 impl Clone for OrderedKey {
     #[inline]

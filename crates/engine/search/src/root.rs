@@ -1,14 +1,16 @@
-//! The coordinator's side of a search: which round comes next, for whom, and when there is an answer.
+//! The root's side of a search: a state machine that decides what the next round asks, which leaves
+//! it goes to, and when the result is complete.
 //!
-//! The hits and the aggregations go their own ways, side by side in the same rounds:
+//! Hits and aggregations advance independently, in the same rounds:
 //!
-//! | round | hits, if words are scored on several shares | hits, otherwise | aggregations |
+//! | round | hits, if terms are scored on several leaves | hits, otherwise | aggregations |
 //! |---|---|---|---|
-//! | 1 | count the matches and the words; a few of the best, provisionally | a few of the best | begin |
-//! | 2 | the best by the true statistics, if the first round proved too little | more, if need be | go deeper, or settle the tops |
-//! | 3 | more, if need be | | and so on |
+//! | 1 | count matches and terms; the best few, with provisional scores | the best few | the top level |
+//! | 2 | the best by the global statistics, unless round 1 proved the page | more, if needed | the next level, or recounts |
+//! | 3 | more, if needed | | and so on |
 //!
-//! Most searches end after the first round. A round that is only about hits leaves out the shares that can have none to add.
+//! Most searches end after the first round. A round that is only about hits skips the leaves that
+//! cannot add any.
 
 use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::{Mapping, Result};
@@ -23,27 +25,27 @@ use crate::messages::{AggregationRequests, RoundRequest, RoundResponse, malforme
 use crate::reduce::AggregationReducer;
 use crate::scoring::ScoredTerms;
 
-/// One search over a list of shares.
+/// One search over a list of leaves.
 pub struct RootSearch<'a> {
-    /// The shares that the round under way is for. There are none once the search is over.
+    /// The leaves that the current round was sent to. It is empty once the search is over.
     asked: Vec<usize>,
     leaves: usize,
     hit_reducer: HitReducer<'a>,
-    /// An error if the buckets that the request spells out are already too many.
+    /// An error if the request itself lists too many buckets.
     aggregation_reducer: Result<AggregationReducer<'a>>,
 }
 
 /// What follows a round.
 #[derive(Debug)]
 pub enum RoundOutcome {
-    /// Each [`LeafSearch`] that is [asked](RootSearch::pending_leaves) must reply to this.
+    /// Each of the [pending leaves](RootSearch::pending_leaves) must answer this request.
     NextRound(RoundRequest),
     /// The search is over.
     Done(SearchResult),
 }
 
 impl<'a> RootSearch<'a> {
-    /// Begins a search, and gives its first round, which is for every share.
+    /// Begins a search, and returns the request for its first round, which goes to every leaf.
     pub fn new(request: &'a Request, mapping: &'a Mapping, leaves: usize) -> (Self, RoundRequest) {
         let aggregation_reducer = AggregationReducer::new(&request.aggregations, mapping, leaves);
         let hit_reducer = HitReducer::new(request, leaves);
@@ -60,20 +62,21 @@ impl<'a> RootSearch<'a> {
         )
     }
 
-    /// The places of the shares that the latest round is for, in ascending order.
+    /// The indexes of the leaves that must answer the current round, in ascending order.
     pub fn pending_leaves(&self) -> &[usize] {
         &self.asked
     }
 
-    /// Notes that one of them has handed some of its rows to a new share, which is asked too. A
-    /// search that began with only one share cannot do that.
+    /// Records that a pending leaf has been split. The new leaf gets the next index, and must
+    /// answer the current round too. A search that began with only one leaf must not be split.
     pub fn add_leaf(&mut self) {
         self.asked.push(self.leaves);
         self.leaves += 1;
         self.hit_reducer.add_leaf();
     }
 
-    /// Takes their replies, in that order. After an error or an answer, the search is over.
+    /// Takes the responses of the pending leaves, in that order. After an error or a result, the
+    /// search is over.
     pub fn absorb(&mut self, mut responses: Vec<RoundResponse>) -> Result<RoundOutcome> {
         let aggregation_reducer =
             self.aggregation_reducer.as_mut().map_err(|error| error.clone())?;
@@ -98,7 +101,7 @@ impl<'a> RootSearch<'a> {
     }
 }
 
-/// Answers a request from views that hold the whole index.
+/// Runs a whole search on one node, over views that hold the whole index.
 pub fn search_locally(
     request: &Request,
     mapping: &Mapping,
@@ -116,8 +119,8 @@ pub fn search_locally(
     }
 }
 
-/// Whether the answer would be the same without the rows that do not match. It would not be if words
-/// are scored, or if a `terms` has a bucket for every value of the index.
+/// Whether the answer would be the same without the rows that do not match. It would not be if
+/// terms are scored, or if a `terms` has a bucket for every value of the index.
 pub fn depends_only_on_matches(request: &Request) -> bool {
     fn lists_all_values(aggregation: &Aggregation) -> bool {
         matches!(&aggregation.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)

@@ -15,7 +15,7 @@ use crate::matching::RowMatcher;
 use crate::metric::MetricState;
 use crate::values;
 
-/// How many buckets and tallies one scan may hold while it counts: a few gigabytes.
+/// How many buckets and aggregation states one search may hold. That is a few gigabytes.
 const MAX_HELD: usize = 24_000_000;
 
 /// What has been counted of some rows.
@@ -25,7 +25,8 @@ pub struct Bucket {
     pub states: Vec<AggregationState>,
 }
 
-/// What one aggregation has counted. A metric has only figures, and the others only buckets.
+/// What one aggregation has counted. A metric uses only `metric_state`, and the others only
+/// `buckets`.
 #[derive(Default)]
 pub struct AggregationState {
     pub metric_state: MetricState,

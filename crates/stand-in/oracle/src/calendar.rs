@@ -1,7 +1,7 @@
 //! The start of the step that holds an instant.
 //!
-//! The parser has a way to work this out too, which the index uses. This one is written apart from
-//! it, so that each checks the other.
+//! The `query` crate computes this too, for the index. This version is written independently, so
+//! that each checks the other.
 
 use jiff::Timestamp;
 use jiff::civil::{Date, Weekday};
@@ -26,8 +26,9 @@ pub fn step_start(steps: &DateBucketing, micros: i128) -> i128 {
     i128::from(start) + offset
 }
 
-/// Tries the last few round times of each clock that the zone has lately kept, and takes the latest
-/// at which that clock was the one in force.
+/// A *round time* is an instant at which the local clock shows a multiple of `length`. For each UTC
+/// offset that the zone has used recently, this tries the last few round times, and takes the
+/// latest at which that offset was in force.
 fn last_round_time(zone: &TimeZone, micros: i64, length: i64) -> i64 {
     const TRIES: i64 = 4;
     let ahead = |micros| ahead_micros(zone, micros);

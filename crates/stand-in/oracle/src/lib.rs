@@ -1,15 +1,16 @@
-//! The oracle: a search's response, worked out from a table's rows without an index.
+//! The oracle: a search's response, computed from a table's rows without an index.
 //!
-//! The index is checked against this crate, so the two share the request parser and the tokenizer
-//! and nothing else. Here each row is put to the query in turn and counted into ordinary maps, and
-//! sums are kept in big integers. `docs/search.md` is followed line by line, and no work is ever
-//! skipped by being clever.
+//! The index is tested against this crate, so the two have only the request parser and the
+//! tokenizer in common. Here each row is tested against the query in turn and counted in ordinary
+//! maps, and sums are big integers. The code follows `docs/search.md` line by line, and has no
+//! optimisations.
 //!
-//! The rows are read twice at most: first for what depends on the whole table (BM25's figures, and
-//! the values that a `terms` may list with a count of 0), and then for the answer. No row is kept
-//! unless it may be a hit.
+//! The rows are read at most twice. The first pass finds what depends on the whole table: the BM25
+//! statistics, and the values that a `terms` may list with a count of 0. The second computes the
+//! answer. A row is kept only if it may be a hit.
 
-// A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
+// Matches list every variant, so that the compiler shows each place that must handle a new kind of
+// query, aggregation or field.
 #![warn(clippy::wildcard_enum_match_arm)]
 
 mod aggregate;
@@ -34,13 +35,13 @@ use crate::matching::RowMatcher;
 use crate::print_aggregations::AggregationPrinter;
 use crate::table_statistics::TableStatistics;
 
-/// The rows of a table at one snapshot, in chunks that can be read side by side.
+/// The rows of a table at one snapshot, in chunks that can be read in parallel.
 pub trait TableRows: Sync {
     /// How many chunks there are.
     fn chunks(&self) -> usize;
 
-    /// Hands over each row of a chunk, with the mapping's fields. It may be called more than once
-    /// for a chunk, and must give the same rows each time.
+    /// Passes each row of a chunk to `each`, with the mapping's fields. It may be called more than
+    /// once for a chunk, and must give the same rows each time.
     fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
 }
 

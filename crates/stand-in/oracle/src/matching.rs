@@ -10,7 +10,7 @@ use snapdex_schema::{FieldId, FieldType, Mapping, Row};
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
 
-/// A row that is being put to queries.
+/// Tests one row against queries.
 pub struct RowMatcher<'a> {
     pub row: &'a Row,
     mapping: &'a Mapping,

@@ -15,7 +15,7 @@ use crate::json;
 /// The least double above zero is 2 to the minus this.
 const DOUBLE_SCALE_BITS: u32 = 1074;
 
-/// All that is known of the values so far.
+/// Everything that any metric needs to know about the values so far.
 #[derive(Default)]
 pub struct MetricState {
     count: u64,
@@ -29,7 +29,8 @@ pub struct MetricState {
     distinct: BTreeSet<Scalar>,
 }
 
-/// One figure. Those of one kind and field are all of the same variant.
+/// One result of a metric. All the results for one kind of metric and one field have the same
+/// variant.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MetricValue {
     Count(u64),
@@ -66,7 +67,8 @@ impl MetricState {
         self.max = self.max.take().max(Some(value));
     }
 
-    /// One figure of a field of this type, or `None` for `null`. `Stats` is five, not one.
+    /// Computes one metric for a field of this type, or `None` for `null`. `Stats` has five
+    /// results, which must be requested separately.
     pub fn get(&self, figure: MetricKind, kind: FieldType) -> Option<MetricValue> {
         let double = |value| MetricValue::Value(Scalar::double(value));
         match figure {
@@ -112,7 +114,7 @@ impl MetricValue {
     }
 }
 
-/// The number that so many of a field's units stand for.
+/// The number that this many of a field's units stand for.
 pub fn as_double(units: f64, kind: FieldType) -> f64 {
     units / 10_u128.pow(json::scale(kind).into()) as f64
 }

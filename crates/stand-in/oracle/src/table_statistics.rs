@@ -1,5 +1,5 @@
-//! What a request needs to know of the whole table before any row can be judged, and BM25, which
-//! is the main reason for it.
+//! What a request needs to know about the whole table before any row can be scored or counted. The
+//! BM25 formula is here too, because it is the main user of these statistics.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +18,7 @@ pub struct TableStatistics {
     values: BTreeMap<FieldId, BTreeSet<Option<Scalar>>>,
 }
 
-/// The figures of one `text` field.
+/// The statistics of one `text` field.
 #[derive(Clone, Default)]
 struct TextFieldStatistics {
     rows_with_words: u64,
@@ -28,7 +28,7 @@ struct TextFieldStatistics {
 }
 
 impl TableStatistics {
-    /// A census of no rows yet.
+    /// Empty statistics, prepared for the terms and fields that the request needs.
     pub fn needed_by(request: &Request) -> TableStatistics {
         let mut statistics = TableStatistics::default();
         statistics.add_query(&request.query);

@@ -1,4 +1,4 @@
-//! Responses worked out by hand. The oracle has nothing else to be checked against.
+//! Responses computed by hand. The oracle has nothing else to be checked against.
 
 use serde_json::{Value as Json, json};
 use snapdex_oracle::scan;

@@ -14,7 +14,8 @@ use snapdex_segment::{Doc, Part, Segment, Tail, View, write};
 
 /// Where each loaded segment ends, in hundredths of the rows: what merging by fours leaves.
 const LOADED_ENDS: &[u64] = &[64, 80, 96, 100];
-/// The same for a shard of over `MAX_ROWS_TO_MERGE_FREELY`, where merges stop at the largest segment.
+/// The same for a shard of over `MAX_ROWS_TO_MERGE_FREELY`, where merges stop at the largest
+/// segment.
 const CAPPED_LOADED_ENDS: &[u64] = &[56, 100];
 const MAX_ROWS_TO_MERGE_FREELY: u64 = 25_000_000;
 /// The versions in each later part, for every 10,000 rows. The last is the tail.
@@ -82,7 +83,7 @@ impl<'a> LarkspurIndex<'a> {
         }
     }
 
-    /// The views, with the shards dealt out among so many shares.
+    /// The views, with the shards dealt out among this many leaves.
     pub fn leaves(&self, leaves: usize) -> Vec<Vec<View>> {
         let leaf = |first| self.shards.iter().skip(first).step_by(leaves).flatten().cloned();
         (0..leaves).map(|first| leaf(first).collect()).collect()
@@ -99,7 +100,8 @@ impl<'a> LarkspurIndex<'a> {
     }
 }
 
-/// Seals the tail, together with the longest run of written segments that a busy replica would merge.
+/// Seals the tail, together with the longest run of written segments that a busy replica would
+/// merge.
 fn seal_and_merge(views: &mut Vec<View>, loaded: usize, path: &Path) {
     let is_even = |&first: &usize| {
         let sizes = views[first..].iter().map(View::count);

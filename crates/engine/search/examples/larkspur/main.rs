@@ -1,4 +1,5 @@
-//! What Larkspur's searches cost on one core, from the body's text to the response's, with no network.
+//! What Larkspur's searches cost on one core, from the body's text to the response's, with no
+//! network.
 //!
 //! `cargo run --release -p snapdex-search --example larkspur -- DIR`, and `--help` for the rest.
 //!
@@ -48,16 +49,18 @@ struct Options {
     /// Among how many nodes the shards are dealt out. Their costs are added up.
     #[arg(long, default_value_t = 1)]
     leaves: usize,
-    /// Times only what one of so many leaves does, and its part of the root's work. There are then no responses.
+    /// Times only what one of this many leaves does, and its part of the root's work. There are
+    /// then no responses.
     #[arg(long)]
     leaf_of: Option<usize>,
-    /// Takes only the queries that would keep to one of so many copies of the shards.
+    /// Takes only the queries that would keep to one of this many copies of the shards.
     #[arg(long, default_value_t = 1)]
     copies: u64,
-    /// Runs the finance report after each run of so many searches, at the first snapshot.
+    /// Runs the finance report after each run of this many searches, at the first snapshot.
     #[arg(long)]
     report_every: Option<usize>,
-    /// Also reports each run of so many searches from the first on, to show how the caches warm up.
+    /// Also reports each run of this many searches from the first on, to show how the caches warm
+    /// up.
     #[arg(long)]
     every: Option<usize>,
     /// How many searches of the mix are timed.
@@ -77,10 +80,10 @@ struct Options {
     /// Leaves the aggregations out.
     #[arg(long)]
     no_facets: bool,
-    /// What the notes may take.
+    /// What the cache entries may take.
     #[arg(long, default_value_t = 1024)]
     cache_mib: usize,
-    /// Keeps no notes from one search to the next.
+    /// Keeps no cache entries from one search to the next.
     #[arg(long)]
     no_cache: bool,
     /// How much of the segments' columns can be expected to stay in memory.
@@ -92,7 +95,7 @@ struct Options {
     /// Asks for no hits.
     #[arg(long)]
     no_hits: bool,
-    /// Runs each request that visits every row so many times, after the searches.
+    /// Runs each request that visits every row this many times, after the searches.
     #[arg(long, default_value_t = 0)]
     heavy: usize,
     /// Only those of them whose names start with this.
@@ -228,7 +231,8 @@ impl SearchRunner<'_> {
         }
     }
 
-    /// The root is given the one leaf's replies as those of all. Its time for each counts as printing.
+    /// The root is given the one leaf's replies as those of all. Its time for each counts as
+    /// printing.
     fn search_as_leaf(
         &self,
         request: &Request,
@@ -257,7 +261,7 @@ impl SearchRunner<'_> {
         cost.print = (cpu_time() - start - cost.search) / leaves as u32;
     }
 
-    /// With several shares, their partials are encoded and decoded.
+    /// With several leaves, their responses are encoded and decoded.
     fn search(
         &self,
         request: &Request,

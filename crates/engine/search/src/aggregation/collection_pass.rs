@@ -17,7 +17,7 @@ use crate::doc_set::{DocSet, LeafDocs};
 const MAX_DIRECT_SLOTS: u64 = 1 << 22;
 const MAX_DIRECT_SLOTS_IN_ALL: u64 = 1 << 25;
 
-/// The matches of all filters may always take this much.
+/// The memory that the matches of all filters may always take, however small the budget is.
 const MIN_FILTER_BYTES: usize = 256;
 
 /// Feeds rows to collectors, any number of times.
@@ -48,7 +48,7 @@ impl<'a> CollectionPass<'a> {
         self.run(rows, 1, ScanPurpose::Reply, to)
     }
 
-    /// The same for states that will be saved and corrected.
+    /// Like [`collect`](Self::collect), for states that will be saved and corrected.
     pub fn collect_baseline(
         &mut self,
         rows: &LeafDocs,
@@ -125,7 +125,7 @@ impl<'a> CollectionPass<'a> {
     }
 }
 
-/// One of some pieces of a set, which take about the same memory.
+/// Splits a set into `pieces` pieces of about equal memory, and returns the one with index `piece`.
 fn piece_of(docs: &DocSet, piece: usize, pieces: usize) -> Cow<'_, DocSet> {
     let range = |len: usize| len * piece / pieces..len * (piece + 1) / pieces;
     match docs {

@@ -1,8 +1,8 @@
-//! Turning a round's asks into a tree of collectors.
+//! Turns the aggregation requests of a round into a tree of collectors.
 //!
-//! The asks come as a flat list, with one for each aggregation in each bucket. Here they are turned
-//! round: an aggregation gets one collector for each kind of ask, and the buckets in which it is
-//! asked become that collector's parent buckets, numbered from 0.
+//! The requests come as a flat list, with one for each aggregation in each bucket. Here the list is
+//! transposed: an aggregation gets one collector for each kind of request. The buckets in which it
+//! gets that request become the collector's parent buckets, numbered from 0.
 
 use std::hash::Hash;
 use std::mem::{Discriminant, discriminant};
@@ -21,35 +21,38 @@ use super::saved_state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
 use crate::messages::{AggregationReply, AggregationRequest, inline_metrics, malformed};
 
-/// Answers one kind of ask about one aggregation, in any number of parent buckets.
+/// Answers one kind of request about one aggregation, in any number of parent buckets.
 pub(super) trait AggregationCollector<'a> {
-    /// Takes the ask in its next parent bucket, and reads those that the ask announces.
+    /// Takes the request for the next parent bucket, and reads the requests for its
+    /// sub-aggregations.
     fn add_bucket(
         &mut self,
         request: &'a AggregationRequest,
         planner: &mut CollectorPlanner<'a, '_>,
     ) -> Result<()>;
 
-    /// Adds rows, or takes them out if the scan's `sign` is negative.
+    /// Adds rows, or removes them if the scan's `sign` is negative.
     fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()>;
 
-    /// Follows the last block of each part.
+    /// Called after the last block of each part.
     fn end_part(&mut self, scan: &mut PartScan) -> Result<()>;
 
-    /// Gives its replies. Nothing is collected after this.
+    /// Writes the replies. Nothing is collected after this.
     fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()>;
 
-    /// Writes all that its state depends on, apart from the asks and the rows.
+    /// Adds to the cache key everything that the state depends on, apart from the requests and the
+    /// rows.
     fn write_cache_key(&self, key: &mut CacheKey);
 
-    /// Writes its state for the cache, or gives `None` if rows could not be taken out of that.
+    /// Writes the state for the cache. Returns `None` if rows could not be subtracted from that
+    /// state.
     fn save(&self, state: &mut StateWriter) -> Option<()>;
 
-    /// Reads what a collector with the same description and asks has saved.
+    /// Reads a state that was saved by a collector with the same cache key and requests.
     fn load(&mut self, state: &mut StateReader) -> Result<()>;
 }
 
-/// Makes the collector that answers one kind of ask about an aggregation.
+/// Makes the collector that answers one kind of request about an aggregation.
 pub(super) type CollectorFactory<'a> = fn(
     &'a Aggregation,
     &AggregationRequest,
@@ -70,14 +73,14 @@ fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
     }
 }
 
-/// Reads a round's asks.
+/// Reads the requests of a round while the collectors are built.
 pub(super) struct CollectorPlanner<'a, 'c> {
     pub context: AggregationContext<'c>,
     /// The most groups that any one reply may list.
     pub group_limit: usize,
-    /// Those that have not been read yet.
+    /// The requests that have not been read yet.
     pub requests: &'a [AggregationRequest],
-    /// How many replies the asks so far call for.
+    /// How many replies the requests so far call for.
     pub replies: usize,
     pub collectors: usize,
     /// The distinct queries of `filter` and `filters`.
@@ -86,7 +89,7 @@ pub(super) struct CollectorPlanner<'a, 'c> {
     new_collector: CollectorFactory<'a>,
 }
 
-/// A reply's place among those of a round.
+/// A reply's index among the replies of a round.
 pub(super) type ReplyIndex = usize;
 
 impl<'a, 'c> CollectorPlanner<'a, 'c> {
@@ -134,12 +137,13 @@ pub(super) struct AggregationNode<'a> {
     selection: RowSelection,
 }
 
-/// The parent buckets in which an aggregation is asked one kind of question. Nearly always that is
-/// all of them.
+/// The collector for one kind of request, with the parent buckets in which the aggregation gets
+/// that request. Nearly always these are all the parent buckets.
 struct CollectorBranch<'a> {
     kind: Discriminant<AggregationRequest>,
     collector: Box<dyn AggregationCollector<'a> + 'a>,
-    /// The collector's own ordinal for each parent bucket, and last a [`NO_BUCKET`] for later ones.
+    /// Maps each parent bucket to the collector's own ordinal. The last element is a [`NO_BUCKET`]
+    /// for all later parents.
     ordinals: Vec<BucketOrdinal>,
     len: usize,
 }
@@ -156,12 +160,12 @@ impl<'a> AggregationNode<'a> {
         }
     }
 
-    /// Whether nothing is asked of it.
+    /// Whether this round asks nothing about the aggregation.
     pub fn is_idle(&self) -> bool {
         self.branches.is_empty()
     }
 
-    /// Reads the ask in its next parent bucket.
+    /// Reads the request in its next parent bucket.
     pub fn read_request(&mut self, planner: &mut CollectorPlanner<'a, '_>) -> Result<()> {
         let request = planner.requests.split_off_first().ok_or_else(malformed)?;
         self.add_bucket(request, planner)
@@ -211,7 +215,8 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
                     branch.collector.collect(rows, scan)?;
                     continue;
                 };
-                // In one bucket no doc is repeated, so the block's ends often show that it is small.
+                // In one bucket no doc is repeated, so the block's ends often show that it is
+                // small.
                 let elements = array.elements_between(rows.docs[0], rows.docs[rows.docs.len() - 1]);
                 if rows.buckets.is_none() && arrays.len() == 0 && elements <= MAX_BLOCK_ELEMENTS {
                     scan.context.deadline.spend(elements)?;
@@ -279,7 +284,7 @@ impl<'a> KnownBuckets<'a> {
         planner.context.deadline.spend(1)
     }
 
-    /// Adds a bucket whose sub-aggregations have the next asks.
+    /// Adds a bucket whose sub-aggregations have the next requests.
     pub fn add_subs(&mut self, planner: &mut CollectorPlanner<'a, '_>) -> Result<()> {
         self.subs.iter_mut().try_for_each(|sub| sub.read_request(planner))
     }
@@ -356,7 +361,8 @@ pub(super) struct ReplyBuilder<'a> {
     pub context: AggregationContext<'a>,
     pub group_limit: usize,
     pub list: Vec<AggregationReply>,
-    /// Whether a collector lacked something, which only a corrected state can.
+    /// Set if a collector could not compute a reply. That happens only with a corrected state from
+    /// the cache.
     pub is_incomplete: bool,
 }
 

@@ -1,7 +1,7 @@
 //! Reading a field's values for a block of rows.
 //!
-//! What comes back has one row for each value: a row with no value is left out unless it is to get
-//! a stand-in, and a row with several is repeated.
+//! The result has one row for each value. A row with no value is left out, unless the aggregation
+//! has a `missing` value for it. A row with several values is repeated.
 
 use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, FieldType};
@@ -16,9 +16,10 @@ const NEGATIVE_ZERO: i64 = -1;
 /// The numbers of a block.
 #[derive(Default)]
 pub(super) struct BlockNumbers {
-    /// One for each row. Where a row is among the `wide`, this has any number.
+    /// One number for each row. It is meaningless for the rows that are in `wide`.
     pub narrow: Vec<i64>,
-    /// The rows whose numbers do not fit 64 bits, in order. Only decimals and stand-ins can be so.
+    /// The rows whose numbers do not fit 64 bits, in order. Only decimals and `missing` values can
+    /// be that large.
     pub wide: Vec<(usize, i128)>,
 }
 
@@ -32,9 +33,9 @@ impl BlockNumbers {
     }
 }
 
-/// The bounds of the zones that a block's docs lie in, which can make it needless to read them.
+/// The bounds of the zones that a block's docs lie in, which can make it unnecessary to read them.
 ///
-/// They include rows that nobody can see. Such a row can only cause its own zone to be read.
+/// The bounds include invisible rows. Such a row can only cause its own zone to be read.
 #[derive(Default)]
 pub(super) struct ZoneMapBounds {
     /// Every zone from that of the first doc to that of the last.
@@ -44,7 +45,7 @@ pub(super) struct ZoneMapBounds {
 }
 
 impl ZoneMapBounds {
-    /// Reads them, unless there are fewer docs than zones.
+    /// Reads the bounds and returns `true`, unless there are fewer docs than zones.
     pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScan) -> bool {
         let &[first, .., last] = docs else { return false };
         let zones = first.0 / NumericColumn::ZONE_DOCS..last.0 / NumericColumn::ZONE_DOCS + 1;
@@ -167,7 +168,7 @@ impl KeywordColumnReader {
         &mut self.ordinals
     }
 
-    /// The rows and their ordinals. If it `keeps_nulls`, a row with no value has [`Ordinal::NULL`].
+    /// The rows and their ordinals. With `keeps_nulls`, a row with no value gets [`Ordinal::NULL`].
     pub fn read<'a>(
         &'a mut self,
         field: FieldId,
@@ -236,7 +237,7 @@ fn add_nulls(rows: usize, ordinals: &mut Vec<Ordinal>, owners: &mut Vec<u32>) {
         ordinals[place + nulls_before[owner as usize]] = ordinal;
         owners[place + nulls_before[owner as usize]] = owner;
     }
-    // A place that is still empty belongs to the row after that of the place before it.
+    // A position that is still empty belongs to the row after the owner of the previous position.
     let mut next = 0;
     for owner in owners {
         *owner = if *owner == u32::MAX { next } else { *owner };

@@ -1,9 +1,9 @@
-//! Finding the step of many dates without a calendar.
+//! Rounds many dates to their histogram steps, with few calendar lookups.
 //!
-//! Time is cut into cells of 2^n microseconds, a little shorter than a step, so that a cell nearly
-//! always holds at most one boundary between steps. The calendar is asked about each cell that the
-//! rows keep falling into, and from then on a shift and a comparison give a row's step. Cells that
-//! no row falls into cost nothing, so one date in the year 9999 is just one more cell.
+//! Time is cut into *cells* of 2^n microseconds, a little shorter than a step, so a cell nearly
+//! always contains at most one boundary between steps. Once enough rows have fallen into a cell,
+//! its boundary is looked up in the calendar and cached. From then on a shift and a comparison give
+//! a row's step. Empty cells cost nothing, so one date in the year 9999 is just one more cell.
 //!
 //! Rows are often nearly in the order of their dates. Then a zone's bounds usually show that it is
 //! all in one step, and its dates are not read at all.
@@ -24,7 +24,7 @@ const INITIAL_CELLS: usize = 64;
 const MAX_CELLS: usize = 1 << 16;
 /// This many neighbours are rounded together if they are in one step.
 const RUN_ROWS: usize = 32;
-/// Stands for a key that the calendar must be asked for. No step has it as its key.
+/// Marks a key that must be looked up in the calendar. No step has this key.
 const UNKNOWN: i64 = i64::MAX;
 const HOUR_MICROS: i64 = 3_600_000_000;
 
@@ -49,7 +49,7 @@ struct RoundingCalendar<'a> {
 
 #[derive(Clone, Copy)]
 struct CachedTimeCell {
-    /// What its dates are when they have been shifted.
+    /// The cell's number: any of its dates, shifted right by `shift`.
     number: i64,
     boundary: i64,
     /// The keys of the dates before the boundary, and of the others.
@@ -68,13 +68,13 @@ impl<'a> DateRounding<'a> {
         }
     }
 
-    /// Forgets the keys that it has been given.
+    /// Forgets the cached keys.
     pub fn clear(&mut self) {
         self.cells = vec![CachedTimeCell::EMPTY; INITIAL_CELLS];
     }
 
-    /// Replaces `keys` with those of some docs, none of which is NULL in the field. If it returns
-    /// lengths, there is only one key for each run of so many docs.
+    /// Replaces `keys` with the keys of some docs, none of which is NULL in the field. If it
+    /// returns run lengths, `keys` has only one key for each run.
     pub fn read(
         &mut self,
         field: FieldId,
@@ -120,8 +120,8 @@ impl<'a> DateRounding<'a> {
         Some(lengths)
     }
 
-    /// Cuts the rows into stretches, each with its only key if the zones show that it has but one.
-    /// There are none if the zones are not worth reading.
+    /// Splits the rows into ranges, each with its key if the zone map shows that all its rows have
+    /// the same one. The result is empty if the zone map is not worth reading.
     fn stretches(
         &mut self,
         field: FieldId,
@@ -183,7 +183,8 @@ impl<'a> DateRounding<'a> {
         }
     }
 
-    /// The key of all dates from `least` to `most`, if the cells show that they have but one.
+    /// The key of all dates from `least` to `most`, if the cells show that they all have the same
+    /// one.
     #[inline]
     fn only_key(
         &mut self,
@@ -226,7 +227,7 @@ impl<'a> DateRounding<'a> {
     }
 }
 
-/// Gives each date its key or else [`UNKNOWN`], and says whether all are known.
+/// Gives each date its key or else [`UNKNOWN`], and returns whether all are known.
 #[inline(never)]
 fn round_in_cells(cells: &[CachedTimeCell], shift: u32, dates: &[i64], keys: &mut [i64]) -> bool {
     let mut are_known = true;
@@ -237,7 +238,7 @@ fn round_in_cells(cells: &[CachedTimeCell], shift: u32, dates: &[i64], keys: &mu
     are_known
 }
 
-/// What the cell with a number has for a date. It is [`UNKNOWN`] unless that cell is resolved.
+/// The key of a date in the cell with this number. It is [`UNKNOWN`] unless that cell is resolved.
 #[inline(always)]
 fn key_in_cells(cells: &[CachedTimeCell], number: i64, date: i64) -> i64 {
     let cell = &cells[number as usize & (cells.len() - 1)];

@@ -1,8 +1,8 @@
 //! Counting rows in an array that is indexed by their keys, when only counts are wanted.
 //!
 //! A row then costs one increment, and each key finds its group once, at the end of the pass. The
-//! array grows to cover the keys that most rows have. The other rows, such as outliers, are left for
-//! the [`GroupTable`](super::group_table::GroupTable).
+//! array grows to cover the keys that most rows have. The other rows, such as outliers, are left
+//! for the [`GroupTable`](super::group_table::GroupTable).
 
 use snapdex_schema::Result;
 use snapdex_segment::{bounds_of, count_where};
@@ -38,7 +38,8 @@ impl DenseCounts {
         self.is_disabled
     }
 
-    /// Adds the counts of some keys in one parent bucket, if it can take all of them.
+    /// Adds the counts of some keys in one parent bucket. Returns `false`, and adds nothing, unless
+    /// the array can cover all the keys.
     pub fn add(
         &mut self,
         parent: BucketOrdinal,
@@ -57,7 +58,8 @@ impl DenseCounts {
         true
     }
 
-    /// Counts the rows that it can. It returns the others, and keeps only their `keys`.
+    /// Counts the rows whose keys the array covers. Returns the other rows, and leaves only their
+    /// keys in `keys`.
     pub fn count<'b>(
         &'b mut self,
         keys: &mut Vec<i64>,
@@ -94,7 +96,8 @@ impl DenseCounts {
         self.outside.rows(block)
     }
 
-    /// Finds each key's place in its parent bucket, or else gives it `span`. It says whether all have one.
+    /// Finds each key's index within its parent bucket, or `span` if it is not covered. Returns
+    /// whether all keys are covered.
     fn find_places(&mut self, keys: &[i64]) -> bool {
         let DenseCounts { first, span, .. } = *self;
         map_into(keys, &mut self.places, move |key| {
@@ -103,7 +106,8 @@ impl DenseCounts {
         count_where(&self.places, move |place| place == span) == 0
     }
 
-    /// Tries to cover all but a few `outliers` of some keys. It selects and counts those left outside.
+    /// Tries to grow the array to cover all the keys except at most `outliers`. Selects the keys
+    /// that are still outside, and returns their number.
     fn cover(&mut self, keys: &[i64], outliers: usize, parents: usize, scan: &PartScan) -> usize {
         let is_outside = |&DenseCounts { first, span, .. }: &Self| {
             move |key: i64| key.wrapping_sub(first) as u64 >= span.into()
@@ -118,7 +122,8 @@ impl DenseCounts {
         self.outside.select(keys, is_outside(self))
     }
 
-    /// Covers the keys that are near those it has, or as many others as most of the rows need.
+    /// Grows the array to cover the keys near its current range, and further if most of the rows
+    /// need that.
     fn grow(&mut self, keys: &[i64], outliers: usize, parents: usize, max_span: u64) {
         if self.is_empty() {
             self.first = keys[keys.len() / 2];
@@ -170,7 +175,8 @@ impl DenseCounts {
         self.span = 0;
     }
 
-    /// Hands over the keys that have rows, with their counts, in the order of their parent buckets.
+    /// Passes the keys that have rows to `take`, with their counts, in the order of their parent
+    /// buckets. Then it clears the array.
     pub fn drain(
         &mut self,
         mut take: impl FnMut(BucketOrdinal, &[i64], &[u32]) -> Result<()>,

@@ -1,11 +1,13 @@
-//! Running a round's aggregations, from cached states where there are any.
+//! Runs the aggregations of a round, starting from cached states where possible.
 //!
-//! The [`AggregationCache`] has one or two sets of docs for the query, its *bases*, and knows how the matches
-//! differ from them. Each top-level aggregation gets its state over a base, from the cache or from a pass,
-//! and is then corrected by the docs that were added and removed.
+//! For each query, the [`AggregationCache`] has one or two sets of docs, called *baselines*, and
+//! knows how the current matches differ from them. Each top-level aggregation gets its state over a
+//! baseline, either from the cache or from a pass. The state is then corrected with the docs that
+//! were added and removed (incremental view maintenance).
 //!
-//! A corrected state may not be enough: a group that the cache left out may have reached the top, or
-//! the row with a `max` may be gone. That aggregation is then run again by the next [`StateSource`].
+//! A corrected state may not be enough. For example, a group that the cache left out may now be
+//! among the largest, or the row that held a `max` may be gone. The aggregation is then run again
+//! with the next [`StateSource`].
 
 use std::hash::Hasher;
 use std::slice;
@@ -28,11 +30,11 @@ use crate::cache::{AggregationCache, CacheHandle, CacheKey, EntryLevel, SavedAgg
 use crate::doc_set::LeafDocs;
 use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
 
-/// The rows that a query matches in one share.
+/// The matches of a query in one leaf, and the aggregations over them.
 pub(crate) struct MatchAggregator<'a> {
     request: &'a Request,
     rows: LeafDocs<'a>,
-    /// It is opened when something is first aggregated.
+    /// The outer `Option` is filled when something is first aggregated.
     aggregation_cache: Option<Option<AggregationCache<'a>>>,
 }
 
@@ -41,7 +43,7 @@ pub(crate) struct MatchAggregator<'a> {
 enum StateSource {
     /// The cache, and then the corrections.
     Load,
-    /// A pass over the base, whose result is saved, and then the corrections.
+    /// A pass over the baseline, whose result is saved, and then the corrections.
     CollectBaseline,
     /// A pass over the matches. This is always enough.
     CollectMatches,
@@ -50,12 +52,12 @@ enum StateSource {
 /// A top-level aggregation that has not been answered yet.
 struct PendingAggregation<'a> {
     of: &'a Aggregation,
-    /// Its own ask, and those that it announces.
+    /// Its own request, followed by those for its sub-aggregations.
     requests: &'a [AggregationRequest],
     first_reply: usize,
     node: AggregationNode<'a>,
     state_source: StateSource,
-    /// Which base its state is over, or is to be.
+    /// Which baseline its state covers, or will cover.
     level: EntryLevel,
     key: CacheKey,
 }
@@ -73,7 +75,7 @@ impl<'a> MatchAggregator<'a> {
         self.rows
     }
 
-    /// The share's replies to one round.
+    /// The leaf's replies to one round.
     pub fn reply_to(
         &mut self,
         requests: &AggregationRequests,
@@ -119,7 +121,8 @@ impl<'a> MatchAggregator<'a> {
                         retries.push((task, StateSource::CollectBaseline))
                     }
                     (true, StateSource::CollectBaseline, Some(cache)) => {
-                        // The base itself has an extreme that is gone, so later searches need another.
+                        // The baseline itself has an extreme that is gone, so later searches need a
+                        // new baseline.
                         cache.discard();
                         retries.push((task, StateSource::CollectMatches));
                     }
@@ -221,7 +224,7 @@ fn collect_through<'a>(
 ) -> Result<()> {
     let last = cache.last_level();
     for task in tasks.iter_mut() {
-        // A task that begins again is collected over the base that is closest to the matches.
+        // A task that begins again is collected over the baseline that is closest to the matches.
         task.level = last;
         if task.state_source == StateSource::Load {
             match cache.find(&task.key) {
@@ -252,7 +255,7 @@ fn collect_through<'a>(
             if is_due(&task) {
                 cache.record_miss(level);
                 let state = task.save();
-                // Rows cannot be taken out of a state that cannot be saved.
+                // Rows cannot be removed from a state that cannot be saved.
                 let must_retry =
                     state.is_none() && (level != last || cache.corrections.removed.len() > 0);
                 cache.insert(level, &task.key, state.unwrap_or(SavedAggregationState::Uncacheable));
@@ -271,8 +274,8 @@ fn collect_through<'a>(
     if tasks.iter().any(is_behind) {
         let corrections = cache.full_to_recent();
         pass.correct(&corrections.added, &corrections.removed, &mut nodes(tasks, is_behind))?;
-        // A state that has just been collected may have its rows in partitions, which a save would miss.
-        // The next search loads it, and saves it here.
+        // A state that has just been collected may have its rows in partitions, which a save would
+        // miss. The next search loads it, and saves it here.
         for task in
             tasks.iter().filter(|task| is_behind(task) && task.state_source == StateSource::Load)
         {

@@ -1,4 +1,4 @@
-//! The groups of one aggregation as they turn up, with their counts and metrics.
+//! The groups of one aggregation as they appear, with their counts and metrics.
 //!
 //! When only counts are wanted, rows need not find their groups one by one. They are added up in
 //! stages, and each stage passes on what it cannot take:
@@ -26,15 +26,17 @@ use crate::deadline::Deadline;
 use crate::messages::{GroupColumns, GroupResult, inline_metrics};
 use crate::ordered_key::OrderedKey;
 
-/// Groups as they turn up, with their counts and the metrics that are sent with them.
+/// Groups as they appear, with their counts and the metrics that are sent with them.
 pub(super) struct GroupAccumulator<'a> {
     pub by: GroupBy<'a>,
-    /// A count can be zero, or for a while negative, once rows have been taken out.
+    /// A count can be zero, or for a while negative, once rows have been removed.
     pub counts: Vec<i64>,
     pub metrics: Vec<MetricAccumulator>,
-    /// Rows that have not reached their groups yet, if there is one source and there are no metrics.
+    /// Rows that have not reached their groups yet, if there is one source and there are no
+    /// metrics.
     dense: Option<DenseCounts>,
-    /// The same for the part that is being scanned, by its own ordinals.
+    /// Rows of the current part that have not reached their groups yet, counted by the part's own
+    /// term ordinals.
     term_counts: TermOrdinalTable,
     /// The [`PartScan::id`] of the last block.
     last_scan: Option<usize>,
@@ -63,7 +65,8 @@ impl<'a> GroupAccumulator<'a> {
         windows: &mut PageWindows,
         scan: &PartScan,
     ) -> Result<()> {
-        // The way of counting may change in the middle of a scan, after a flush or when metrics are dropped.
+        // The way of counting may change in the middle of a scan, after a flush or when metrics are
+        // dropped.
         let is_first_block = self.last_scan.replace(scan.id) != Some(scan.id);
         // A table that is soon to be cleared has to see its groups as they come.
         let is_expected_to_grow = self.by.levels[0].table.max_rows.is_none();
@@ -99,7 +102,8 @@ impl<'a> GroupAccumulator<'a> {
         if dense.is_disabled() { self.flush_counts(scan) } else { Ok(()) }
     }
 
-    /// Gives up all but the first `len` metrics, in the middle of a scan. There must be one source.
+    /// Drops all but the first `len` metrics, in the middle of a scan. There must be exactly one
+    /// key source.
     pub fn truncate_metrics(&mut self, len: usize) {
         self.metrics.truncate(len);
         self.dense = (len == 0).then(DenseCounts::default);
@@ -129,7 +133,7 @@ impl<'a> GroupAccumulator<'a> {
         self.dense.as_ref().is_none_or(DenseCounts::is_empty)
     }
 
-    /// Puts all the rows so far in their groups.
+    /// Moves all pending counts to their groups.
     pub fn flush_counts(&mut self, scan: &PartScan) -> Result<()> {
         self.translate_counts(scan)?;
         let Some(dense) = self.dense.as_mut().filter(|it| !it.is_empty()) else { return Ok(()) };
@@ -181,7 +185,7 @@ impl<'a> GroupAccumulator<'a> {
         })
     }
 
-    /// The same for some groups of an aggregation with one source.
+    /// Like [`group`](Self::group), for several groups of an aggregation that has one key source.
     pub fn list(
         &self,
         groups: &[BucketOrdinal],
@@ -207,13 +211,13 @@ impl<'a> GroupAccumulator<'a> {
         Ok(Some(list))
     }
 
-    /// Forgets all groups and the meaning of their keys, and gives their memory back.
+    /// Forgets all groups and the meaning of their keys, and returns their memory back.
     pub fn clear(&mut self) {
         self.by.levels.iter_mut().for_each(|level| level.source.clear());
         self.clear_groups();
     }
 
-    /// The same, except that keys keep their meaning.
+    /// Like [`clear`](Self::clear), except that keys keep their meaning.
     pub fn clear_groups(&mut self) {
         self.by.clear_groups();
         self.term_counts.clear();

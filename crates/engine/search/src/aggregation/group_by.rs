@@ -1,7 +1,7 @@
 //! Finding each row's group, for `terms`, histograms, `composite` and `cardinality`.
 //!
-//! There is a level for each source of the label. The groups of one level are the parent buckets of
-//! the next, so a key of any number of values still ends as one dense ordinal:
+//! There is one level for each value of the group's key. The groups of one level are the parent
+//! buckets of the next, so a key with any number of values still becomes one dense ordinal:
 //!
 //! ```text
 //!   (bucket, origin) ──► 0 1 2 …      (that, brand) ──► 0 1 2 3 4 …
@@ -42,9 +42,10 @@ pub(super) struct GroupByLevel<'a> {
     pub table: GroupTable,
     /// The group of each row of a block.
     pub groups: Vec<BucketOrdinal>,
-    /// What each group stands for, if there is a later level and labels will be wanted.
+    /// The key prefix of each group. It is filled only if there is a later level and keys will be
+    /// needed.
     prefixes: Vec<KeyPrefix>,
-    /// For each of those, 1 if a label that begins with it may be inside its window, and 0 if not.
+    /// For each prefix, 1 if a key that begins with it may be inside its window, and otherwise 0.
     is_in_window: Vec<u32>,
     flags: Vec<u32>,
     next_rows: RowSelection,
@@ -92,12 +93,12 @@ impl<'a> GroupBy<'a> {
         })
     }
 
-    /// Says that the tables will be cleared after about so many rows.
+    /// Tells the tables that they will be cleared after about `rows` rows.
     pub fn expect_rows(&mut self, rows: u64) {
         self.levels.iter_mut().for_each(|level| level.table.max_rows = Some(rows));
     }
 
-    /// Makes the groups of some labels the only ones, numbered in that order.
+    /// Restricts the groups to those with the given keys, numbered in that order.
     pub fn restrict_to<'l>(
         &mut self,
         ordered_keys: impl Iterator<Item = (BucketOrdinal, &'l OrderedKey)>,
@@ -121,8 +122,8 @@ impl<'a> GroupBy<'a> {
         Ok(())
     }
 
-    /// The rows with their groups as buckets, and how many groups there now are. If there are
-    /// `windows`, one for each parent bucket, then rows that are outside may be left out.
+    /// Returns the rows with their groups as buckets, and the number of groups so far. If there are
+    /// `windows`, one for each parent bucket, rows outside them may be left out.
     pub fn assign<'b>(
         &'b mut self,
         mut block: RowBlock<'b>,
@@ -192,7 +193,7 @@ impl<'a> GroupBy<'a> {
         unreachable!("there is at least one level")
     }
 
-    /// The source and the table of the label's last value.
+    /// The source and the table of the ordered key's last value.
     pub fn last(&self) -> (&GroupKeySource<'a>, &GroupTable) {
         let last = self.levels.last().expect("at least one level");
         (&last.source, &last.table)
@@ -220,7 +221,7 @@ impl<'a> GroupBy<'a> {
         ordered_keys_of(groups, source, table, self.last_prefixes(), deadline)
     }
 
-    /// Forgets all groups, and gives their memory back.
+    /// Forgets all groups, and returns their memory back.
     pub fn clear_groups(&mut self) {
         for level in &mut self.levels {
             level.table = GroupTable::default();
@@ -253,7 +254,8 @@ impl<'a> GroupBy<'a> {
     }
 }
 
-/// One long keyword may be copied into very many labels, so time and memory are checked as they are made.
+/// One long keyword may be copied into very many ordered keys, so time and memory are checked as
+/// they are made.
 fn ordered_keys_of(
     groups: &[BucketOrdinal],
     source: &GroupKeySource,
@@ -302,10 +304,12 @@ fn add_prefixes(
     Ok(())
 }
 
-/// Clears the flags of those of one row's prefixes that come too late to have a group on the page.
+/// For the prefixes of a single row, clears the flags of those that sort too late to have a group
+/// on the page.
 ///
 /// Each of a row's prefixes has the same number of `endings`. Only the first can lose some of those
-/// to the start of the window, and one group more than the page holds shows that it is not the last.
+/// to the start of the window, and one group more than the page holds shows that it is not the
+/// last.
 fn drop_prefixes_beyond_page(
     flags: &mut [u32],
     groups: &[BucketOrdinal],
@@ -335,7 +339,7 @@ fn rank_of_term(ordinal: Ordinal) -> (i64, bool) {
 }
 
 impl GroupKeyReader {
-    /// Finds the groups of a keyword's rows through the part's slots, and gives the rows' docs.
+    /// Finds the groups of a keyword's rows through the part's slots, and returns the rows' docs.
     fn group_by_slots<'b>(
         &'b mut self,
         source: &mut GroupKeySource,
@@ -358,7 +362,8 @@ impl GroupKeyReader {
         Ok(block.docs)
     }
 
-    /// The rows that have keys, and those keys. Rows that are outside their windows may be left out.
+    /// The rows that have keys, and those keys. Rows that are outside their windows may be left
+    /// out.
     pub fn read<'b>(
         &'b mut self,
         source: &mut GroupKeySource,

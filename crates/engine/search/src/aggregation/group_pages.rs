@@ -1,8 +1,8 @@
-//! The first groups after some label, in bounded memory.
+//! Collects the first groups after a given key, in bounded memory.
 //!
-//! Groups are collected as for any other ask. When they grow many, they are *flushed*: the first
-//! few are merged into the page so far, and the rest are forgotten. Once the page is full, its last
-//! label closes the [`PageWindow`], and most later rows are dropped before they reach a table.
+//! Groups are collected as for any other request. When there are many, they are *flushed*: the
+//! first few are merged into the page so far, and the rest are dropped. Once the page is full, its
+//! last key closes the [`PageWindow`], and most later rows are dropped before they reach a table.
 
 use foldhash::HashMap;
 use snapdex_query::limits::MAX_BUCKETS;
@@ -26,8 +26,8 @@ use crate::messages::{
 };
 use crate::ordered_key::OrderedKey;
 
-/// Groups are flushed once there is one for each so many bytes of the share's budget, and they are
-/// also twice as many as the pages can hold.
+/// Groups are flushed once there is one for every this many bytes of the leaf's budget, and there
+/// are also twice as many as the pages can hold.
 const BUDGET_BYTES_PER_GROUP: usize = 16 << 10;
 /// If the state will not be saved, an early flush closes the window sooner. It waits for this many
 /// groups at first, and for twice as many each time, in case the window rules out little.
@@ -42,11 +42,11 @@ pub(super) struct GroupPageCollector<'a> {
     /// How many groups all the pages can hold.
     capacity: usize,
     flushes: u32,
-    /// If it is a `terms` that wants empty buckets.
+    /// Present for a `terms` that wants empty buckets.
     empty_bucket_keys: Option<EmptyBucketKeys<'a>>,
 }
 
-/// What has been flushed, in ascending order.
+/// The groups of one page that have been flushed so far, in ascending order.
 struct PageInProgress {
     slot: Option<ReplyIndex>,
     groups: Vec<GroupResult>,
@@ -66,7 +66,7 @@ impl<'a> GroupPageCollector<'a> {
         })
     }
 
-    /// A collector of the first labels after one, for a caller that is no part of a plan.
+    /// A collector of the first keys after `after`, for use outside the tree of collectors.
     fn of_ordered_keys(
         of: &'a Aggregation,
         after: Option<OrderedKey>,
@@ -103,7 +103,7 @@ impl<'a> GroupPageCollector<'a> {
         match scan.purpose {
             ScanPurpose::Reply => early.min(always_kept).max(on_pages),
             ScanPurpose::Baseline => always_kept.max(on_pages),
-            // Rows cannot be taken out of what has been flushed.
+            // Rows cannot be removed from what has been flushed.
             ScanPurpose::Correction => usize::MAX,
         }
     }
@@ -116,7 +116,7 @@ impl<'a> GroupPageCollector<'a> {
         Ok(())
     }
 
-    /// Moves the groups to the pages, and says whether all their metrics were known.
+    /// Moves the groups to the pages, and returns whether all their metrics were known.
     fn flush(&mut self, context: AggregationContext) -> Result<bool> {
         let lists = self.groups.by_parent();
         let counts = &self.groups.counts;
@@ -275,8 +275,8 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
     }
 }
 
-/// Lists the values that any visible row has, for a `terms` with a `min_doc_count` of 0.
-/// It remembers the lists, since many buckets may want the same.
+/// Lists the values that any visible row has, for a `terms` with a `min_doc_count` of 0. The lists
+/// are cached, because many parent buckets may need the same one.
 pub(super) struct EmptyBucketKeys<'a> {
     of: &'a Aggregation,
     terms: &'a Terms,
@@ -289,7 +289,7 @@ impl<'a> EmptyBucketKeys<'a> {
         (terms.min_doc_count == 0).then(|| EmptyBucketKeys { of, terms, lists: HashMap::default() })
     }
 
-    /// The labels of the first `limit` values after one, in order.
+    /// The keys of the first `limit` values after `after`, in order.
     pub fn first(
         &mut self,
         after: Option<&OrderedKey>,

@@ -1,8 +1,8 @@
-//! Numbering groups densely, however sparse their keys are.
+//! Assigns dense ordinals to groups, however sparse their keys are.
 //!
-//! A group is a key within a parent bucket. Groups get their ordinals in the order in which they turn
-//! up, so the state of the common ones lies together. Each group has a *code* of 32 bits, by which its
-//! slot is found. How that is done depends on the keys that have turned up so far:
+//! A group is a key within a parent bucket. Groups get their ordinals in the order in which they
+//! appear, so the state of the common ones lies together. Each group has a *code* of 32 bits, by
+//! which its slot is found. How that is done depends on the keys that have appeared so far:
 //!
 //! | the keys, times the parents, span | code | slots |
 //! |---|---|---|
@@ -10,8 +10,8 @@
 //! | less than 2^32 | packed | a hash table, in which equal codes mean equal groups |
 //! | more | a hash | a hash table, in which equal codes are checked against the keys |
 //!
-//! A block is looked up in steps: all the codes are worked out, then all the slots are loaded, so that
-//! the cache misses overlap. Only the rows that this does not settle are probed one by one.
+//! A block is looked up in steps: all the codes are computed, then all the slots are loaded, so
+//! that the cache misses overlap. Only the rows that this does not settle are probed one by one.
 
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
@@ -34,13 +34,14 @@ const EMPTY: u64 = u64::MAX;
 const DIRECT_SLOTS_PER_ROW: u64 = 16;
 /// A hash table starts with room for the rows of the pass, up to this many.
 const INITIAL_GROUPS: u64 = 1024;
-/// It grows for no more than this many times its groups, and no more than this many others.
+/// A table reserves room for at most this many times its current groups, and for at most
+/// `MAX_EXPECTED_GROUPS` more.
 const MAX_GROWTH: usize = 16;
 const MAX_EXPECTED_GROUPS: usize = 1 << 20;
 /// A hash table with fewer groups than this is kept very sparse, since it fits the cache anyway.
 const SMALL_GROUPS: usize = 1 << 14;
 
-/// Keeps anyone from choosing values that collide.
+/// A random seed, so that a client cannot choose values that collide.
 static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::default().hash_one(0));
 
 /// The groups of one key.
@@ -78,7 +79,7 @@ enum KeyCoding {
     Hash,
 }
 
-/// What some keys and parents lie within.
+/// The range of some keys and of their parent buckets.
 #[derive(Clone, Copy)]
 struct KeyBounds {
     least: i64,
@@ -145,8 +146,8 @@ impl GroupTable {
         self.look_up_in_slots(coding, keys, parents, ordinals);
     }
 
-    /// Rows that are sorted by their keys come in runs, of which only the first need be hashed. It
-    /// says whether these do.
+    /// Rows that are sorted by their keys come in runs, and only the first row of a run needs to be
+    /// hashed. Returns `false`, and does nothing, if these rows do not come in runs.
     fn look_up_runs(
         &mut self,
         keys: &[i64],
@@ -249,7 +250,7 @@ impl GroupTable {
         let groups = self.len() + keys.len();
         assert!(groups < (u32::MAX / 4) as usize, "collectors limit their groups");
         // Growing costs more than inserting did. So room is made for the groups to come, as if they
-        // went on turning up at half the rate so far.
+        // went on appearing at half the rate so far.
         let rows_to_come = pass_rows.saturating_sub(self.rows) as f64;
         let to_come = rows_to_come * self.len() as f64 / (2 * self.rows + 1) as f64;
         let expected =
@@ -355,7 +356,7 @@ impl KeyCoding {
         if !mixes {
             return fill(keys, parents, codes, pack);
         }
-        // Each step can be undone, so different codes stay different.
+        // Each step is a bijection, so different codes stay different.
         fill(keys, parents, codes, move |key, parent| {
             let mixed = (pack(key, parent) ^ seed as u32).wrapping_mul((GOLDEN_RATIO >> 32) as u32);
             (mixed ^ mixed >> 15).wrapping_mul(GOLDEN_RATIO as u32)
@@ -382,7 +383,7 @@ fn fill(
     );
 }
 
-/// Marks the rows whose group has another value than they have.
+/// Marks as collisions the rows whose value differs from that of the group that was found.
 #[inline(always)]
 fn mark_collisions<T: Copy + Eq>(of_groups: &[T], of_rows: &[T], ordinals: &mut [BucketOrdinal]) {
     let Some(last) = of_groups.len().checked_sub(1) else { return };
@@ -432,7 +433,7 @@ mod tests {
         prop_oneof![200 => -20..90i64, 1 => 0..1i64 << 31, 1 => any::<i64>(), 1 => ends]
     }
 
-    /// Among so many groups, some dozens have the same hash.
+    /// Among this many groups, some dozens have the same hash.
     #[test]
     fn groups_with_the_same_hash_are_told_apart() {
         const GROUPS: u32 = 1 << 19;

@@ -1,7 +1,7 @@
-//! Turning a field's values into keys, and keys into labels.
+//! Turns a field's values into integer keys, and integer keys into ordered keys.
 //!
-//! A group is known across shares by its [`OrderedKey`], which is expensive to make for each row. Within
-//! a share, a key of 64 bits serves as well, and means the same in every part:
+//! Across leaves, a group is identified by its [`OrderedKey`], which is too expensive to build for
+//! each row. Within a leaf, a 64-bit key is enough, and it means the same in every part:
 //!
 //! | value | key |
 //! |---|---|
@@ -37,12 +37,13 @@ use crate::ordered_key::{DecodedValue, OrderedKey, number_of, number_of_double};
 pub(super) const NO_KEY: i64 = i64::MIN;
 /// Keys from this one up are the numbers themselves. Those below are places in the dictionary.
 pub(super) const FIRST_PLAIN_KEY: i64 = i64::MIN + (1 << 32);
-/// Adding this to a whole double that is smaller than a third of it leaves the integer in the low bits.
+/// Adding this to a whole double that is smaller than a third of it leaves the integer in the low
+/// bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 /// Stands for NULL among numbers. No column can hold it.
 const NULL_NUMBER: i128 = i128::MIN;
 
-/// Where one value of a group's label comes from.
+/// Where one value of a group's ordered key comes from.
 pub(super) struct GroupKeySource<'a> {
     pub values: &'a ValuesSource,
     pub descending: bool,
@@ -66,7 +67,8 @@ pub(super) struct TermKeyEncoder {
 pub(super) struct NumberKeyEncoder<'a> {
     field: FieldType,
     steps: Option<&'a HistogramInterval>,
-    /// Whether a step is labelled with its key, as in a `composite`, and not with its number.
+    /// Whether a step's ordered key holds the start of the step, as in a `composite`, instead of
+    /// its number.
     uses_step_start: bool,
     dates: Option<DateRounding<'a>>,
     dictionary: NumberDictionary,
@@ -79,7 +81,8 @@ pub(super) struct NumberKeyBuffers {
     with_keys: RowSelection,
 }
 
-/// Gives small keys to numbers that cannot be their own, or that would be needlessly sparse.
+/// Gives small keys to numbers that cannot serve as their own keys, or that would make the keys
+/// needlessly sparse.
 #[derive(Default)]
 struct NumberDictionary {
     numbers: Vec<i128>,
@@ -89,7 +92,7 @@ struct NumberDictionary {
 }
 
 impl<'a> GroupKeySource<'a> {
-    /// The sources of an aggregation's labels, of which there is at least one.
+    /// The sources of an aggregation's ordered keys, of which there is at least one.
     pub fn all(kind: &'a AggregationKind, context: AggregationContext) -> Result<Vec<Self>> {
         let only = |values, steps, order: &[Order]| {
             let descending = order.last().is_some_and(|by_key| by_key.descending);
@@ -160,7 +163,7 @@ impl<'a> GroupKeySource<'a> {
         Ok(())
     }
 
-    /// The key of one value of a label.
+    /// The key of one value of an ordered key.
     pub fn key_of(&mut self, value: &DecodedValue) -> Result<i64> {
         match (&mut self.keys, value) {
             (KeyEncoder::Terms(_), DecodedValue::Null) => Ok(NULL_ORDINAL.into()),
@@ -192,7 +195,7 @@ impl<'a> GroupKeySource<'a> {
         match &self.keys {
             KeyEncoder::Terms(terms) => {
                 while !keys.is_empty() {
-                    // Texts are seldom in the processor's cache. Loops of their own let the misses overlap.
+                    // Texts are seldom in the CPU cache. Loops of their own let the misses overlap.
                     let all = terms.ordinals.texts();
                     let texts = keys.iter().map(|&key| all.get(key as u32));
                     let (len, size_bytes) = first_batch(texts.clone());
@@ -225,8 +228,8 @@ impl<'a> GroupKeySource<'a> {
         Ok(())
     }
 
-    /// Keeps the `wanted` groups whose labels come first, and puts the last of those last. It makes
-    /// no labels, and is not for a source with a group of NULLs.
+    /// Keeps the `wanted` groups whose ordered keys come first, and puts the greatest of those
+    /// last. It builds no ordered keys. The source must not have a group for NULL.
     pub fn keep_first(&self, groups: &mut Vec<BucketOrdinal>, keys: &[i64], wanted: usize) {
         let Some(last) = wanted.min(groups.len()).checked_sub(1) else { return groups.clear() };
         let turn = |order: Ordering| if self.descending { order.reverse() } else { order };
@@ -278,7 +281,7 @@ impl<'a> GroupKeySource<'a> {
         (self.values.field, &self.values.missing, self.descending, nulls).hash(key);
         match &self.keys {
             KeyEncoder::Terms(keys) => keys.ordinals.serial().hash(key),
-            // A time zone has no other way to say which it is.
+            // A time zone cannot be hashed, so its debug text is used.
             KeyEncoder::Numbers(keys) => {
                 (keys.uses_step_start, keys.steps.map(|steps| format!("{steps:?}"))).hash(key);
             }
@@ -346,8 +349,9 @@ impl TermKeyEncoder {
 }
 
 impl NumberKeyEncoder<'_> {
-    /// The rows that are in groups. It replaces `keys` with theirs. If it returns lengths, which it
-    /// does only for rows with no `buckets`, there is one key for each run of so many rows.
+    /// Returns the rows that are in some group, and replaces `keys` with their keys. If it also
+    /// returns run lengths, `keys` has one key for each run. That happens only for rows with no
+    /// `buckets`.
     pub fn read<'b>(
         &mut self,
         values: &ValuesSource,
@@ -376,7 +380,8 @@ impl NumberKeyEncoder<'_> {
         (with_keys.rows(block), None)
     }
 
-    /// Replaces `keys` with those of some numbers, and says whether it is sure that none is [`NO_KEY`].
+    /// Replaces `keys` with the keys of some numbers. Returns `true` if it is certain that none is
+    /// [`NO_KEY`].
     fn encode(
         &mut self,
         values: &mut BlockNumbers,
@@ -441,12 +446,12 @@ impl NumberKeyEncoder<'_> {
         }
     }
 
-    /// Whether a plain key is the very number that its label has.
+    /// Whether a plain key equals the number in the group's ordered key.
     pub fn keys_equal_values(&self) -> bool {
         self.steps.is_none() || self.uses_step_start || self.dates.is_some()
     }
 
-    /// The key of a label's number.
+    /// The key of an ordered key's number.
     fn key_of(&mut self, number: i128) -> i64 {
         let plain = i64::try_from(number).ok().filter(|_| self.dates.is_none());
         let plain = match self.keys_equal_values() {

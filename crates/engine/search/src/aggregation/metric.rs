@@ -18,10 +18,11 @@ use crate::messages::{AggregationReply, AggregationRequest};
 use crate::metric_state::{MetricState, MetricValue, units_in_one};
 use crate::ordered_key::{number_of, number_of_double};
 
-/// Up to this many vector passes, one for each bucket and digit, are quicker than an addition for each row.
+/// Up to this many vector passes, one for each bucket and digit, are quicker than an addition for
+/// each row.
 const MAX_SUM_PASSES: usize = 10;
 
-/// One metric in each of some buckets. Only what its kind needs is kept.
+/// Accumulates one metric in each of many buckets. It keeps only what the kind of metric needs.
 pub(super) struct MetricAccumulator {
     field: FieldId,
     field_type: FieldType,
@@ -107,7 +108,7 @@ impl MetricAccumulator {
         }
     }
 
-    /// A bucket's figures, unless an extreme is no longer known.
+    /// A bucket's metric values, unless an extreme is no longer known.
     pub fn metric_state(&self, bucket: BucketOrdinal) -> Option<MetricState> {
         let bucket = bucket as usize;
         let extreme = |extremes: &Option<MinMaxByBucket>| {
@@ -124,14 +125,14 @@ impl MetricAccumulator {
         })
     }
 
-    /// A number that orders as one of a bucket's figures does, or `Some(None)` for `null`. It is
-    /// `None` if the figure is not known, or is a sum beyond 128 bits.
+    /// A number that orders buckets as the given metric does, or `Some(None)` for `null`. It is
+    /// `None` if the value is unknown, or is a sum that does not fit 128 bits.
     #[inline]
     pub fn rank(&self, bucket: BucketOrdinal, metric_value: MetricKind) -> Option<Option<i128>> {
         let at = bucket as usize;
         let is_double = self.field_type == FieldType::Double;
         let sum = || self.sums.as_ref().filter(|_| !is_double)?.narrow_total(at);
-        // The usual figures are read without making a big integer.
+        // The common cases avoid building a big integer.
         let quick = match metric_value {
             MetricKind::Sum => sum().map(Some),
             MetricKind::Avg => {
@@ -185,7 +186,7 @@ impl MetricAccumulator {
     }
 }
 
-/// Doubles of like size are cut into digits, which are then added as integers.
+/// Doubles of similar magnitude are split into digits, which are then added as integers.
 fn add_doubles(
     sums: &mut ExactSums,
     len: usize,

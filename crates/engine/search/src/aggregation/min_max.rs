@@ -1,11 +1,11 @@
-//! The least or the greatest number in each of many buckets.
+//! The minimum or the maximum in each of many buckets.
 //!
-//! Counts and sums can have rows taken out of them. An extreme cannot, so it is kept with the number
-//! of rows that have it. If the last of those is taken out, the extreme is no longer known, and the
-//! aggregation is collected afresh.
+//! Rows can be subtracted from a count or a sum, but not from a minimum or a maximum. So each
+//! extreme is stored with the number of rows that have it. If the last of those rows is removed,
+//! the extreme is unknown, and the aggregation is collected again.
 //!
-//! Once a few blocks have been seen, a row seldom reaches its bucket's extreme. So the work is mostly
-//! to rule rows out: by their zones before they are read, and by a comparison afterwards.
+//! Once a few blocks have been seen, a row seldom reaches its bucket's extreme. So the work is
+//! mostly to rule rows out: by their zones before they are read, and by a comparison afterwards.
 
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
@@ -20,18 +20,19 @@ use super::saved_state::{StateReader, StateWriter};
 const MAX_BUCKETS_PER_THRESHOLD: usize = 256;
 
 pub(super) struct MinMaxByBucket {
-    /// Numbers have these bits inverted: all of them for the least, which then becomes the greatest.
+    /// Numbers are XORed with this. It is all ones for a minimum, which turns the minimum into a
+    /// maximum.
     flip: i64,
     narrow: Vec<CountedExtreme<i64>>,
-    /// Of the numbers that do not fit 64 bits. It is nearly always empty.
+    /// The extremes of the numbers that do not fit 64 bits. This is nearly always empty.
     wide: Vec<CountedExtreme<i128>>,
-    /// Each of the `narrow` [abbreviated](abbreviate), which is quicker to look up.
+    /// The [abbreviated](abbreviate) form of each of `narrow`, which is quicker to look up.
     floors: Vec<u32>,
     flags: Vec<u32>,
     selection: RowSelection,
 }
 
-/// The greatest of some numbers.
+/// The greatest of some numbers, and how many rows have it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct CountedExtreme<T> {
     number: T,
@@ -54,15 +55,15 @@ impl MinMaxByBucket {
         MinMaxByBucket { flip: !0, ..MinMaxByBucket::greatest() }
     }
 
-    /// Makes room for so many buckets.
+    /// Makes room for `len` buckets.
     pub fn resize(&mut self, len: usize) {
         self.narrow.resize(len, CountedExtreme { number: i64::MIN, rows: 0 });
         let new = self.narrow.iter().skip(self.floors.len());
         self.floors.extend(new.map(|extreme| abbreviate(extreme.number)));
     }
 
-    /// What a flipped number must reach to matter to any bucket from `first` to `last`, unless they
-    /// are too many to look through or one of them is still empty.
+    /// The value that a flipped number must reach to affect any bucket from `first` to `last`. It
+    /// is `None` if there are too many buckets to check, or if one of them is still empty.
     pub fn threshold(&self, (first, last): (usize, usize), scan: &PartScan) -> Option<i64> {
         let extremes =
             self.narrow.get(first..=last).filter(|it| it.len() <= MAX_BUCKETS_PER_THRESHOLD)?;
@@ -137,7 +138,8 @@ impl MinMaxByBucket {
     /// It is `None` if the extreme is not known, and `Some(None)` if the bucket has no numbers.
     #[inline]
     pub fn get(&self, bucket: usize) -> Option<Option<i128>> {
-        // An extreme that is the least of its type leaves no other numbers behind when it goes.
+        // If the removed extreme was the least value of its type, the bucket had no other numbers,
+        // so it is now empty.
         let narrow = self.narrow.get(bucket).filter(|it| it.rows > 0 || it.number > i64::MIN);
         let narrow = narrow.map(|it| (i128::from(it.number), it.rows));
         let wide = self.wide.get(bucket).filter(|it| it.rows > 0 || it.number > i128::MIN);
@@ -171,7 +173,8 @@ fn abbreviate(number: i64) -> u32 {
 }
 
 impl<T: Copy + Ord> CountedExtreme<T> {
-    /// Adds rows with a number, or takes them out if `rows` is negative. All adding comes first.
+    /// Adds `rows` rows with this number, or removes them if `rows` is negative. All additions must
+    /// come before any removal.
     #[inline(always)]
     fn offer(&mut self, number: T, rows: i64) {
         self.rows =

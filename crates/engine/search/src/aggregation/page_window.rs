@@ -1,4 +1,4 @@
-//! Which groups can still be on a page, and dropping the rows of all others early.
+//! The range of keys that can still be on a page of groups. Rows outside it are dropped early.
 
 use snapdex_query::Nulls;
 
@@ -22,7 +22,7 @@ pub(super) struct PageWindows {
     pub totals: Vec<i64>,
 }
 
-/// The labels that can still be on a page.
+/// The ordered keys that can still be on a page.
 pub(super) struct PageWindow {
     pub after: Option<OrderedKey>,
     /// It is `None` until some group has been pushed off the page.
@@ -31,15 +31,15 @@ pub(super) struct PageWindow {
     pub limit: usize,
 }
 
-/// The first values of some labels.
+/// The first values of some ordered keys.
 pub(super) struct KeyPrefix {
     pub ordered_key: OrderedKey,
     /// The bucket that the whole aggregation is in.
     pub parent: BucketOrdinal,
 }
 
-/// Drops rows by one value of their labels, before they are grouped. It may keep some that are
-/// outside their windows, but never drops one that is inside.
+/// Drops rows by one value of their ordered keys, before they are grouped. It may keep some that
+/// are outside their windows, but never drops one that is inside.
 #[derive(Default)]
 pub(super) struct PageWindowFilter {
     /// The [`PartScan::id`] that the bounds are for.
@@ -52,7 +52,7 @@ pub(super) struct PageWindowFilter {
 }
 
 impl PageWindow {
-    /// Whether no label that starts with `prefix` is inside.
+    /// Whether no ordered key that starts with `prefix` is inside.
     pub fn excludes(&self, prefix: &OrderedKey) -> bool {
         let is_before =
             |after: &OrderedKey| prefix < after && !after.bytes().starts_with(prefix.bytes());
@@ -65,7 +65,8 @@ impl PageWindow {
             && self.last.as_ref().is_none_or(|last| ordered_key <= last)
     }
 
-    /// The bounds of the value that follows a prefix. Only an end that has the prefix limits it.
+    /// The bounds of the value that follows `prefix`. An end of the window limits that value only
+    /// if the end starts with `prefix`.
     fn bounds_after(&self, prefix: &[u8], source: &GroupKeySource, scan: &PartScan) -> ValueBounds {
         let value_of = |end: &Option<OrderedKey>| {
             OrderedKey::from_bytes(end.as_ref()?.bytes().strip_prefix(prefix)?).values().next()
@@ -94,7 +95,7 @@ impl PageWindow {
 }
 
 impl PageWindowFilter {
-    /// Works out the bounds for the rows' buckets, which are the `outer` prefixes if there are any.
+    /// Computes the bounds for the rows' buckets, which are the `outer` prefixes if there are any.
     pub fn prepare(
         &mut self,
         source: &GroupKeySource,
@@ -125,8 +126,9 @@ impl PageWindowFilter {
         }
     }
 
-    /// The rows whose values may be inside, and keeps only their `values`. `rank` gives what is
-    /// compared with the bounds, and whether that can be done. Dropped rows are added to `totals`.
+    /// Returns the rows whose values may be inside their windows, and leaves only their values in
+    /// `values`. `rank` returns the number to compare with the bounds, and whether the value can be
+    /// compared at all. Dropped rows are added to `totals`.
     #[inline]
     pub fn apply<'b, T: bytemuck::Pod>(
         &'b mut self,

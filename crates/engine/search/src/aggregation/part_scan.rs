@@ -15,7 +15,7 @@ use crate::matching::{QueryCompiler, find_among};
 /// A query's place among the distinct ones of a round.
 pub(super) type FilterId = usize;
 
-/// What a share aggregates over, and with.
+/// The views, mapping, cache and deadline that all collectors of a leaf use.
 #[derive(Clone, Copy)]
 pub(crate) struct AggregationContext<'a> {
     pub mapping: &'a Mapping,
@@ -27,7 +27,7 @@ pub(crate) struct AggregationContext<'a> {
 /// Why some rows are collected.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ScanPurpose {
-    /// Only for the reply. No row will be taken out again, so less needs to be remembered.
+    /// Only for the reply. No row will be removed again, so less needs to be remembered.
     Reply,
     /// For a state that will be saved and corrected.
     Baseline,
@@ -40,9 +40,9 @@ pub(super) struct PartScan<'a> {
     pub context: AggregationContext<'a>,
     pub view: &'a View,
     pub reader: &'a PartReader<'a>,
-    /// No other scan that the collector has seen had this.
+    /// Distinguishes this scan from all others that the collector has seen.
     pub id: usize,
-    /// It is 1 if the rows are to be added, and −1 if they are to be taken out.
+    /// It is 1 if the rows are to be added, and −1 if they are to be removed.
     pub sign: i64,
     pub purpose: ScanPurpose,
     /// Whether no more rows come after this part's, except perhaps as corrections.
@@ -55,12 +55,13 @@ pub(super) struct PartScan<'a> {
     pub group_bytes: &'a mut usize,
     /// The rows of this scan: the part's, or some of those if the filters would take too much room.
     pub docs: &'a DocSet,
-    /// Where the block that is flowing down the tree lies in memory, as it was at the top.
+    /// The address range of the current top-level block. A collector uses it to tell whether rows
+    /// have been left out since.
     pub root: Range<*const Doc>,
     /// Whether the collector is at the top of the tree, and so is given all of `docs`.
     pub is_top: bool,
     pub queries: &'a [&'a Query],
-    /// Those of `docs` that each query matches, once some collector has asked.
+    /// For each query, the subset of `docs` that it matches. It is computed on first use.
     pub filters: Vec<Option<DocSet>>,
     pub buffers: FilterBuffers,
 }
@@ -74,8 +75,8 @@ pub(super) struct FilterBuffers {
 }
 
 impl PartScan<'_> {
-    /// The rows of a block that a filter matches. Each filter is compiled and run once for the part,
-    /// however many aggregations and buckets use it.
+    /// The rows of a block that a filter matches. Each filter is compiled and run once for the
+    /// part, however many aggregations and buckets use it.
     pub fn matching<'b>(
         &mut self,
         id: FilterId,
@@ -118,7 +119,8 @@ impl FilterBuffers {
         let (Some(&first), Some(&last)) = (block.docs.first(), block.docs.last()) else {
             return block;
         };
-        // If no collector has left rows out, all the matches from `first` to `last` are in the block.
+        // If no collector has left rows out, all the matches from `first` to `last` are in the
+        // block.
         let is_whole = block.buckets.is_none() && root.contains(&block.docs.as_ptr());
         let FilterBuffers { members, words, places, flags } = self;
         let first_bit = first.0 / 64 * 64;

@@ -1,4 +1,4 @@
-//! Counting numbers whose groups are too many for the processor's cache.
+//! Counts by numeric key when there are too many groups for the CPU cache.
 //!
 //! In one large hash table, every row would wait for memory. So keys are first only appended to
 //! partitions, by their parent bucket and a hash, and each partition is later added up in a small
@@ -59,7 +59,8 @@ impl PartitionedCounts {
         self.groups += 1;
     }
 
-    /// Adds a block's rows, or takes them out. The source must be one of numbers that are not rounded.
+    /// Adds a block's rows, or removes them. The source must be one of numbers that are not
+    /// rounded.
     pub fn collect(
         &mut self,
         source: &mut GroupKeySource,

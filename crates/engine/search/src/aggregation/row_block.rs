@@ -9,7 +9,7 @@ use snapdex_segment::{Doc, bits_where, bounds_of, compact, count_where, push_bit
 
 use crate::bitmap::count_bits;
 
-/// A bucket's place among those of one collector. They are numbered from 0, without gaps.
+/// A bucket's index among those of one collector. Ordinals start at 0 and have no gaps.
 pub(super) type BucketOrdinal = u32;
 
 /// Stands in for the ordinal of a row that is in no bucket.
@@ -19,9 +19,10 @@ pub(super) const NO_BUCKET: BucketOrdinal = u32::MAX;
 /// stay in the processor's nearest caches.
 pub(super) const BLOCK_ROWS: usize = 4096;
 
-/// A collector that groups by an array gets a row for each element, or for each combination if there
-/// are several arrays, and a nested one gets the same doc once for each parent bucket. So it is given
-/// no more than this many at once, or else one doc. Time and memory are checked in between.
+/// The most array elements that a collector is given at once, unless they belong to a single doc. A
+/// collector that groups by an array gets a row for each element, or for each combination if there
+/// are several arrays. A nested collector also gets the same doc once for each parent bucket. Time
+/// and memory are checked between blocks.
 pub(super) const MAX_BLOCK_ELEMENTS: usize = 1 << 15;
 
 /// Up to this many neighbouring buckets, a vector pass over bytes for each is quicker than an
@@ -32,7 +33,7 @@ const MAX_BUCKETS_COUNTED_BY_PASSES: u32 = 48;
 #[derive(Clone, Copy)]
 pub(super) struct RowBlock<'a> {
     pub docs: &'a [Doc],
-    /// Each doc's bucket. When a collector is given it, it is `None` if that has just one.
+    /// Each doc's bucket. It is `None` if the receiving collector has only one parent bucket.
     pub buckets: Option<&'a [BucketOrdinal]>,
 }
 
@@ -54,8 +55,8 @@ impl<'a> RowBlock<'a> {
         (0..self.docs.len()).step_by(rows).map(move |start| self.slice(start..end(start)))
     }
 
-    /// The same rows in pieces, each with the sum of its rows' `weights`. That sum is at most
-    /// `max_weight`, unless the piece is a single row.
+    /// Splits the rows into chunks, each with the sum of its rows' `weights`. That sum is at most
+    /// `max_weight`, unless the chunk is a single row.
     pub fn chunks_by_weight(
         self,
         weights: &[u32],
@@ -84,7 +85,7 @@ impl<'a> RowBlock<'a> {
     }
 }
 
-/// Some of a block's rows as a bitmap, and room for a copy of those rows.
+/// A selection of a block's rows as a bitmap, with buffers for a copy of the selected rows.
 #[derive(Default)]
 pub(super) struct RowSelection {
     words: Vec<u64>,
@@ -94,7 +95,7 @@ pub(super) struct RowSelection {
 }
 
 impl RowSelection {
-    /// Selects the rows whose values pass a test, and gives their number.
+    /// Selects the rows whose values pass a test, and returns their number.
     #[inline]
     pub fn select<T: Copy>(&mut self, values: &[T], test: impl Fn(T) -> bool) -> usize {
         bits_where(values, test, &mut self.words);
@@ -202,7 +203,7 @@ pub(super) fn count_rows(counts: &mut [i64], block: RowBlock, sign: i64) {
     }
 }
 
-/// The same for the buckets alone.
+/// Like [`count_rows`], given only the buckets.
 ///
 /// An increment is quick unless it must wait for an earlier one of the same count. So the buckets
 /// that have many of the rows are counted by vector passes.

@@ -1,4 +1,5 @@
-//! Going into the groups that the gatherer has named, or counting just those.
+//! Collects sub-aggregations inside the groups that the root has selected, or counts only those
+//! groups.
 
 use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
 use snapdex_schema::{FieldType, Result};
@@ -18,12 +19,13 @@ use crate::ordered_key::OrderedKey;
 pub(super) struct SelectedGroupsCollector<'a> {
     of: &'a Aggregation,
     groups: GroupBy<'a>,
-    /// The labels that are asked about in each parent bucket.
+    /// The ordered keys that are asked about in each parent bucket.
     ordered_keys: Vec<&'a [OrderedKey]>,
     /// The groups are made when the first row comes, which with a cached state may be never.
     has_groups: bool,
     buckets: KnownBuckets<'a>,
-    /// The docs that have any of the labels, if those are worth listing, and the [`PartScan::id`] for that.
+    /// The docs that have any of the ordered keys, if those are worth listing, and the
+    /// [`PartScan::id`] for that.
     candidates: Option<(usize, Option<DocSet>)>,
     selection: RowSelection,
 }

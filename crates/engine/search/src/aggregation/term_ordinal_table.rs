@@ -28,7 +28,7 @@ const MAX_SLOTS_PER_ROW: u64 = 2;
 pub(super) struct TermOrdinalTable {
     /// The [`PartScan::id`] that they are for.
     scan: Option<usize>,
-    /// How many each parent bucket has. It is 0 if they would be too many.
+    /// The number of slots for each parent bucket. It is 0 if the table would be too large to use.
     stride: u32,
     /// Either counts or groups.
     slots: Vec<u32>,
@@ -39,7 +39,8 @@ pub(super) struct TermOrdinalTable {
 }
 
 impl TermOrdinalTable {
-    /// Gets ready to [`count`](Self::count) in this part, and says whether that pays.
+    /// Prepares to [`count`](Self::count) in this part, and returns whether the table is worth
+    /// using.
     pub fn prepare_counts(&mut self, field: FieldId, parents: usize, scan: &PartScan) -> bool {
         self.prepare(field, parents, 0, scan)
     }
@@ -76,7 +77,7 @@ impl TermOrdinalTable {
         });
     }
 
-    /// Counts a block's rows. The slots of NULLs mean nothing unless it `keeps_nulls`.
+    /// Counts a block's rows. The slots for NULL are meaningless unless `keeps_nulls` is set.
     ///
     /// It `gets_all_rows` if this is the scan's first block, and all the others will follow.
     pub fn count(
@@ -142,7 +143,7 @@ impl TermOrdinalTable {
         deadline.spend(self.slots.len())
     }
 
-    /// Hands over the terms that have been counted, with their parent bucket and their counts.
+    /// Passes the counted terms to `take`, with their parent bucket and their counts.
     pub fn drain_counts(
         &mut self,
         keeps_nulls: bool,

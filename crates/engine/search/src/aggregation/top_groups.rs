@@ -1,8 +1,9 @@
-//! The first groups of a `terms`, and the number of groups of a `cardinality`.
+//! Collects the top groups of a `terms`, and the number of groups of a `cardinality`.
 //!
-//! For a top by count, the cache keeps only the largest groups and a bound on the rest. As rows come and go,
-//! those groups stay exact, and the bound rises by the most that any other group has gained. The top
-//! can be read off while all of it is above the bound.
+//! When groups are ranked by count, the cache keeps only the largest groups and an upper bound on
+//! the others. As rows are added and removed, the counts of the cached groups stay exact, and the
+//! bound rises by the most that any other group has gained. The cached state is enough as long as
+//! all the top groups are above the bound.
 
 use std::cmp::{Ordering, Reverse};
 
@@ -24,14 +25,16 @@ use crate::messages::{
     AggregationReply, AggregationRequest, BucketOrderKey, TopGroups, malformed, ranking_key,
 };
 
-/// A hash table is given up for partitions when it has one group for each so many bytes of the
-/// share's budget. That is some ten thousand, which still fit the processor's cache.
+/// The hash table is replaced by partitions when it has one group for every this many bytes of the
+/// leaf's budget. That is some tens of thousands of groups, which still fit the CPU cache.
 const BUDGET_BYTES_PER_CACHED_GROUP: usize = 32 << 10;
 
-/// The same for the metrics that do not rank the groups, which are then left to a later round.
+/// With one group for every this many bytes, the metrics that do not rank the groups are left to a
+/// later round.
 const BUDGET_BYTES_PER_GROUP_WITH_METRICS: usize = 256 << 10;
 
-/// Answers [`AggregationRequest::TopByCount`], [`AggregationRequest::TopByOrder`] and [`AggregationRequest::Distinct`].
+/// Answers [`AggregationRequest::TopByCount`], [`AggregationRequest::TopByOrder`] and
+/// [`AggregationRequest::Distinct`].
 pub(super) struct TopGroupsCollector<'a> {
     groups: GroupAccumulator<'a>,
     ranking_key: Option<BucketOrderKey>,
@@ -42,9 +45,9 @@ pub(super) struct TopGroupsCollector<'a> {
     loaded_groups: usize,
     /// Where the rows go if only counts of numbers are wanted, and the groups are very many.
     partitioned: Option<PartitionedCounts>,
-    /// What it has charged to the share's budget, or `None` once that was too little.
+    /// The bytes charged to the leaf's budget, or `None` once the budget has been exceeded.
     charged_bytes: Option<usize>,
-    /// If the `terms` wants empty buckets.
+    /// Present if the `terms` wants empty buckets.
     empty_bucket_keys: Option<EmptyBucketKeys<'a>>,
     spare_groups: usize,
 }
@@ -58,7 +61,7 @@ struct OmittedGroups {
 
 /// The groups of one parent bucket.
 struct GroupRanking {
-    /// Those whose counts are exact and above `bound`, each after its count.
+    /// The groups whose counts are exact and above `bound`, each with its count.
     known: Vec<(i64, BucketOrdinal)>,
     /// No other group has more rows than this.
     bound: i64,
@@ -80,7 +83,7 @@ impl<'a> TopGroupsCollector<'a> {
         })
     }
 
-    /// Charges the groups to the share's budget, or gives them up if that is too small.
+    /// Charges the groups to the leaf's budget, or gives them up if that is too small.
     fn charge(&mut self, scan: &mut PartScan) {
         *scan.group_bytes -= self.charged_bytes.unwrap_or(0);
         let room_bytes = scan.context.cache.limits().group_bytes - *scan.group_bytes;
@@ -153,7 +156,7 @@ impl<'a> TopGroupsCollector<'a> {
     fn ranking(&self, parent: usize, groups: &[BucketOrdinal]) -> GroupRanking {
         let omitted = self.omitted.get(parent).copied().unwrap_or_default();
         let count = |&group: &BucketOrdinal| self.groups.counts[group as usize];
-        // A group that turned up after loading may be one that was omitted, so its count is only
+        // A group that appeared after loading may be one that was omitted, so its count is only
         // what it has gained.
         let (exact, gained) = match omitted.max_count {
             0 => (groups, &[][..]),
@@ -175,12 +178,13 @@ impl<'a> TopGroupsCollector<'a> {
     ) -> Result<Option<AggregationReply>> {
         let group_limit = replies.group_limit;
         let sent = ranking.worth_sending(size.clamp(1, group_limit), spare).min(group_limit);
-        // A top whose rest is not well behind would be true, but would prove nothing to the gatherer.
+        // If the bound on the omitted groups is close to the top groups, the reply would be
+        // correct, but the root could prove nothing from it.
         let is_weak = || spare > 0 && 2 * ranking.bound > ranking.nth_largest(size.max(1));
         if ranking.bound > 0 && (ranking.known.len() <= sent || is_weak()) {
             return Ok(None);
         }
-        // The floor is the count of the best of the rest, or 0 if there is no rest.
+        // The floor is the count of the largest omitted group, or 0 if no group is omitted.
         let floor = ranking.nth_largest(sent + 1);
         let mut chosen = Vec::with_capacity(sent.min(ranking.known.len()));
         let mut tied = Vec::new();
@@ -203,7 +207,8 @@ impl<'a> TopGroupsCollector<'a> {
             && best_omitted.is_none()
             && chosen.len() < size
         {
-            // All the groups with rows are here. The first of the others fill the top.
+            // All the groups that have rows are included. The first empty groups fill the remaining
+            // places.
             let ordered_keys = visible.first(None, size.min(group_limit + 1), replies.context)?;
             let with_rows: HashSet<_> =
                 top.groups.iter().map(|(ordered_key, _)| ordered_key).collect();
@@ -274,7 +279,8 @@ impl<'a> TopGroupsCollector<'a> {
             }
         }
 
-        // The groups that tie with the last are told apart by their labels, or else all are sent.
+        // The groups that tie with the last are told apart by their ordered keys, or else all are
+        // sent.
         let mut best_omitted = None;
         let mut chosen: Vec<_> = ranked.iter().map(|it| it.1).collect();
         if ranked.len() > size {
@@ -423,7 +429,7 @@ impl GroupRanking {
 
     /// How many groups to send: `size`, and up to `spare` more that might overtake those elsewhere.
     ///
-    /// If rows are spread over shares by chance, a group's counts differ between shares by about
+    /// If rows are spread over leaves by chance, a group's counts differ between leaves by about
     /// their square root.
     fn worth_sending(&self, size: usize, spare: usize) -> usize {
         if spare == 0 {
@@ -433,7 +439,7 @@ impl GroupRanking {
         let close = (last - 4 * last.isqrt()).min(last / 2);
         let mut close = self.known.iter().filter(|it| it.0 >= close).count();
         if self.bound > 0 {
-            // One known group must be left over, since a top names the best of the rest.
+            // One known group must be left over, because the reply names the largest omitted group.
             close = close.min(self.known.len().saturating_sub(1));
         }
         size + close.saturating_sub(size).min(spare)

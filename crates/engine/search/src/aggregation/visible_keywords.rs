@@ -28,7 +28,7 @@ pub(super) fn first_keywords(
     for view in context.views.iter().filter(|view| view.count() > 0) {
         let reader = view.part().reader();
         let terms = reader.terms(field);
-        // In a segment, these places are in the order of the labels.
+        // In a segment, these places are in the order of the ordered keys.
         let ordinal = |place| Ordinal(if descending { terms.len() - 1 - place } else { place });
         let ordered_key = |place| OrderedKey::of_text(terms.bytes(ordinal(place)), descending);
         let mut places = 0..terms.len();

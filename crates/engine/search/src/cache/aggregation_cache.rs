@@ -1,17 +1,18 @@
-//! The states of aggregations, which outlive writes and merges.
+//! Caches the states of aggregations, in a form that stays useful across writes and merges.
 //!
-//! An entry holds some docs, its [`BaselineDocs`], and what was counted over exactly those docs. A search
-//! compares its matches with the base:
+//! An entry holds a set of docs, its [baseline](BaselineDocs), and the states that were computed
+//! over exactly those docs. A search compares its matches with the baseline:
 //!
 //! ```text
-//!   counts of the matches = counts of the base + counts of the added − counts of the removed
+//!   counts of the matches = counts of the baseline + counts of the added − counts of the removed
 //! ```
 //!
 //! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
-//! without a writer's own changes, and a wrong entry could only be a slow one.
+//! without a writer's own changes. Using the wrong entry can make a search slow, but never wrong.
 //!
-//! An entry is lost when one of its segments is merged away. One that covers more segments needs fewer
-//! corrections, but is lost sooner. So a query has up to two, like a full and a differential backup:
+//! An entry is lost when one of its segments is merged away. One that covers more segments needs
+//! fewer corrections, but is lost sooner. So a query has up to two, like a full and a differential
+//! backup:
 //!
 //! ```text
 //!   segments   ████████ ████████ ████████ ████   ▆▆ ▄   ▂ ▁ tail
@@ -19,11 +20,12 @@
 //!              ├──────────────── recent ─────────────┤             the full entry, corrected
 //! ```
 //!
-//! The full entry need not be the query's own. It may be of only some of the leaf's shards, from when
-//! other nodes were given the rest. A query for any of several words uses that of its commonest word.
+//! The full entry need not come from the same search. It may cover only some of the leaf's shards,
+//! if other nodes searched the rest at the time. A disjunction of terms uses the entry of its
+//! commonest term.
 //!
-//! Either entry is made anew once the corrections that this would have saved have cost as much as making
-//! it does. That is the usual rule for the ski rental problem.
+//! An entry is rebuilt once the corrections that a new entry would have saved have cost as much as
+//! rebuilding it. This is the break-even rule for the ski rental problem (Karlin and others, 1988).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,18 +38,18 @@ use super::entry_table::CacheSlot;
 use super::{CacheHandle, CacheKey, key};
 use crate::doc_set::{LazyDocSet, LeafDocs};
 
-/// A full entry covers the largest segments, and leaves out at most one in so many of the matches.
+/// A full entry covers the largest segments, and leaves out at most one in this many matches.
 const MATCHES_PER_LEFT_OUT: u64 = 8;
-/// A recent entry covers a segment if the largest is no more than so many times its size.
+/// A recent entry covers a segment if the largest is no more than this many times its size.
 const MAX_SIZE_RATIO: u32 = 64;
-/// A full entry is used if it has at least one in so many of the matches.
+/// A full entry is used if it has at least one in this many matches.
 const MATCHES_PER_BASELINE_DOC: u64 = 3;
-/// For how many sets of shards a query has full entries. The oldest gives way.
+/// The most full entries for one query, each for a different set of shards. The oldest is evicted.
 const MAX_FULL_ENTRIES: usize = 4;
-/// The most aggregations that an entry has states for. The oldest gives way.
+/// The most aggregation states in one entry. The oldest is evicted.
 const MAX_STATES: usize = 24;
 
-/// A base, and the states that were counted over it.
+/// A baseline, and the states that were counted over it.
 #[derive(Clone)]
 struct AggregationCacheEntry {
     baseline: Arc<BaselineDocs>,
@@ -63,9 +65,9 @@ struct AggregationCacheEntry {
 #[derive(Default)]
 struct FullCacheEntries(Vec<Arc<AggregationCacheEntry>>);
 
-/// What is known of one aggregation over a base.
+/// The cached state of one aggregation over a baseline.
 pub(crate) enum SavedAggregationState {
-    /// What the bytes mean is the business of the collectors that wrote them.
+    /// The serialised state. Only the collectors that wrote it can interpret it.
     Bytes(Box<[u8]>),
     /// Its state could not be saved, so it is not worth trying again.
     Uncacheable,
@@ -92,7 +94,8 @@ pub(crate) struct AggregationCache<'a> {
 }
 
 impl<'a> AggregationCache<'a> {
-    /// Finds or begins the entries, if counts are kept and these are worth keeping.
+    /// Finds or creates the entries. Returns `None` if caching is disabled, or not worthwhile for
+    /// these matches.
     pub fn open(
         cache: CacheHandle<'a>,
         query: &Query,
@@ -199,12 +202,12 @@ impl<'a> AggregationCache<'a> {
         Arc::make_mut(entry.expect("only the first and the last level are used"))
     }
 
-    /// The docs of an entry's base. Some may not be visible, but they can be read.
+    /// The docs of an entry's baseline. Some may not be visible, but they can be read.
     pub fn baseline(&self, level: EntryLevel) -> LeafDocs<'a> {
         self.entry(level).baseline.rows(self.views)
     }
 
-    /// What turns the full entry's base into the recent one's.
+    /// The corrections from the full entry's baseline to the recent entry's.
     pub fn full_to_recent(&self) -> DocCorrections<'a> {
         let full = &self.entry(EntryLevel::Full).baseline;
         let corrections =
@@ -220,19 +223,20 @@ impl<'a> AggregationCache<'a> {
         })
     }
 
-    /// Notes that what was found has saved a pass.
+    /// Counts a cache hit: a cached state has saved a pass.
     pub fn record_hit(&self) {
         self.cache.caches.hits.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Notes that an aggregation had to be counted over the whole of an entry's base.
+    /// Counts a cache miss: an aggregation had to be computed over the entry's whole baseline.
     pub fn record_miss(&mut self, level: EntryLevel) {
         self.cache.caches.misses.fetch_add(1, Ordering::Relaxed);
         let entry = self.entry_mut(level);
         entry.cost = entry.cost.max(entry.baseline.len());
     }
 
-    /// Keeps a state over an entry's base. Other searches see it once it is [published](Self::publish).
+    /// Keeps a state over an entry's baseline. Other searches see it once it is
+    /// [published](Self::publish).
     pub fn insert(&mut self, level: EntryLevel, key: &CacheKey, state: SavedAggregationState) {
         let states = &mut self.entry_mut(level).states;
         states.retain(|state| state.0 != *key);
@@ -262,7 +266,8 @@ impl<'a> AggregationCache<'a> {
         }
     }
 
-    /// Replaces the full entry that has the same segments as `baseline`, and drops those that are of no more use.
+    /// Replaces the full entry that has the same segments as `baseline`, and drops those that are
+    /// of no more use.
     fn replace_full(&self, baseline: &BaselineDocs, new: Option<Arc<AggregationCacheEntry>>) {
         let old = self.full_slot.find(|_| true).unwrap_or_default();
         let others =
@@ -279,7 +284,8 @@ fn segment_docs(view: &View) -> u32 {
     view.part().segment().map_or(0, |segment| segment.len())
 }
 
-/// The size of the smallest segment that a full entry covers, of some that have so many `matches`.
+/// The size of the smallest segment that a full entry covers, given the parts and their total
+/// number of `matches`.
 fn min_full_size<'r>(parts: impl Iterator<Item = (&'r View, &'r LazyDocSet)>, matches: u64) -> u32 {
     let mut parts: Vec<_> = parts.map(|(view, docs)| (segment_docs(view), docs.len())).collect();
     parts.sort_unstable();
@@ -292,7 +298,8 @@ fn min_full_size<'r>(parts: impl Iterator<Item = (&'r View, &'r LazyDocSet)>, ma
     needed.map_or(0, |(size, _)| size / 2)
 }
 
-/// If a good part of a query's matches are known to be those of one word, that word's key and its docs.
+/// If a large fraction of a query's matches are known to be the docs of one term, returns that
+/// term's cache key and its docs.
 fn commonest_term<'r>(
     query: &Query,
     matches: impl Iterator<Item = (&'r View, &'r LazyDocSet)>,
@@ -324,11 +331,12 @@ impl AggregationCacheEntry {
         }
     }
 
-    /// Charges it for so many corrections, and says whether it is time for a new entry. Only the search
-    /// that crosses the limit is told so, and the others go on using this one meanwhile.
+    /// Adds `corrections` to the entry's avoidable cost, and returns whether it is time to rebuild
+    /// the entry. Only the search that crosses the limit gets `true`. Other searches continue to
+    /// use this entry meanwhile.
     fn charge(&self, corrections: u64) -> bool {
         let before = self.avoidable_corrections.fetch_add(corrections, Ordering::Relaxed);
-        // An entry whose renewal was cancelled crosses the next multiple in its turn.
+        // If the rebuild is cancelled, it is tried again at the next multiple of the limit.
         let limit = self.cost.max(1);
         (before + corrections) / limit > before / limit
     }

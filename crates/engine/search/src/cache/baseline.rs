@@ -1,8 +1,8 @@
-//! The docs that some cached states were counted over, and how other docs differ from them.
+//! The docs that cached aggregation states were computed over, and how other docs differ from them.
 //!
-//! A base holds the docs of each of some segments. If they are the visible docs of a word, it keeps
-//! only the word's [`TermVisibility`], which is some fifty times smaller. Two censuses of one word are also
-//! compared without listing either.
+//! A baseline holds a set of docs for each of several segments. If the set is the visible docs of a
+//! term, the baseline stores only the term's [`TermVisibility`], which is about fifty times
+//! smaller. Two such records for the same term can be compared without listing the docs of either.
 
 use std::sync::Arc;
 
@@ -18,14 +18,15 @@ pub(super) struct BaselineDocs {
     docs: u64,
 }
 
-/// The docs of a word if there is a census, and some others.
+/// A baseline's docs in one segment: the docs of a term if `visibility` is present, and some other
+/// docs.
 struct BaselinePartDocs {
     id: PartId,
     visibility: Option<Arc<TermVisibility>>,
     others: CompressedDocSet,
 }
 
-/// What turns one set of rows into another.
+/// The docs to add and to remove, to turn one set of docs into another.
 #[derive(Default)]
 pub(crate) struct DocCorrections<'a> {
     pub added: LeafDocs<'a>,
@@ -67,8 +68,8 @@ impl BaselineDocs {
         size_of_val(&self.parts[..]) + self.parts.iter().map(heap_bytes).sum::<usize>()
     }
 
-    /// Whether all its segments are among `views`. No other base can be corrected, since the docs that
-    /// have to be taken out could not be read.
+    /// Whether all its segments are among `views`. Otherwise the baseline cannot be corrected,
+    /// because the docs to be removed could not be read.
     pub fn is_within(&self, views: &[View]) -> bool {
         let mut addresses = views.iter().map(|view| view.part().address());
         self.addresses().all(|ours| addresses.any(|theirs| theirs == ours))
@@ -99,7 +100,8 @@ impl BaselineDocs {
         rows
     }
 
-    /// What turns its docs into `rows`, unless that is over `max_docs`. Both must be within `views`.
+    /// The corrections that turn its docs into `rows`, unless they exceed `max_docs`. Both sets
+    /// must be within `views`.
     pub fn corrections<'a>(
         &self,
         rows: &LeafDocs<'a>,
@@ -149,7 +151,8 @@ impl BaselinePartDocs {
         }
     }
 
-    /// What turns these docs into `now`. It may give up if that is over `max_docs`.
+    /// The difference from these docs to `now`. It may be `None` if the difference exceeds
+    /// `max_docs`.
     fn difference(
         &self,
         now: &LazyDocSet,
@@ -162,7 +165,7 @@ impl BaselinePartDocs {
         if let (Some(later), others) = now.visibility_and_others()
             && let Some(DocSetDifference { added, removed }) = later.changes_since(visibility)
         {
-            // On both sides the others lack the word, so the two differences have no doc in common.
+            // On both sides the others lack the term, so the two differences have no doc in common.
             let mut difference = self.others.difference(others, max_docs)?;
             for (docs, more) in [(&mut difference.added, added), (&mut difference.removed, removed)]
             {

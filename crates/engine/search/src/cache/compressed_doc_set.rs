@@ -1,7 +1,7 @@
-//! A set of docs put by in little room, and how another differs from it.
+//! A compressed set of docs for the cache, and its difference from another set.
 //!
-//! A list is kept as packed gaps, at a byte or two a doc. Nearly all of it will turn up again in the
-//! same order, so comparing is mostly a matter of finding that a whole run is equal.
+//! A list is stored as bit-packed gaps, at one or two bytes per doc. Nearly all its docs will
+//! appear again in the same order, so a comparison mostly finds that whole runs are equal.
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{cast_slice, cast_slice_mut};
@@ -24,7 +24,7 @@ pub(super) enum CompressedDocSet {
     Bits(DocBitmap),
 }
 
-/// What has come and gone, in order.
+/// The docs that were added and the docs that were removed, each in ascending order.
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct DocSetDifference {
     pub added: Vec<Doc>,
@@ -74,14 +74,14 @@ impl CompressedDocSet {
         }
     }
 
-    /// Those that a view shows.
+    /// The docs of this set that a view shows.
     pub fn visible(&self, view: &View) -> DocSet {
         let mut docs = self.docs();
         docs.keep_visible(view);
         docs
     }
 
-    /// What turns these docs into `now`, unless that is over `max_docs` docs.
+    /// The difference from these docs to `now`, unless it exceeds `max_docs` docs.
     pub fn difference(&self, now: &DocSet, max_docs: usize) -> Option<DocSetDifference> {
         let mut difference = DocSetDifference::default();
         match (self, now) {
@@ -142,7 +142,7 @@ fn each_run(
 }
 
 impl DocSetDifference {
-    /// What turns one ascending list into another.
+    /// The difference between two ascending lists.
     pub fn between(before: &[Doc], now: &[Doc]) -> Self {
         let mut difference = DocSetDifference::default();
         let rest = difference.pass(before, now);

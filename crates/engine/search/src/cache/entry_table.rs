@@ -1,7 +1,7 @@
-//! One table for notes of all kinds, so that they compete for the same room.
+//! One table for cache entries of all kinds, so that they compete for the same memory.
 //!
-//! A note is found by a hash, so it must itself say what it is about, and whoever finds it must
-//! check that.
+//! An entry is found by a hash, which may collide. So each entry must record what it describes, and
+//! the code that finds it must check that.
 
 use std::any::{Any, TypeId};
 use std::hash::Hash;
@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use super::{CacheHandle, key};
 
-/// What the table and the allocator take for each note, beyond the note itself.
+/// What the table and the allocator take for each cache entry, beyond the cache entry itself.
 const OVERHEAD_BYTES: usize = 128;
 
-/// The place of one note.
+/// The slot of one cache entry of type `T`. It may be empty.
 pub(crate) struct CacheSlot<'a, T> {
     cache: CacheHandle<'a>,
     key: u64,
@@ -20,13 +20,13 @@ pub(crate) struct CacheSlot<'a, T> {
 }
 
 impl<'a> CacheHandle<'a> {
-    /// Whether notes are kept of things that take so much work to find out, in docs.
+    /// Whether a result that takes `work` to compute, measured in docs, is worth caching.
     pub(crate) fn is_worth_caching(self, work: u64) -> bool {
         self.is_enabled && work >= self.caches.limits.min_matches
     }
 
-    /// The place for a note about something that takes so much work to find out, in docs. There is
-    /// none if nothing is kept, or that is too little.
+    /// The slot for a result that takes `work` to compute, measured in docs. It is `None` if
+    /// caching is disabled or not worthwhile.
     pub(crate) fn slot<T: Any>(self, about: impl Hash, work: u64) -> Option<CacheSlot<'a, T>> {
         self.is_worth_caching(work).then(|| {
             let key = key::hash((TypeId::of::<T>(), about));
@@ -36,18 +36,18 @@ impl<'a> CacheHandle<'a> {
 }
 
 impl<T: Any + Send + Sync> CacheSlot<'_, T> {
-    /// The note that is there, if it `fits`.
+    /// The entry in this slot, if `fits` accepts it.
     pub fn find(&self, fits: impl FnOnce(&T) -> bool) -> Option<Arc<T>> {
         let (entry, _) = self.cache.caches.entries.get(&self.key)?;
         entry.downcast().ok().filter(|entry| fits(entry))
     }
 
-    /// Removes the note that is there.
+    /// Removes the entry in this slot.
     pub fn clear(&self) {
         self.cache.caches.entries.remove(&self.key);
     }
 
-    /// Puts a note there, which has so many bytes on the heap.
+    /// Stores an entry, which owns `heap_bytes` bytes on the heap.
     pub fn insert(&self, entry: impl Into<Arc<T>>, heap_bytes: usize) {
         let size_bytes = OVERHEAD_BYTES + size_of::<T>() + heap_bytes;
         self.cache.caches.entries.insert(self.key, (entry.into(), size_bytes));

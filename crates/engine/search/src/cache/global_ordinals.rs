@@ -1,15 +1,15 @@
-//! One number for a keyword, in whichever part it turns up.
+//! Global ordinals: one number for a keyword in all parts of an index.
 //!
-//! An ordinal means nothing outside its part, and finding its text costs several times what counting
-//! it does. So each text that has been counted gets a global ordinal, and each part a table from its
-//! own ordinals to those:
+//! An ordinal means nothing outside its part, and finding its text costs several times what
+//! counting it does. So each text that has been counted gets a global ordinal, and each part a
+//! table from its own ordinals to those:
 //!
 //! ```text
 //!   a segment   acme bolt crux        the tail   crux dart
 //!                 2    ?    1                      1    3        global: 1 crux, 2 acme, 3 dart
 //! ```
 //!
-//! Unlike Lucene's, the tables are filled as terms turn up, so a new segment, or a new term in the
+//! Unlike Lucene's, the tables are filled as terms appear, so a new segment, or a new term in the
 //! tail, costs no search more than reading those texts once. The price is that global ordinals are
 //! not in the order of their texts. They are never reused, so cached states can be keyed by them.
 
@@ -25,14 +25,14 @@ use snapdex_segment::{Ordinal, Part, PartId, TermDictionary, bounds_of, look_up,
 
 use crate::deadline::Deadline;
 
-/// What a part's table has for an ordinal that has not turned up yet.
+/// What a part's table has for an ordinal that has not appeared yet.
 const UNKNOWN: u32 = u32::MAX;
 
 /// The global ordinal that stands for NULL.
 pub(crate) const NULL_ORDINAL: u32 = 0;
 
-/// Texts are copied under a lock, where a search cannot be stopped. So the lock is released, and the
-/// work is counted, after about this many bytes.
+/// Texts are copied under a lock, where a search cannot be stopped. So the lock is released, and
+/// the work is counted, after about this many bytes.
 const MAX_BYTES_PER_LOCK: usize = 256 << 10;
 
 /// A term that has no global ordinal yet: its place in its part's table, its text, and where the
@@ -41,7 +41,7 @@ type NewTerm<'a> = (usize, &'a [u8], &'a mut u32);
 
 /// The global ordinals of one keyword field.
 pub(crate) struct GlobalOrdinals {
-    /// No others have this.
+    /// Unique among all the global ordinals of this process.
     pub(super) serial: u64,
     /// Whether parts get tables, which pay only if other searches will use them.
     has_tables: bool,
@@ -88,7 +88,8 @@ impl GlobalOrdinals {
         })
     }
 
-    /// Replaces `globals` with the global ordinals of some ordinals of a part, which has these terms.
+    /// Replaces `globals` with the global ordinals of some ordinals of a part, which has these
+    /// terms.
     pub fn translate<'a>(
         &self,
         part: &Part,
@@ -126,7 +127,8 @@ impl GlobalOrdinals {
         globals: &mut [u32],
         deadline: &Deadline,
     ) -> Result<()> {
-        // A text is seldom in the processor's cache, and nobody should wait while it is fetched.
+        // A text is seldom in the CPU cache. It is loaded before the lock is taken, so that other
+        // searches do not wait for it.
         let new = ordinals.iter().zip(globals).filter(|(_, global)| **global == UNKNOWN);
         let text = |at| if at == Ordinal::NULL { &[][..] } else { terms.bytes(at) };
         let mut new: Vec<_> = new.map(|(&at, global)| (place(at), text(at), global)).collect();
@@ -178,7 +180,7 @@ impl GlobalOrdinals {
 }
 
 impl GlobalOrdinalTables {
-    /// Takes out a part's table, with at least so many places.
+    /// Removes a part's table, with at least this many places.
     fn take_table(&mut self, part: &Part, places: usize) -> Vec<u32> {
         let mut table = self.tables.remove(&part.address()).unwrap_or_else(|| {
             self.tables.retain(|part, _| part.exists());

@@ -1,8 +1,8 @@
-//! The keys of cached results, and which queries share their counts.
+//! The keys of cache entries, and which queries use the same cached aggregation states.
 //!
-//! Counts depend on what matches and not on how it scores, so boosts, constant scores and the order
-//! of clauses are left out. That key is only a hash. Queries that collide get right answers still,
-//! since counts are corrected by comparing the matches themselves.
+//! Aggregations depend on what matches and not on how it scores, so [`of_query`] leaves out boosts,
+//! constant scores and the order of clauses. That key is only a hash. Queries that collide still
+//! get correct answers, because states are corrected by comparing the matches themselves.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 
@@ -10,7 +10,8 @@ use foldhash::quality::FixedState;
 use snapdex_query::{Nulls, Query, SortBy, SortKey, ValuesSource};
 use snapdex_schema::FieldId;
 
-/// A hash of what a query matches. Queries with the same one share their counts.
+/// A hash of what a query matches. Queries with the same hash use the same cached aggregation
+/// states.
 pub fn of_query(query: &Query) -> u64 {
     match query {
         Query::All => hash(0u8),
@@ -32,7 +33,7 @@ pub fn of_query(query: &Query) -> u64 {
     }
 }
 
-/// The same for a query that is one word.
+/// The same for a query that is one term.
 pub(super) fn of_term(field: FieldId, word: &str) -> u64 {
     hash((6u8, field, word))
 }
@@ -57,7 +58,8 @@ impl CacheKey {
         self.0.len()
     }
 
-    /// A longer query is seldom asked twice, and would be most of its note.
+    /// Whether the key is short enough to cache. A longer query is seldom repeated, and its key
+    /// would be most of the entry.
     pub fn is_short(&self) -> bool {
         const MAX_BYTES: usize = 1024;
         self.len() <= MAX_BYTES

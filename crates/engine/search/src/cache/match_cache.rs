@@ -1,12 +1,13 @@
-//! A query's matches in a segment, kept so that they need not be found again.
+//! Caches a query's matches in a segment, like Lucene's `LRUQueryCache`.
 //!
-//! What a query matches in a segment never changes. Only what is visible does. So the matches are
-//! kept with the hidden docs among them, and each search strikes out those that its own view hides.
+//! What a query matches in a segment never changes. Only the visibility of those docs does. So the
+//! cached matches include hidden docs, and each search removes those that its own view hides.
 //!
-//! That is done only for queries that test docs. A term's postings are such a list already.
+//! Only queries that have to test docs are cached. A term's postings are such a list already.
 //!
-//! The matches of a word are not listed at all: its [`TermVisibility`] stands for them. A query for any of
-//! several words is split into its commonest word and the docs that lack it, and only those are listed.
+//! The matches of a single term are not listed at all: its [`TermVisibility`] stands for them. A
+//! disjunction of terms is split into its commonest term and the matches without that term, and
+//! only the latter are listed.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -20,16 +21,17 @@ use super::{CacheHandle, CacheKey, key};
 use crate::doc_set::LazyDocSet;
 use crate::matching::{QueryCompiler, TermVisibility, count, find, find_all, is_worth_counting};
 
-/// A disjunction with more clauses than this is not split, since no one of them is likely to dominate.
+/// A disjunction with more clauses than this is not split, since no one of them is likely to
+/// dominate.
 const MAX_CLAUSES_TO_SPLIT: usize = 8;
 
 /// Finds the matches of one query, part by part.
 pub(crate) struct CachingMatcher<'a> {
     query: Cow<'a, Query>,
     cache: CacheHandle<'a>,
-    /// A word whose docs all match.
+    /// A term whose docs all match.
     word: Option<(FieldId, &'a str)>,
-    /// Finds the matches that lack the word, if there can be any.
+    /// Finds the matches that lack the term, if there can be any.
     others: Option<Box<CachingMatcher<'a>>>,
     /// The query in full, and a hash of that, if its matches are to be kept.
     query_key: Option<(Arc<[u8]>, u64)>,
@@ -72,7 +74,8 @@ impl<'a> CachingMatcher<'a> {
         CachingMatcher { query, cache, word: None, others: None, query_key, may_count: false }
     }
 
-    /// The same, but it only counts the matches of a part if `may_count` and that is much cheaper.
+    /// With `may_count`, the matcher only counts a part's matches when that is much cheaper than
+    /// listing them.
     pub fn counting(self, may_count: bool) -> Self {
         CachingMatcher { may_count, ..self }
     }
@@ -128,7 +131,7 @@ impl<'a> CachingMatcher<'a> {
     }
 }
 
-/// A disjunction's commonest word, and a query for its matches that lack that word.
+/// A disjunction's commonest term, and a query for its matches that lack that term.
 fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Query)> {
     let clauses = if let Query::DisMax { queries, .. } = query {
         queries

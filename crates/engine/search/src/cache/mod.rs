@@ -1,18 +1,19 @@
-//! What a node remembers from one search to the next.
+//! What a node caches from one search to the next.
 //!
-//! [`GlobalOrdinals`] give a keyword one number in all of an index's parts, so that nothing is added
-//! up by its text. All else is a *note*, which saves a later search some work:
+//! [`GlobalOrdinals`] give a keyword the same number in all parts of an index, so that nothing is
+//! counted by its text. All other cache entries live in one table, and each saves a later search
+//! some work:
 //!
-//! | note | keeps | and a search then only |
+//! | cache | stores | so that a search only |
 //! |---|---|---|
-//! | [`AggregationCache`] | the states of a query's aggregations | collects the matches that have come or gone |
-//! | [`CachingMatcher`] | what a query matches in a segment | strikes out the hidden |
-//! | `hits::sorted_docs_cache` | its first matches in an order by fields | sorts those |
-//! | `matching::term_visibility` | the hidden docs of a common word | looks up the docs that have changed |
-//! | `scoring::champion_list` | the docs that score best for a word | scores those |
+//! | [`AggregationCache`] | the states of a query's aggregations | collects the matches that were added or removed |
+//! | [`match_cache`] | a query's matches in a segment | removes the hidden docs |
+//! | `hits::sorted_docs_cache` | a query's first matches in a sort by fields | sorts those docs |
+//! | `matching::term_visibility` | the hidden docs of a common term | looks up the docs that have changed |
+//! | `scoring::champion_list` | the docs that score best for a term | scores those docs |
 //!
-//! Global ordinals and notes are each bounded in bytes. Nothing here is ever invalidated. It all describes
-//! docs, which never change, and none of it knows what a snapshot is.
+//! The global ordinals and the table of entries each have a limit in bytes. Nothing here is ever
+//! invalidated: entries describe docs, which never change, and no entry depends on a snapshot.
 
 mod aggregation_cache;
 mod baseline;
@@ -40,24 +41,25 @@ pub(crate) use self::match_cache::CachingMatcher;
 
 /// About what global ordinals take for each term.
 const BYTES_PER_TERM: usize = 64;
-/// About what a note takes.
+/// About what a cache entry takes.
 const TYPICAL_ENTRY_BYTES: usize = 2 << 10;
-/// The notes are spread over a lock for each so many bytes, which is also the largest entry. That
-/// of a report over all of a node's rows takes a bit for each.
+/// The table of entries has one lock for every this many bytes, which is also the size of the
+/// largest entry. An aggregation over all of a node's rows takes one bit per row.
 const BYTES_PER_LOCK: usize = 256 << 20;
 
-/// The sizes at which the caches act. They change speed and memory, never an answer.
+/// The limits of the caches. They affect speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
     /// What the global ordinals of all fields together may take.
     pub ordinal_bytes: usize,
-    /// What all notes together may take.
+    /// What all cache entries together may take.
     pub entry_bytes: usize,
-    /// Fewer matches than this are dealt with sooner than a note of them is found and corrected.
+    /// With fewer matches than this, processing them is quicker than finding and correcting a cache
+    /// entry.
     pub min_matches: u64,
     /// How many of a facet's groups are kept, beyond those that were asked for.
     pub spare_groups: usize,
-    /// What one search's groups may take in one share. Beyond that they are read in pages.
+    /// What one search's groups may take in one leaf. Beyond that they are read in pages.
     pub group_bytes: usize,
 }
 
@@ -82,25 +84,25 @@ pub struct SearchCaches {
     misses: AtomicU64,
 }
 
-/// How the caches are doing.
+/// Counters and sizes of the caches, for metrics.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheStatistics {
     /// How many aggregations were answered from earlier counts.
     pub hits: u64,
-    /// How many could have been, but were counted in full.
+    /// How many aggregations were eligible for the cache, but had to be counted in full.
     pub misses: u64,
-    /// What the notes take.
+    /// What the cache entries take.
     pub entry_bytes: u64,
     /// What the global ordinals take.
     pub ordinal_bytes: u64,
 }
 
-/// The caches, as a search of one index sees them.
+/// A handle on the node's caches, for a search of one index.
 #[derive(Clone, Copy)]
 pub struct CacheHandle<'a> {
     caches: &'a SearchCaches,
     index: u64,
-    /// Whether notes are used and made.
+    /// Whether cache entries are read and written. Global ordinals are used either way.
     is_enabled: bool,
 }
 
@@ -120,12 +122,13 @@ impl SearchCaches {
         }
     }
 
-    /// For a search of the index with this number. If two had one number, they would only be slower.
+    /// A handle for the index with this number. If two indexes had the same number, searches would
+    /// be slower but still correct.
     pub fn of_index(&self, index: u64, is_enabled: bool) -> CacheHandle<'_> {
         CacheHandle { caches: self, index, is_enabled }
     }
 
-    /// The figures so far.
+    /// The current statistics.
     pub fn report(&self) -> CacheStatistics {
         CacheStatistics {
             hits: self.hits.load(Ordering::Relaxed),
@@ -137,7 +140,7 @@ impl SearchCaches {
 }
 
 impl CacheHandle<'_> {
-    /// The same, for a request that may forbid notes.
+    /// This handle, disabled if the request forbids caching.
     pub(crate) fn for_request(self, request: &Request) -> Self {
         CacheHandle { is_enabled: self.is_enabled && request.uses_cache, ..self }
     }
@@ -146,7 +149,8 @@ impl CacheHandle<'_> {
         &self.caches.limits
     }
 
-    /// A field's global ordinals. If so many terms would not fit, they are private to the search.
+    /// A field's global ordinals. If `terms` terms would not fit the cache, the ordinals are
+    /// private to the search.
     pub(crate) fn global_ordinals(&self, field: FieldId, terms: usize) -> GlobalOrdinalsHandle {
         if terms >= self.caches.limits.ordinal_bytes / BYTES_PER_TERM {
             return GlobalOrdinalsHandle::private();
@@ -164,8 +168,8 @@ impl CacheHandle<'_> {
 
 type OrdinalsByField = Table<(u64, FieldId), ValueWithSize<GlobalOrdinals>, ByteSizeWeighter>;
 
-/// Global ordinals in use. They grow meanwhile, so they are weighed again when this is dropped. If
-/// they no longer fit, the next search starts new ones.
+/// Global ordinals that a search is using. They grow during the search, so their size is updated
+/// when the handle is dropped. If they no longer fit the cache, the next search starts new ones.
 pub(crate) struct GlobalOrdinalsHandle {
     ordinals: Arc<GlobalOrdinals>,
     weighed_bytes: usize,
@@ -186,7 +190,8 @@ impl GlobalOrdinalsHandle {
         self.home.is_none()
     }
 
-    /// What tells them from all others that are shared.
+    /// A number that identifies these ordinals among all shared ones. It is `None` if they are
+    /// private.
     pub fn serial(&self) -> Option<u64> {
         self.home.as_ref().map(|_| self.ordinals.serial)
     }

@@ -1,8 +1,8 @@
-//! The best hits of all the parts of a share.
+//! The best hits of all the parts of a leaf.
 //!
 //! Parts are searched one at a time. Only the docs that are still among the best when a part is
-//! finished get a [`OrderedKey`], which compares across parts and nodes, and only those that are among
-//! the best at the very end get a `_source` (late materialisation).
+//! finished get a [`OrderedKey`], which compares across parts and nodes, and only those that are
+//! among the best at the very end get a `_source` (late materialisation).
 
 use std::cmp::Ordering;
 use std::slice::from_ref;
@@ -34,7 +34,8 @@ const BY_SCORE: &SortKey =
 /// With fewer matches than this, scoring them all is quicker than splitting them into tiers.
 const MIN_MATCHES_FOR_TIERS: u64 = 1024;
 const MIN_MATCHES_FOR_TOP_TIER: u64 = 64;
-/// The matches with words are taken apart from the others if they are at most one in so many.
+/// Matches that have scored terms are collected separately if they are at most one in this many
+/// matches.
 const MIN_MATCHES_PER_MATCH_WITH_TERMS: u64 = 4;
 
 /// The best hits so far.
@@ -134,8 +135,9 @@ impl<'a> TopHitsCollector<'a> {
         Ok(())
     }
 
-    /// Takes the hits of a query that scores words. If few of its matches have any, the others tie in
-    /// large numbers, which no bound on scores can tell apart. So those are taken in tiers.
+    /// Collects the hits of a query that scores terms. If few matches have any of the terms, the
+    /// others tie in large numbers, and no bound on scores can separate them. So those are
+    /// collected in tiers.
     fn collect_by_terms(&mut self, matches: PartMatches<'a, '_>) -> Result<()> {
         let PartMatches { part, count, .. } = matches;
         let clauses =
@@ -200,7 +202,7 @@ impl<'a> TopHitsCollector<'a> {
         }
     }
 
-    /// Tries to fill the page from the top tier alone, without listing it, and says whether that
+    /// Tries to fill the page from the top tier alone, without listing it, and returns whether that
     /// worked. If not, no hit of this part has been taken.
     fn collect_top_tier(&mut self, matches: PartMatches<'a, '_>) -> Result<bool> {
         let PartMatches { view, part, .. } = matches;
@@ -221,7 +223,8 @@ impl<'a> TopHitsCollector<'a> {
         if is_enough(self) {
             return Ok(true);
         }
-        // The tier's docs will be collected again. They all beat the threshold, which so stays true.
+        // The tier's docs will be collected again. They all beat the threshold, so the threshold
+        // remains valid.
         self.best.retain(|candidate| !std::ptr::eq(candidate.view, view));
         Ok(false)
     }
@@ -326,7 +329,7 @@ impl<'a> TopHitsCollector<'a> {
             }
         }
         // A doc that ties with `search_after` is on an earlier page. One that ties with the
-        // threshold has the same primary key, and the gatherer chooses between the two.
+        // threshold has the same primary key, and the root chooses between the two.
         SortBoundary { keys, is_inclusive: side == Ordering::Less }
     }
 

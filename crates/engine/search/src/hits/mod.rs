@@ -1,19 +1,20 @@
-//! The best hits of a share, and of all shares.
+//! Finds the best hits of one leaf, and of all leaves.
 //!
 //! Every list of sort keys goes through the same columnar top-k. Most matches are not hits, so each
-//! step costs more than the one before and sees far fewer docs:
+//! step costs more per doc than the one before, and sees far fewer docs:
 //!
 //! ```text
-//!   matches ──► pruning ──────► top-k ─────────► collector ──────► _source
-//!               skips blocks    integer keys,    labels, which     only for the
-//!               by their bounds in one part      compare anywhere  hits returned
+//!   matches ──► pruning ──────► top-k ─────────► collector ───────► _source
+//!               skips blocks    integer keys,    ordered keys,      only for the
+//!               by their bounds in one part      valid anywhere     hits returned
 //! ```
 //!
 //! - [`sort_column`] turns each sort key, of any type, into integers that order as its values do.
 //! - [`top_k`] keeps a part's best docs, and a *threshold* that the k-th best of them sets. It reads
 //!   a later sort key only for the docs that tie on the earlier ones.
 //! - [`pruning`] uses the threshold to skip blocks of docs, by zone maps or by bounds on scores.
-//! - [`collector`] merges the parts, and hands each one the threshold that the others have reached.
+//! - [`collector`] combines the parts, and gives each one the threshold that the others have reached.
+//! - [`reducer`] runs on the root, and combines the leaves' hits into the page.
 
 mod collector;
 mod provisional;

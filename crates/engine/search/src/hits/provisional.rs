@@ -1,8 +1,8 @@
-//! Finding the page in one round, though scores need the statistics of all leaves.
+//! Finds the page of hits in one round, although true scores need the statistics of all leaves.
 //!
 //! A leaf ranks its matches with its own statistics, which are close to the whole index's. It sends
-//! its best hits with their [`ScoreInputs`], and the root scores them again with the true statistics.
-//! The root must then prove that no doc which the leaf left out belongs on the page.
+//! its best hits with their [`ScoreInputs`], and the root scores them again with the true
+//! statistics. The root must then prove that no doc which the leaf left out belongs on the page.
 //!
 //! A margin of error alone cannot prove that, because a page usually ends inside a run of equal
 //! scores. But docs with equal inputs tie under any statistics, so they keep their order. A leaf
@@ -17,10 +17,11 @@
 //!
 //! - Above a *threshold*, which lies a little below its last hit, it names the first doc that it left
 //!   out for each value of the inputs. The root finds the true place of each such *runner-up*.
-//! - For all docs below the threshold, the root works out an [`upper_bound`] on the true score.
+//! - For all docs below the threshold, the root computes an [`upper_bound`] on the true score.
 //!
-//! If all of those come after the end of the page, the leaf has nothing to add. Otherwise it is asked
-//! again with the true statistics, so a poor estimate costs a round and never changes an answer.
+//! If all of those come after the end of the page, the leaf has nothing to add. Otherwise it is
+//! asked again with the true statistics, so a poor estimate costs a round and never changes an
+//! answer.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -43,20 +44,21 @@ use crate::scoring::{
 };
 
 /// How far the threshold lies below the last hit, as a fraction of its score. It must exceed the
-/// error in the relative weights of the words, or the proof will often fail.
+/// error in the relative weights of the terms, or the proof will often fail.
 const MARGIN: f32 = 0.02;
 /// The threshold is raised if there would be more different scores than this between the two.
 const MAX_SCORES_IN_MARGIN: usize = 24;
-/// A leaf gives up if so many docs beyond its hits are above the threshold, since they nearly all tie.
+/// A leaf gives up if this many docs beyond its hits are above the threshold, since they nearly all
+/// tie.
 const MAX_SPARE_DOCS: usize = 16 << 10;
-/// With more words than this, inputs are long, and the weight of some word is likely to be far off.
+/// With more terms than this, inputs are long, and the weight of some term is likely to be far off.
 const MAX_TERMS: usize = 32;
 
-/// What a leaf sends. Its labels lack their first value, which is the score.
+/// What a leaf sends. Its ordered keys lack their first value, which is the score.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProvisionalHits {
     hits: Vec<(ScoreInputs, Hit)>,
-    /// For each, no doc that was left out with these inputs comes before this label.
+    /// No omitted doc that has these inputs sorts before this key.
     runners_up: Vec<(ScoreInputs, OrderedKey)>,
     /// Any other doc that was left out scored no more than this.
     threshold: Option<f32>,
@@ -76,13 +78,14 @@ pub(crate) struct ProvisionalCollector<'a> {
     has_given_up: bool,
 }
 
-/// The same once all parts have been offered, while the inputs of those docs are read.
+/// The docs of a [`ProvisionalCollector`] after all parts have been offered, while their score
+/// inputs are read.
 pub(crate) struct ProvisionalCandidates<'a> {
     request: &'a Request,
     hits: usize,
     threshold: Option<f32>,
     docs: Vec<ScoredDoc<'a>>,
-    /// A doc that scores less than this is no hit, so its label is not worth reading.
+    /// A doc that scores less than this is no hit, so its ordered key is not worth reading.
     least_hit_score: f32,
 }
 
@@ -105,8 +108,8 @@ pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
 
 impl<'a> ProvisionalCollector<'a> {
     pub fn new(request: &'a Request, hits: usize) -> Self {
-        // One word has no relative weight. It may be offered only its champions, and then nothing is
-        // known of the docs that lie further below than their margin.
+        // A single term has no relative weight to estimate. But the collector may be offered only
+        // the term's champion list, and then nothing is known about docs below that list's margin.
         let margin = if let Query::Word { .. } = request.query { CHAMPION_MARGIN } else { MARGIN };
         ProvisionalCollector {
             request,
@@ -119,7 +122,8 @@ impl<'a> ProvisionalCollector<'a> {
         }
     }
 
-    /// How many of the best docs it must be offered: the hits, and a runner-up that may tie with them.
+    /// How many of the best docs it must be offered: the hits, and a runner-up that may tie with
+    /// them.
     fn wanted(&self) -> usize {
         self.hits + 1
     }
@@ -175,7 +179,8 @@ impl<'a> ProvisionalCollector<'a> {
         }
     }
 
-    /// Ends the offers, which were from among so many `matches`.
+    /// Finishes collecting. `matches` is the total number of matches. Returns `None` if the leaf
+    /// has given up.
     pub fn finish(mut self, matches: u64) -> Option<ProvisionalCandidates<'a>> {
         self.drop_worst();
         if self.has_given_up {
@@ -221,12 +226,12 @@ impl<'a> ScoreCollector for (&mut ProvisionalCollector<'a>, &'a View) {
 }
 
 impl ProvisionalCandidates<'_> {
-    /// Whether any is in this view.
+    /// Whether any candidate is in this view.
     pub fn has_any_in(&self, view: &View) -> bool {
         self.docs.iter().any(|it| std::ptr::eq(it.view, view))
     }
 
-    /// Reads the inputs and the labels of those in one view.
+    /// Reads the inputs and the ordered keys of those in one view.
     pub fn read(&mut self, part: QueryCompiler, view: &View) -> Result<()> {
         let mut own: Vec<_> =
             self.docs.iter_mut().filter(|it| std::ptr::eq(it.view, view)).collect();
@@ -245,7 +250,7 @@ impl ProvisionalCandidates<'_> {
         Ok(())
     }
 
-    /// What is to be sent, once every view has been [read](Self::read).
+    /// Builds the message for the root. Every view must have been [read](Self::read).
     pub fn finish(self, mapping: &Mapping, deadline: &Deadline) -> Result<ProvisionalHits> {
         let mut best = self.docs;
         let mut left_out = Vec::new();
@@ -291,8 +296,8 @@ impl ProvisionalCandidates<'_> {
 }
 
 impl ProvisionalHits {
-    /// The root's side. Gives the hits with their true scores and labels, and a label that no doc
-    /// which was left out comes before, if any was.
+    /// Runs on the root. Returns the hits with their true scores and keys. If the leaf omitted any
+    /// doc, it also returns a key that no omitted doc sorts before.
     pub fn rescore(
         self,
         query: &Query,
@@ -305,7 +310,8 @@ impl ProvisionalHits {
             bounds.push(ordered_key(score_of(inputs)?, rest));
         }
         if let Some(threshold) = self.threshold {
-            // A label that has only a score comes before all those that begin with that score.
+            // An ordered key that has only a score comes before all those that begin with that
+            // score.
             bounds.push(ordered_key(
                 upper_bound(query, threshold, leaf, whole),
                 &OrderedKey::default(),
@@ -324,7 +330,7 @@ impl ProvisionalHits {
     }
 }
 
-/// The label of a doc with this score, and with `rest` for its other sort values and its key.
+/// The ordered key of a doc with this score, and with `rest` for its other sort values and its key.
 fn ordered_key(score: f32, rest: &OrderedKey) -> OrderedKey {
     let mut ordered_key = OrderedKey::of_number(number_of_double(score.into()), true);
     ordered_key.append(rest);

@@ -1,8 +1,8 @@
 //! Offers a part's matches to the top-k, skipping blocks that cannot hold a hit.
 //!
 //! What bounds a block depends on the first sort column. A field or the primary key has a zone map,
-//! and scores have the impacts of their postings. Bounds only ever rule out docs that lie beyond the
-//! threshold, so they change the cost of a search and never its answer.
+//! and scores have the impacts of their postings. Bounds only ever rule out docs that lie beyond
+//! the threshold, so they change the cost of a search and never its answer.
 
 use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
@@ -22,21 +22,21 @@ const MIN_MATCHES_PER_ZONE: u64 = 4;
 /// With fewer zones left than this, reading them costs less than making a filter.
 const MIN_ZONES_TO_FILTER: usize = 16;
 
-/// Matches that have not been found are looked for zone by zone, until that has cost as much as
-/// finding them all. To begin on a new run of zones costs as much as searching so many more.
+/// Matches that have not been listed are searched for zone by zone, until that has cost as much as
+/// listing them all. Starting a new run of zones costs as much as searching this many more zones.
 const ZONES_PER_RUN: usize = 16;
-/// And searching a zone costs so many times its share of finding them all.
+/// Searching one zone costs this many times its fraction of the cost of listing all matches.
 const COST_PER_ZONE: usize = 3;
 
-/// A sort may read postings instead: several times as many as it expects to need, or one for every
-/// so many matches.
+/// A sort may read postings instead of zones. It may read several times as many as it expects to
+/// need, or one for every this many matches.
 const MATCHES_PER_POSTING: u64 = 16;
-/// For more hits than this, the first bands of a column beat its zones.
+/// For more hits than this, reading the first bands of a column is quicker than reading its zones.
 const MAX_HITS_BY_ZONE: usize = 128;
-/// Opening a term's list costs about as much as reading so many postings.
+/// Opening a term's list costs about as much as reading this many postings.
 const POSTINGS_PER_TERM: u64 = 16;
 
-/// Those of one part's matches that can be hits.
+/// The matches of one part that can be hits.
 #[derive(Clone, Copy)]
 pub(crate) struct PartMatches<'a, 'p> {
     pub view: &'a View,
@@ -115,13 +115,15 @@ fn offer_by_zone(
     let zones_of =
         |coarse: u32| range.start.max(coarse * FAN_OUT)..range.end.min((coarse + 1) * FAN_OUT);
 
-    // The best k zones usually hold the best k docs. But if neighbouring docs have close values, far
-    // fewer do, so a large k starts small. The batches grow fast, since each reads all the bounds.
+    // The best k zones usually hold the best k docs. But if neighbouring docs have close values,
+    // far fewer do, so a large k starts small. The batches grow fast, since each reads all the
+    // bounds.
     let mut batch_size = top.k().min(24 + top.k() / 32);
     // How many of a batch's zones each of the best coarse zones is expected to supply.
     let mut zones_per_coarse_zone = 2;
     if top.columns()[0].is_primary_key() {
-        // Keys usually rise with the docs, so the first zones that have enough matches hold the page.
+        // Keys usually rise with the docs, so the first zones that have enough matches hold the
+        // page.
         let zones_per_hit = range.len() as f64 / count as f64;
         batch_size = batch_size.min((1.5 * top.k() as f64 * zones_per_hit) as usize + 1);
         zones_per_coarse_zone = FAN_OUT as usize / 2;
@@ -176,7 +178,8 @@ fn offer_by_zone(
         let runs = batch.chunk_by(|zone, next| zone + 1 == *next).count();
         search_cost += COST_PER_ZONE * (batch.len() + ZONES_PER_RUN * runs);
         if narrowed.is_none() && search_cost > range.len() {
-            // The hits are not where they were expected, and all the matches are found sooner at once.
+            // The hits are not where they were expected, so it is quicker to list all the matches
+            // at once.
             matches.all()?;
         }
         let narrowed = narrowed.as_ref().map(|docs| LazyMatches::new(part, view, docs, query));
@@ -188,12 +191,12 @@ fn offer_by_zone(
     }
 }
 
-/// The matches that are in any of the first few terms or bands in the sort order, if those are sure
-/// to include every hit and are cheap to find.
+/// The matches that are in any of the first few terms or bands in the sort order, if those are
+/// certain to include every hit and are cheap to find.
 ///
-/// A zone map is of little use after `search_after`, within a range, or for an array, because nearly
-/// every zone then spans the page's values. But a doc's sort value is always one of its own values,
-/// whatever the mode.
+/// A zone map is of little use after `search_after`, within a range, or for an array, because
+/// nearly every zone then spans the page's values. But a doc's sort value is always one of its own
+/// values, whatever the mode.
 fn docs_of_first_lists(
     top: &mut TopK,
     matches: PartMatches,
@@ -207,7 +210,7 @@ fn docs_of_first_lists(
     let key_of_nulls = column.key_of_nulls();
     let (first_key, last_key) = top.first_keys().into_inner();
     let first_key = first_key.max(column.floor_of(query));
-    // The zones with the best numbers are sure to hold the first few hits.
+    // The zones with the best numbers are certain to hold the first few hits.
     if lists.are_bands() && first_key == i64::MIN && top.k() <= MAX_HITS_BY_ZONE {
         return Ok(None);
     }
@@ -230,7 +233,8 @@ fn docs_of_first_lists(
     let mut postings = 0;
     // Without a threshold to stop at, the wanted postings must all be read.
     while wanted_postings <= budget || last_key < i64::MAX {
-        // All the docs with a key up to `covered` are in one of the lists, except those with no value.
+        // All the docs with a key up to `covered` are in one of the lists, except those with no
+        // value.
         let mut covered = last_key;
         while ranks.end < lists.len() {
             let key = *lists.keys(ranks.end).start();
@@ -276,7 +280,7 @@ pub(super) fn offer_by_score(
 ) -> Result<()> {
     let PartMatches { view, part, count, .. } = matches;
     let is_first_page = request.search_after.is_none();
-    // A word's cached champion list holds its best docs, with ties broken by primary key.
+    // A term's cached champion list holds its best docs, with ties broken by primary key.
     if is_first_page
         && request.sort.len() == 1
         && request.post_filter.is_none()
@@ -292,7 +296,7 @@ pub(super) fn offer_by_score(
         return matches.docs.all()?.each_block(part.deadline, offer);
     }
 
-    // If any word is enough to match, the view tells whether a word's doc is a match.
+    // If any term is enough to match, the view tells whether a term's doc is a match.
     let view = Some(view).filter(|_| request.post_filter.is_none() && is_union_of_terms(query));
     let mut competitive = BlockMaxScorer::new(query, weights, part, matches.docs, view, count);
     if is_first_page && top.min_score()?.is_none() {

@@ -1,12 +1,12 @@
-//! The page of hits, out of each share's best.
+//! Runs on the root, and builds the page of hits from each leaf's best.
 //!
-//! The whole page may lie on one share, but if rows are spread by chance, each of 14 has at most
-//! seven of the top twenty. So shares are first asked for only as many as they are likely to supply,
-//! which spares them most of the ranking and the `_source`s. Whatever a share left out comes after
-//! the last that it sent. If that one is not before the end of the page, the share is finished with.
-//! Otherwise it is asked again, for a whole page.
+//! The whole page may lie on one leaf. But if rows are spread at random over 14 leaves, each has at
+//! most seven of the top twenty. So leaves are first asked for only as many hits as they are likely
+//! to supply, which saves them most of the ranking and of the `_source`s. Every hit that a leaf
+//! omitted sorts after the last one that it sent. If that last hit is not before the end of the
+//! page, the leaf is done. Otherwise the leaf is asked again, for a whole page.
 //!
-//! If words are scored, the first round adds up their statistics, and its hits are
+//! If terms are scored, the first round adds up their statistics, and its hits are
 //! [provisional](super::provisional).
 
 use snapdex_query::Request;
@@ -19,15 +19,16 @@ use crate::messages::{
 use crate::ordered_key::OrderedKey;
 use crate::scoring::ScoredTerms;
 
-/// A share is asked for this many standard deviations more than its part of the page.
+/// A leaf is asked for this many standard deviations more than its expected number of hits on the
+/// page.
 const MARGIN: f64 = 3.5;
 
-/// What the gatherer knows of the hits.
+/// What the root knows of the hits.
 pub(crate) struct HitReducer<'a> {
     request: &'a Request,
-    /// The latest from each share.
+    /// The latest response from each leaf.
     leaves: Vec<TopHits>,
-    /// The shares that may have left out a hit of the page.
+    /// The leaves that may have left out a hit of the page.
     open: Vec<usize>,
     statistics: Vec<TermStatistics>,
     phase: HitsPhase,
@@ -38,7 +39,7 @@ enum HitsPhase {
     Counting {
         provisional_hits: usize,
     },
-    /// Shares are asked for so many hits.
+    /// Leaves are asked for this many hits.
     Ranking(usize),
     Done,
 }
@@ -76,7 +77,7 @@ impl<'a> HitReducer<'a> {
         }
     }
 
-    /// Takes the replies of the `asked` shares to that task.
+    /// Takes the replies of the `asked` leaves to that task.
     pub fn absorb(&mut self, asked: &[usize], responses: &mut [RoundResponse]) -> Result<()> {
         if let HitsPhase::Done = self.phase {
             return Ok(());
@@ -102,7 +103,7 @@ impl<'a> HitReducer<'a> {
         Ok(())
     }
 
-    /// Adds up the statistics, and scores any provisional hits with them. Returns the open shares.
+    /// Adds up the statistics, and scores any provisional hits with them. Returns the open leaves.
     fn absorb_statistics(
         &mut self,
         asked: &[usize],
@@ -112,7 +113,7 @@ impl<'a> HitReducer<'a> {
         self.statistics = terms.add_up(responses.iter().map(|it| it.statistics.clone()))?;
         let whole = terms.weights(self.statistics.clone())?;
 
-        // For each share that left any match out, a label that none of those comes before.
+        // For each leaf that left any match out, an ordered key that none of those comes before.
         let mut bounds = Vec::new();
         for (&at, response) in asked.iter().zip(responses) {
             let leaf = &mut self.leaves[at];
@@ -132,7 +133,7 @@ impl<'a> HitReducer<'a> {
         Ok(bounds.into_iter().map(|(at, _)| at).collect())
     }
 
-    /// Those of the shares that have just ranked which have more, and whose last hit is on the page.
+    /// The leaves in `asked` that have more hits, and whose last hit is before the end of the page.
     fn leaves_cut_short(&self, asked: &[usize]) -> Vec<usize> {
         let mut open: Vec<_> =
             asked.iter().copied().filter(|&at| self.leaves[at].has_more).collect();
@@ -144,8 +145,8 @@ impl<'a> HitReducer<'a> {
         open
     }
 
-    /// The shares that may have left out a hit of the page. The end of the page can only move
-    /// forward as more hits come, so a share that is not among them never will be.
+    /// The leaves that may have left out a hit of the page. The end of the page can only move
+    /// forward as more hits come, so a leaf that is not among them never will be.
     pub fn open_leaves(&self) -> Vec<usize> {
         self.open.clone()
     }
@@ -158,12 +159,13 @@ impl<'a> HitReducer<'a> {
         Some(*ordered_keys.select_nth_unstable(last).1)
     }
 
-    /// The page, once no share is open.
+    /// The page, once no leaf is open.
     pub fn take(&mut self) -> Result<TopHits> {
         let (Request { from, size, sort, .. }, total) = (self.request, self.total());
         let max_score = self.leaves.iter().flat_map(|leaf| leaf.max_score).reduce(f32::max);
         let mut best: Vec<_> = self.leaves.drain(..).flat_map(|leaf| leaf.best).collect();
-        // Labels tie only if the snapshot sees a key twice, and even then it has just one answer.
+        // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one
+        // answer.
         best.sort_unstable_by(|a, b| {
             (&a.ordered_key, &a.source, a.score.to_bits()).cmp(&(
                 &b.ordered_key,
@@ -183,8 +185,9 @@ impl<'a> HitReducer<'a> {
     }
 }
 
-/// How many of `wanted` hits to ask of a share that has this `part` of the matches. One more than
-/// it supplies shows that it has no others. To save only a few is not worth the risk.
+/// How many of `wanted` hits to request from a leaf that has the fraction `part` of the matches.
+/// The number that it supplies is binomial. One extra hit proves that it has no more. A small
+/// saving is not worth the risk of another round.
 fn likely_hits(wanted: usize, part: f64) -> usize {
     let mean = wanted as f64 * part;
     let likely = (mean + MARGIN * (mean * (1.0 - part)).sqrt()).ceil() + 1.0;

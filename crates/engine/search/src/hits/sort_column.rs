@@ -36,10 +36,12 @@ use crate::scoring::{QueryWeights, Scorer};
 pub(super) const BY_PRIMARY_KEY: &SortKey =
     &SortKey { by: SortBy::Id, descending: false, nulls: Nulls::Last, format: None };
 
-/// The arrays of a block of docs are copied out together only if they have at most so many elements.
+/// The arrays of a block of docs are copied out together only if they have at most this many
+/// elements.
 const MAX_ELEMENTS_AT_ONCE: usize = 1 << 16;
 
-/// The value that a doc is sorted by. A number is what a column holds, so it may stand for a double.
+/// The value that a doc is sorted by. A number is what a column holds, so it may stand for a
+/// double.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum SortValue<'a> {
     Null,
@@ -58,8 +60,8 @@ pub(super) struct SortColumn<'a> {
     owners: Vec<u32>,
 }
 
-/// A column's lists of postings, in the order of the sort. A doc with a value is in the list of that
-/// value, and a list's *rank* is its place in that order.
+/// A column's lists of postings, in the order of the sort. A doc with a value is in the list of
+/// that value, and a list's *rank* is its place in that order.
 pub(super) struct SortedPostingLists<'a> {
     lists: PostingLists<'a>,
     encoding: SortKeyEncoding,
@@ -495,7 +497,7 @@ impl SortedPostingLists<'_> {
         }
     }
 
-    /// The docs of some lists, which have so many postings together.
+    /// The union of the lists with these ranks. `postings` is their total length.
     pub fn docs(&self, ranks: Range<usize>, postings: u64, part: QueryCompiler) -> Result<DocSet> {
         let QueryCompiler { reader, deadline, .. } = part;
         let places = ranks.map(|rank| self.place(rank));
@@ -528,7 +530,7 @@ fn each_required_range(query: &Query, of: FieldId, each: &mut impl FnMut(&snapde
     }
 }
 
-/// The labels of some docs of one part: their values for `sort`, and then their primary keys.
+/// The ordered keys of some docs of one part: their values for `sort`, and then their primary keys.
 pub(super) fn ordered_keys(
     sort: &[SortKey],
     part: QueryCompiler,

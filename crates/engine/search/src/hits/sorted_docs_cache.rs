@@ -1,8 +1,10 @@
-//! The first matches of a segment in some order, kept so that a popular page need not be sorted again.
+//! Caches a query's first matches in a segment for one sort order, so that a popular page is not
+//! sorted again.
 //!
-//! Neither what a query matches in a segment nor the order of its fields depends on the snapshot. So the
-//! first matches are kept, hidden or not, with some to spare. If enough of them are visible, then no
-//! other doc of the segment can be a hit. For an order by score, see `scoring::champion_list`.
+//! Neither what a query matches in a segment nor the order of its fields depends on the snapshot.
+//! So the first matches are kept, hidden or not, with some to spare. If enough of them are visible,
+//! then no other doc of the segment can be a hit. For an order by score, see
+//! `scoring::champion_list`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,10 +19,11 @@ use crate::matching::{Filter, LazyMatches, find_all};
 
 /// For a longer page than this, nothing is kept.
 const MAX_HITS: usize = 128;
-/// A queue hides its first docs one after another. Beyond this many, they are not worth stepping over.
+/// In a table that is used as a queue, the first docs become hidden one after another. Beyond this
+/// many, the cached docs are not worth skipping.
 const MAX_DOCS: usize = 1024;
-/// Finding the first docs means finding all the matches. That is done once the searches that lacked them
-/// have done a unit of work for each so many matches.
+/// Finding the first docs means finding all the matches. That is done once the searches that missed
+/// the cache have spent one unit of work for every this many matches.
 const MATCHES_PER_WORK: u64 = 16;
 
 /// Finds the cached first docs of one request, part by part.
@@ -34,9 +37,10 @@ pub(super) struct SortedDocsCache<'a> {
 struct SortedDocsCacheEntry {
     part: PartId,
     key: CacheKey,
-    /// In ascending order of doc. There are none at first, since most pages are never asked for again.
+    /// In ascending order of doc. There are none at first, since most pages are never asked for
+    /// again.
     docs: Vec<Doc>,
-    /// How much work has been done by searches for which those were too few.
+    /// The work spent so far by searches for which `docs` was not enough.
     work: AtomicU64,
 }
 
@@ -53,8 +57,8 @@ impl<'a> SortedDocsCache<'a> {
         key.is_short().then_some(SortedDocsCache { request, cache, hits, key })
     }
 
-    /// Calls `collect` with some of `matches`, among which are all of the part's hits. `sort` must give
-    /// the first so many docs of a set, in ascending order of doc.
+    /// Calls `collect` with a subset of `matches` that contains all the part's hits. `sort` must
+    /// return the given number of first docs of a set, in ascending order of doc.
     pub fn narrow<'v>(
         &self,
         matches: PartMatches<'v, '_>,
@@ -66,7 +70,7 @@ impl<'a> SortedDocsCache<'a> {
         let address = view.part().address();
         let docs = part.reader.len();
         let is_fit = view.part().segment().is_some() && 2 * view.count() >= docs.into();
-        // With few matches, looking for a note is no quicker than sorting them.
+        // With few matches, looking for a cache entry is no quicker than sorting them.
         let is_fit = is_fit && count >= 4 * self.hits as u64;
         let Some(slot) = self.cache.slot((address, &self.key), count).filter(|_| is_fit) else {
             return collect(matches);

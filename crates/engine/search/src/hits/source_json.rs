@@ -11,7 +11,7 @@ use crate::messages::Hit;
 /// How many rows' values are brought into the cache together.
 const ROWS_PER_PREFETCH: usize = 64;
 
-/// Gives each of some hits of one part the chosen fields of its doc.
+/// Writes the requested `_source` fields into each of some hits, which are all in one part.
 pub(super) fn write_sources(
     fields: &[FieldId],
     mapping: &Mapping,

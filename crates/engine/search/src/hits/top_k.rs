@@ -21,8 +21,8 @@ use super::pruning::ScoreCollector;
 use super::sort_column::{SortColumn, SortValue};
 use crate::matching::{Filter, QueryCompiler};
 
-/// So many docs may tie with the threshold before the next column is read to tell them apart. Most
-/// ties never need that, because better docs push them out.
+/// This many docs may tie with the threshold before the next column is read to tell them apart.
+/// Most ties never need that, because better docs push them out.
 const MAX_UNRESOLVED_TIES: usize = 512;
 
 /// A doc or a zone, with its key in the first column.
@@ -33,7 +33,7 @@ pub(super) struct TopKEntry {
     pub doc: Doc,
 }
 
-/// What entries stand for.
+/// Whether entries are docs, zones or coarse zones.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Granularity {
     Docs,
@@ -138,7 +138,7 @@ impl<'a> TopK<'a> {
             #[inline(always)]
             || {
                 self.least_key = keys.iter().copied().min().into_iter().chain(self.least_key).min();
-                // Once there is a threshold few docs pass, so many are tested at a time.
+                // Once there is a threshold few docs pass, this many are tested at a time.
                 for (keys, docs) in keys.chunks(LANES).zip(docs.chunks(LANES)) {
                     let bits = keys.iter().enumerate();
                     let mut mask =
@@ -188,7 +188,8 @@ impl<'a> TopK<'a> {
         Ok(())
     }
 
-    /// Those of some zones that may hold a hit, each with a lower bound on its first keys.
+    /// The zones among `zones` that may contain a hit, each with a lower bound on its keys in the
+    /// first column.
     pub fn zones(&mut self, zones: Vec<u32>, granularity: Granularity) -> Vec<TopKEntry> {
         let SortColumns { list, keys, .. } = &mut self.columns;
         let floor = first_key(&self.after).unwrap_or(i64::MIN);
@@ -205,7 +206,8 @@ impl<'a> TopK<'a> {
                 *key = key.saturating_add(i64::from(*key == floor && second == i64::MAX));
             }
         }
-        // A zone that is wholly before the page has the greatest key, which only a NULL can have too.
+        // A zone that is wholly before the page has the greatest key, which only a NULL can have
+        // too.
         let greatest = if list[0].may_have_max_key() { i64::MAX } else { i64::MAX - 1 };
         let last = first_key(&self.threshold).unwrap_or(i64::MAX).min(greatest);
         // No branch depends on a key, since which zones pass cannot be predicted.
@@ -400,7 +402,8 @@ impl<'a> SortColumns<'a> {
         Ok((tied.end, boundary))
     }
 
-    /// Replaces the entries' keys with those of a later column. The caller puts the first ones back.
+    /// Replaces the entries' keys with those of a later column. The caller puts the first ones
+    /// back.
     fn load_keys(
         &mut self,
         level: usize,

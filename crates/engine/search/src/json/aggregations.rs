@@ -192,8 +192,8 @@ impl AggregationWriter<'_> {
         }
     }
 
-    /// Writes `buckets`: an object if they have names, and an array if not. `head` writes what comes
-    /// before a bucket's `doc_count`.
+    /// Writes `buckets`: an object if they have names, and an array if not. `head` writes what
+    /// comes before a bucket's `doc_count`.
     fn buckets(
         self,
         json: &mut JsonWriter,

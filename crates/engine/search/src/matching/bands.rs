@@ -6,9 +6,9 @@
 //!   range         └───────────────────────────────────────────────────┘
 //! ```
 //!
-//! The sketch gives bins 5 to 7, whose edges are the nearest to the range's ends. The postings of the
-//! bands between those edges and ends correct that. Only the docs of the two bands that cross an end
-//! have their numbers read. A narrow range needs no sketch.
+//! The sketch gives bins 5 to 7, whose edges are the nearest to the range's ends. The postings of
+//! the bands between those edges and ends correct that. Only the docs of the two bands that cross
+//! an end have their numbers read. A narrow range needs no sketch.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -23,7 +23,8 @@ use crate::doc_set::DocSet;
 
 /// In the time that it takes to add one posting to a set, a sketch is read for this many docs.
 pub(super) const SKETCH_DOCS_PER_COST: u64 = 16;
-/// Fewer docs than one in so many share few cache lines of a column, so their order hardly matters.
+/// Fewer docs than one in this many share few cache lines of a column, so their order hardly
+/// matters.
 const MIN_SPARSENESS_NOT_TO_SORT: u64 = 16;
 
 /// The bands that some ranges of numbers overlap.
@@ -116,8 +117,8 @@ impl<'a> BandLookup<'a> {
         is_cheaper.then_some((NearestBins { sketch, bins, differences }, cost))
     }
 
-    /// The matches, given a test that keeps those of some docs in any order. Outside `reach`, the set may have
-    /// any docs.
+    /// The matches, given a test that keeps those of some docs in any order. Outside `reach`, the
+    /// set may have any docs.
     pub fn matches(
         &self,
         part_docs: u32,

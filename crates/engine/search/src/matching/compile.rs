@@ -1,6 +1,7 @@
-//! Binding a query to one part: words become postings, and values become ordinals or numbers.
+//! Binding a query to one part: terms become postings, and values become ordinals or numbers.
 //!
-//! Whatever the part cannot match folds away here, so a small part costs a lookup or two.
+//! Clauses that cannot match in the part are simplified away here, so a small part costs only a
+//! lookup or two.
 
 use std::ops::{Bound, RangeInclusive};
 
@@ -17,13 +18,13 @@ use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 
-/// Looking up a term or a key costs about as much as testing so many docs.
+/// Looking up a term or a key costs about as much as testing this many docs.
 const LOOKUP_WORK: usize = 8;
 
-/// The cache misses of so many keys overlap.
+/// The cache misses of this many keys overlap.
 const KEYS_PER_BATCH: usize = 64;
 
-/// Up to so many numbers are each tested as a range, which a sketch or a band answers.
+/// Up to this many numbers are each tested as a range, which a sketch or a band answers.
 const MAX_NUMBERS_AS_RANGES: usize = 6;
 
 /// Makes filters for one part.
@@ -40,7 +41,7 @@ impl<'a> QueryCompiler<'a> {
         QueryCompiler { mapping, reader, deadline, term_states: None }
     }
 
-    /// The same, with some words looked up already.
+    /// This compiler, with some terms already looked up.
     pub fn with_term_states(self, term_states: &'a TermStates<'a>) -> Self {
         QueryCompiler { term_states: Some(term_states), ..self }
     }
@@ -71,7 +72,7 @@ impl<'a> QueryCompiler<'a> {
         })
     }
 
-    /// A word's postings, if the part has any.
+    /// A term's postings, if the part has any.
     pub fn postings(self, field: FieldId, word: &str) -> Option<Postings<'a>> {
         let ordinal =
             self.term_states.unwrap_or(&TermStates::default()).find(self.reader, field, word)?;
@@ -82,7 +83,7 @@ impl<'a> QueryCompiler<'a> {
         self.postings(field, word).map(|postings| Box::new(PostingsCursor::new(postings)))
     }
 
-    /// `None` if the part lacks one of the words.
+    /// `None` if the part lacks one of the terms.
     pub fn phrase(self, field: FieldId, words: &[String]) -> Option<PhraseMatcher<'a>> {
         PhraseMatcher::new(words, |word| self.postings(field, word))
     }

@@ -15,9 +15,10 @@ use super::planner::{COST_TO_READ_VALUE, find};
 use super::postings_cursor::PostingsCursor;
 use crate::deadline::Deadline;
 
-/// With fewer matches than one doc in so many, listing them is the quickest way to the hits.
+/// With fewer matches than one doc in this many, listing them is the quickest way to the hits.
 const MAX_SPARSENESS: u64 = 64;
-/// All the clauses of a union but its largest are listed, so they must match at most one doc in so many.
+/// All the clauses of a union but its largest are listed, so they must match at most one doc in
+/// this many.
 const MIN_SPARSENESS_OF_OTHERS: u64 = 8;
 
 /// Whether [`count`] is much cheaper than finding the matches.

@@ -22,17 +22,17 @@ use crate::bitmap::{and_not, count_bits};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 
-/// With fewer docs than one in so many, reading their numbers beats reading those of all.
+/// With fewer docs than one in this many, reading their numbers beats reading those of all.
 const MAX_SPARSENESS_TO_MASK: u64 = 16;
 
-/// A test of docs, visible or not. Those that it is shown must ascend from call to call.
+/// Tests docs, visible or not. The docs must ascend from call to call.
 pub(crate) enum Filter<'a> {
     All,
     None,
     Term(Box<PostingsCursor<'a>>),
     /// Reads positions, and so comes last, after clauses for the phrase's words.
     Phrase(PhraseMatcher<'a>),
-    /// The docs have been worked out already, and there are so many.
+    /// Docs that have already been found, and their number.
     Set(Cow<'a, DocSet>, u64),
     Keywords(Box<KeywordSetFilter<'a>>),
     Numbers(Box<NumberSetFilter<'a>>),
@@ -44,7 +44,8 @@ pub(crate) enum Filter<'a> {
     Not(Box<Filter<'a>>),
     /// Two or more clauses, by ascending [`cost`](Filter::cost).
     And(Vec<Filter<'a>>),
-    /// At least so many of the clauses, which are more than that, and by ascending cost.
+    /// At least the given number of clauses must match. There are more clauses than that, in order
+    /// of ascending cost.
     AtLeast(usize, Vec<Filter<'a>>),
 }
 
@@ -94,7 +95,8 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// How many candidates it would list if it led.
+    /// How many candidates it would list as the leading clause, like Lucene's
+    /// `DocIdSetIterator.cost`.
     pub fn cost(&self) -> u64 {
         match self {
             Filter::None => 0,
@@ -108,7 +110,7 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// An estimate of the share of a part's docs that match, if the clauses are independent.
+    /// An estimate of the fraction of a part's docs that match, if the clauses are independent.
     pub fn selectivity(&self, part_docs: u32) -> f64 {
         const UNKNOWN: f64 = 0.5;
         let fraction = |docs: u64| (docs as f64 / f64::from(part_docs)).min(1.0);
@@ -142,7 +144,7 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// The cheapest clauses of which every match must match one.
+    /// The cheapest set of clauses such that every match matches at least one of them.
     pub(super) fn leaders(&self) -> &[Filter<'a>] {
         match self {
             Filter::And(clauses) => &clauses[..1],
@@ -151,7 +153,8 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// Keeps the docs that match. The caller accounts for one pass over them, and this for the rest.
+    /// Keeps the docs that match. The caller charges the deadline for one pass over the docs, and
+    /// this function charges any further work.
     pub fn retain(&mut self, docs: &mut Vec<Doc>, deadline: &Deadline) -> Result<()> {
         match self {
             _ if docs.is_empty() => {}
@@ -290,7 +293,7 @@ fn retain_at_least(
     Ok(())
 }
 
-/// The same for a window of a bitmap.
+/// Like [`retain_at_least`], for a window of a bitmap.
 ///
 /// It counts whichever decides sooner: the clauses that a doc matches, or those that it fails. The
 /// counts are unary. Level `n` is a bitmap of the docs whose count is above `n`.

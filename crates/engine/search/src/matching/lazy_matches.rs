@@ -1,4 +1,4 @@
-//! Some matches of one part, which are found only where they are asked for.
+//! Matches of one part that are computed only for the zones that are asked for.
 
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -14,7 +14,8 @@ use crate::doc_set::{BLOCK_DOCS, DocSet, LazyDocSet, WINDOW_WORDS, WindowWords};
 
 const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
 
-/// The docs of a set, or all the visible ones, that match some more queries.
+/// The docs of a set, or all visible docs, that also match some queries which have not been run
+/// yet.
 pub(crate) struct LazyMatches<'a> {
     part: QueryCompiler<'a>,
     view: &'a View,

@@ -1,14 +1,14 @@
 //! Finding the visible docs of one part that a query matches.
 //!
-//! A query is compiled into a [`Filter`], whose one skill is to thin out many docs at once. They come
-//! from its rarest required clause if that is rare, and otherwise from the view's bitmap:
+//! A query is compiled into a [`Filter`], which tests many docs at once. The candidates come from
+//! the query's rarest required clause if that clause is rare, and otherwise from the view's bitmap:
 //!
 //! ```text
 //!   rarest clause ──► a list ──► the view ──► the other clauses, cheapest first ──► matches
 //!   the view ──► windows of a bitmap ──► all the clauses, cheapest first ──► matches
 //! ```
 //!
-//! Scores are not worked out here, so that a candidate which fails costs no more than it must.
+//! Scores are not computed here, so that a candidate which fails costs no more than it must.
 //!
 //! A request that wants only a page and a total may not need the matches at all: see [`mod@count`].
 

@@ -1,14 +1,14 @@
-//! Counting the places where some words stand side by side.
+//! Matches a phrase, and counts the positions at which it starts.
 //!
-//! Each occurrence of the rarest word is a place where the phrase might start. Every other word then
-//! thins those out in a pass of its own, so the commonest words are asked about the fewest docs.
-//! A start that survives a pass uses up one occurrence of that pass's word, so all the passes
-//! together take about one lookup for each occurrence.
+//! Each occurrence of the rarest term is a possible start of the phrase. Every other term then
+//! filters those starts in a pass of its own, so the commonest terms are looked up for the fewest
+//! docs. A start that survives a pass uses up one occurrence of that pass's term, so all the passes
+//! together take about one lookup per occurrence.
 //!
-//! That would not hold if a word had a pass for each time that the phrase repeats it: a thousand
-//! b's would cost a thousand lookups for each b of a text. So in a phrase with more than a few
-//! repeats only a word's first place gets a pass, and the phrase is then counted by the
-//! Knuth-Morris-Pratt algorithm, in the docs that are left.
+//! That would not hold if a repeated term had one pass per repeat: a phrase of a thousand b's would
+//! cost a thousand lookups for each b in a text. So in a phrase with more than a few repeats, only
+//! the first use of each term gets a pass. The phrase is then counted in the remaining docs with
+//! the Knuth-Morris-Pratt algorithm (1977).
 
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings};
@@ -18,31 +18,32 @@ use crate::deadline::Deadline;
 
 /// About how many starts are thinned out together.
 const STARTS_PER_PASS: usize = 2048;
-/// A phrase with at most so many repeats has a pass for each of its places.
+/// A phrase with at most this many repeats has a pass for each of its places.
 const MAX_REPEATS_WITH_PASSES: usize = 2;
 
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct PhraseMatcher<'a> {
-    /// The words that get a pass, each with its place in the phrase, the rarest first.
+    /// The terms that get a pass, each with its place in the phrase, the rarest first.
     words: Vec<(PostingsCursor<'a>, u32)>,
-    /// The rarest word's occurrences that may yet be in the phrase.
+    /// The rarest term's occurrences that may yet be in the phrase.
     starts: TermOccurrences,
     /// Present if some places get no pass.
     repeats: Option<Box<KnuthMorrisPratt<'a>>>,
 }
 
-/// Counts a phrase in one reading of the positions of its words.
+/// Counts a phrase in one reading of the positions of its terms.
 struct KnuthMorrisPratt<'a> {
-    /// Each distinct word with its first place in the phrase, which also serves as its name.
+    /// Each distinct term with its first place in the phrase, which also serves as its name.
     words: Vec<(PostingsCursor<'a>, u32)>,
     /// The phrase, as those names.
     pattern: Vec<u32>,
-    /// For each prefix of the pattern, the length of its longest proper suffix that is also a prefix.
+    /// For each prefix of the pattern, the length of its longest proper suffix that is also a
+    /// prefix.
     fallbacks: Vec<usize>,
 }
 
 impl<'a> PhraseMatcher<'a> {
-    /// `None` if there are no words, or if one of them has no postings.
+    /// `None` if there are no terms, or if one of them has no postings.
     pub fn new(phrase: &[String], postings: impl Fn(&str) -> Option<Postings<'a>>) -> Option<Self> {
         let mut words = Vec::new();
         let mut pattern = Vec::with_capacity(phrase.len());
@@ -66,8 +67,8 @@ impl<'a> PhraseMatcher<'a> {
         Some(PhraseMatcher { words, starts: TermOccurrences::default(), repeats })
     }
 
-    /// New cursors for the words that are worth asking about before any positions are read: the
-    /// two rarest, and any with a bitmap.
+    /// New cursors for the terms that are worth testing before any positions are read: the two
+    /// rarest, and any that has a bitmap. This is the approximation of Lucene's `TwoPhaseIterator`.
     pub fn approximation(&self) -> impl Iterator<Item = PostingsCursor<'a>> {
         let cursors = self.words.iter().map(|(cursor, _)| cursor).enumerate();
         let chosen = cursors.filter(|(rank, it)| *rank < 2 || it.postings.bitmap().is_some());
@@ -131,7 +132,7 @@ impl<'a> KnuthMorrisPratt<'a> {
         let words =
             words.iter().map(|(cursor, name)| (PostingsCursor::new(cursor.restart()), *name));
         let mut search = KnuthMorrisPratt { words: words.collect(), pattern, fallbacks: vec![0] };
-        // The fallbacks are what searching the pattern itself, without its first word, would match.
+        // The fallbacks are what searching the pattern itself, without its first term, would match.
         let mut matched = 0;
         for place in 1..search.pattern.len() {
             matched = search.step(matched, search.pattern[place]);
@@ -140,7 +141,7 @@ impl<'a> KnuthMorrisPratt<'a> {
         search
     }
 
-    /// How many words of the pattern are matched after `word`, if `matched` were before it.
+    /// How many terms of the pattern are matched after `word`, if `matched` were before it.
     fn step(&self, mut matched: usize, word: u32) -> usize {
         while matched > 0 && self.pattern.get(matched) != Some(&word) {
             matched = self.fallbacks[matched - 1];
@@ -157,10 +158,10 @@ impl<'a> KnuthMorrisPratt<'a> {
             deadline.spend(Postings::BLOCK_DOCS + found.docs.len())?;
             text.extend(found.positions.iter().map(|&position| (position, *name)));
         }
-        // The stable sort merges the words' runs, which are in order already.
+        // The stable sort merges the terms' runs, which are in order already.
         text.sort();
         let mut count = 0;
-        // No match reaches across a gap, because a word that is not in the phrase stands there.
+        // No match reaches across a gap, because a term that is not in the phrase stands there.
         for stretch in text.chunk_by(|a, b| a.0 + 1 == b.0) {
             let mut matched = 0;
             for &(_, word) in stretch {

@@ -24,9 +24,10 @@ use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
 use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
 
-/// A clause leads if it has fewer docs than one in so many.
+/// A clause leads if it has fewer docs than one in this many.
 const MIN_SPARSENESS_TO_LEAD: u64 = 128;
-/// A band has up to some hundreds of docs, so bands are worth trying only in place of more candidates.
+/// A band has up to some hundreds of docs, so bands are worth trying only in place of more
+/// candidates.
 const MIN_DOCS_TO_TRY_BANDS: u64 = 256;
 
 // Rough costs, in units of the time that it takes to add one posting to a set.
@@ -39,12 +40,12 @@ pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<D
     find_in(filter, view.part().len(), Some(view), deadline)
 }
 
-/// The matches of a part with so many docs, visible or not.
+/// The matches of a part with this many docs, visible or not.
 pub(crate) fn find_all(filter: Filter, part_docs: u32, deadline: &Deadline) -> Result<DocSet> {
     find_in(filter, part_docs, None, deadline)
 }
 
-/// Those of some docs of a part that match.
+/// The docs among `docs` that match.
 pub(crate) fn find_among(
     filter: Filter,
     docs: &DocSet,
@@ -186,7 +187,7 @@ impl PartSearch<'_> {
         })
     }
 
-    /// Tries every visible doc of a bitmap.
+    /// Tests every visible doc of a bitmap.
     fn scan(&self, mut filter: Filter, mut bits: DocBitmap) -> Result<DocSet> {
         let mut scratch = Vec::new();
         for (first, words) in bits.pieces_mut(WINDOW_WORDS) {
@@ -196,7 +197,7 @@ impl PartSearch<'_> {
         Ok(DocSet::of_bits(bits))
     }
 
-    /// Tries the candidates of a filter that has some.
+    /// Tests the candidates that the filter's leading clauses list.
     fn find_by_leader(&self, filter: Filter) -> Result<DocSet> {
         if let Some(postings) = sole_leader(&filter).filter(|it| it.bitmap().is_none()) {
             return self.find_by_postings(postings, left_to_check(filter));
@@ -292,7 +293,7 @@ fn add_candidates(filter: &Filter, docs: &mut DocSet, deadline: &Deadline) -> Re
     }
 }
 
-/// What a filter's own candidates must still pass.
+/// The filter that the leading clauses' candidates must still pass.
 fn left_to_check(filter: Filter) -> Filter {
     match filter {
         _ if all_candidates_match(&filter) => Filter::All,

@@ -8,10 +8,10 @@ use snapdex_segment::{Doc, Positions, Postings, count_through, equal_bits, set_b
 use crate::bitmap::and;
 use crate::doc_set::WindowWords;
 
-/// Looking one doc up in a list costs about as much as turning so many postings into bits.
+/// Looking one doc up in a list costs about as much as turning this many postings into bits.
 const POSTINGS_PER_LOOKUP: u64 = 6;
 
-/// The positions of several docs are decoded together only if they are at most so many.
+/// The positions of several docs are decoded together only if they are at most this many.
 const MAX_POSITIONS_AT_ONCE: usize = 8192;
 
 const TABLE_DOCS: usize = 8192;
@@ -54,11 +54,12 @@ impl BlockPositions<'_> {
         (span.end.wrapping_sub(span.start), &self.decoded[start..])
     }
 
-    /// Appends the occurrences in its docs to the first `len` of `found`, and returns the new length.
+    /// Appends the occurrences in its docs to the first `len` of `found`, and returns the new
+    /// length.
     #[inline(always)]
     fn write(&self, docs: &[Doc], found: &mut TermOccurrences, mut len: usize) -> usize {
-        // Few docs have a word more often than this, and how often cannot be predicted. So this many
-        // occurrences are written for each doc, and the next doc overwrites the spare ones.
+        // Few docs have a term more often than this, and the count cannot be predicted. So this
+        // many occurrences are written for each doc, and the next doc overwrites the spare ones.
         const USUAL: usize = 8;
         let room = len + self.decoded.len();
         if found.docs.len() < room {
@@ -80,8 +81,9 @@ impl BlockPositions<'_> {
         len
     }
 
-    /// Finds which of its docs have the term at `distance` from their own one of `positions`. It
-    /// writes their indexes, counted from `first`, to `found`, and returns how many they are.
+    /// For each doc, tests whether the term occurs `distance` after that doc's element of
+    /// `positions`. Writes the indexes of the docs that pass, counted from `first`, to `found`, and
+    /// returns their number.
     #[inline(never)]
     fn find(&self, positions: &[u32], distance: u32, first: u32, found: &mut [u32]) -> usize {
         let mut len = 0;
@@ -118,8 +120,8 @@ impl<'a> PostingsCursor<'a> {
         self.postings.restart()
     }
 
-    /// The docs, if they are many and lie side by side, as in the field that a segment is sorted by.
-    /// It must be asked before anything else.
+    /// The docs, if they are many and lie side by side, as in the field that a segment is sorted
+    /// by. It must be asked before anything else.
     pub fn as_run(&mut self) -> Option<Range<Doc>> {
         if self.postings.bitmap().is_some() {
             return None;
@@ -153,7 +155,7 @@ impl<'a> PostingsCursor<'a> {
         docs.truncate(kept);
     }
 
-    /// Whether masking a window of so many docs beats looking up the `candidates` among them.
+    /// Whether masking a window of this many docs beats looking up the `candidates` among them.
     pub fn is_worth_masking(&self, candidates: u64, window_docs: u64) -> bool {
         let span = self.postings.last().map_or(window_docs, |last| u64::from(last.0) + 1);
         let postings_in_window = self.len() * window_docs / span;
@@ -183,8 +185,9 @@ impl<'a> PostingsCursor<'a> {
         and(words, &own);
     }
 
-    /// Moves to the block that the first of some docs would be in, and replaces `places` with the
-    /// place there of each of the first few. It says whether there are any, or the list has ended.
+    /// Moves to the block that would contain the first of `docs`. Replaces `places` with the index
+    /// in that block of each doc that falls within it. Returns `false` if there are none, or if the
+    /// list has ended.
     #[inline(always)]
     fn locate(&mut self, docs: &[Doc]) -> bool {
         self.places.clear();
@@ -271,8 +274,8 @@ impl<'a> PostingsCursor<'a> {
         docs
     }
 
-    /// Keeps the occurrences of another word that have this one so many positions on, or back if that
-    /// wraps around.
+    /// Keeps the occurrences of another term that have this term `distance` positions later. A
+    /// distance that wraps around means earlier.
     pub(super) fn retain_beside(&mut self, others: &mut TermOccurrences, distance: u32) {
         let TermOccurrences { docs, positions } = others;
         self.postings.prefetch(docs);
@@ -303,8 +306,8 @@ impl<'a> PostingsCursor<'a> {
 /// Finds the places of docs in a block of postings.
 struct DocLocator<'b> {
     block: &'b [Doc],
-    /// The place of each doc of the block, indexed by its low bits. Other entries are left over from
-    /// earlier blocks, so a place must be checked.
+    /// The place of each doc of the block, indexed by its low bits. Other entries are left over
+    /// from earlier blocks, so a place must be checked.
     table: Option<&'b [u8; TABLE_DOCS]>,
 }
 
@@ -321,7 +324,8 @@ impl<'b> DocLocator<'b> {
         DocLocator { block, table: Some(table) }
     }
 
-    /// Some place in the block, and whether the doc is there. If not, the block lacks it.
+    /// An index in the block, and whether the doc is at that index. If it is not, the block does
+    /// not contain the doc.
     #[inline]
     fn find(&self, doc: Doc) -> (usize, bool) {
         // These searches have no branches, so that those for several docs overlap.

@@ -1,7 +1,7 @@
-//! Where some words are in one part.
+//! The ordinals of a query's terms in one part, like Lucene's `TermStates`.
 //!
-//! A scored word is needed to match, to count its docs and to score, and looking it up is a chain of
-//! cache misses. So it is looked up once.
+//! A scored term is needed for matching, for counting its docs and for scoring. Looking it up is a
+//! chain of cache misses, so it is looked up only once.
 
 use smallvec::SmallVec;
 use snapdex_schema::FieldId;
@@ -10,7 +10,7 @@ use snapdex_segment::{Ordinal, Part, PartReader, TermDictionary};
 /// About how many lookups are made together.
 const LOOKUPS_PER_BATCH: usize = 32;
 
-/// Some words, and their ordinals in one part.
+/// Some terms, and their ordinals in one part.
 #[derive(Default)]
 pub(crate) struct TermStates<'a> {
     /// Ascending.
@@ -18,16 +18,17 @@ pub(crate) struct TermStates<'a> {
     pub ordinals: TermOrdinals,
 }
 
-/// A lexicon without its words, which may outlive them.
+/// The ordinals alone. Unlike [`TermStates`], they do not borrow the terms.
 pub(crate) type TermOrdinals = SmallVec<[Option<Ordinal>; 4]>;
 
 impl<'a> TermStates<'a> {
-    /// The lexicon that had these words and ordinals.
+    /// Rebuilds the states from their terms and saved ordinals.
     pub fn from_ordinals(words: &'a [(FieldId, &'a str)], ordinals: &TermOrdinals) -> Self {
         TermStates { words, ordinals: ordinals.clone() }
     }
 
-    /// The lexicons of some parts, in order. Looking in many at once overlaps the waits for memory.
+    /// The states for each of some parts, in order. Looking terms up in many parts at once overlaps
+    /// the cache misses.
     pub fn of_each<'p>(
         words: &'a [(FieldId, &'a str)],
         parts: impl Iterator<Item = &'p Part>,
@@ -48,7 +49,7 @@ impl<'a> TermStates<'a> {
         all_term_states
     }
 
-    /// The ordinal of any word of the part.
+    /// The ordinal of any term of the part.
     pub fn find(&self, reader: &PartReader, field: FieldId, word: &str) -> Option<Ordinal> {
         match self.words.binary_search(&(field, word)) {
             Ok(place) => self.ordinals[place],

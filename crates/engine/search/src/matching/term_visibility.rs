@@ -1,12 +1,14 @@
-//! Which docs of a segment have a word but are hidden, and so how many are visible.
+//! Tracks which docs of a segment have a term but are hidden, and so how many are visible.
 //!
-//! Running a common word's postings past the view reads most of the view's bitmap, and costs more than
-//! all the rest of a search. But such a word is also asked about often, and few docs have changed since
-//! the last time. So its hidden docs are cached with the view's [`ViewId`], and the next search looks
-//! up only the docs that have changed. Its cost then follows the writes, and not the matches.
+//! Running a common term's postings past the view reads most of the view's bitmap, and costs more
+//! than all the rest of a search. But such a term is also asked about often, and few docs have
+//! changed since the last time. So its hidden docs are cached with the view's [`ViewId`], and the
+//! next search looks up only the docs that have changed. Its cost then follows the writes, and not
+//! the matches.
 //!
-//! A [`TermVisibility`] gives the word's document frequency. It also stands for the matches of a query for that
-//! word, which need be [listed](TermVisibility::list) only if something has to visit them all.
+//! A [`TermVisibility`] gives the term's document frequency. It also stands for the matches of a
+//! query for that term, which need be [listed](TermVisibility::list) only if something has to visit
+//! them all.
 
 use std::sync::Arc;
 
@@ -17,25 +19,24 @@ use super::{PostingsCursor, QueryCompiler};
 use crate::cache::{CacheHandle, DocSetDifference};
 use crate::doc_set::DocSet;
 
-/// Looking up a doc that has changed costs about as much as testing so many postings, if the view's
-/// bitmap is not in the processor's cache.
+/// Looking up a doc that has changed costs about as much as testing this many postings, if the
+/// view's bitmap is not in the CPU cache.
 const POSTINGS_PER_CHANGE: u32 = 16;
-/// A cache entry is worth its memory only for a word with so many times the docs of the least that
-/// are cached.
+/// A term is cached only if it has this many times the docs of the smallest result that is cached.
 const MIN_POSTINGS_FACTOR: u64 = 8;
 
-/// One word in one view of a segment.
+/// The hidden docs of one term, in one view of a segment.
 pub(crate) struct TermVisibility {
     field: FieldId,
     word: Box<str>,
     moment: ViewId,
-    /// How many docs have the word, visible or not.
+    /// How many docs have the term, visible or not.
     docs: u32,
     /// Those of them that the view does not show, ascending.
     hidden: Arc<[Doc]>,
 }
 
-/// How many visible docs of a part have a word.
+/// How many visible docs of a part have a term.
 pub(crate) fn visible_docs(
     part: QueryCompiler,
     (field, word): (FieldId, &str),
@@ -56,7 +57,8 @@ pub(crate) fn visible_docs(
 }
 
 impl TermVisibility {
-    /// The census of a word with these postings, unless a list of its visible docs would do as well.
+    /// The visibility of a term with these postings. It is `None` if a plain list of the visible
+    /// docs would be as cheap.
     pub fn take(
         part: QueryCompiler,
         (field, word): (FieldId, &str),
@@ -68,7 +70,8 @@ impl TermVisibility {
         let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
         let Some(moment) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
         let docs = postings.len();
-        // A census that is too small to be cached by itself still makes cached counts smaller.
+        // A record that is too small to be cached by itself still makes the aggregation cache's
+        // entries smaller.
         if !cache.is_worth_caching(u64::from(docs) * MIN_POSTINGS_FACTOR) {
             return Ok(None);
         }
@@ -117,7 +120,7 @@ impl TermVisibility {
         Some(hidden.into())
     }
 
-    /// How many visible docs have the word.
+    /// How many visible docs have the term.
     pub fn visible(&self) -> u64 {
         u64::from(self.docs) - self.hidden.len() as u64
     }
@@ -126,7 +129,8 @@ impl TermVisibility {
         (self.field, &self.word)
     }
 
-    /// Those docs and some `others` that lack the word. `part` is the census's segment.
+    /// Lists the term's visible docs, together with some `others` that lack the term. `part` must
+    /// be the segment that this describes.
     pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
         let reader = part.reader();
         let terms = reader.terms(self.field);
@@ -134,8 +138,8 @@ impl TermVisibility {
         others.with_postings(reader.len(), terms.postings(ordinal), &self.hidden)
     }
 
-    /// The docs that have become visible since an `earlier` census of the same segment, and those that
-    /// have become hidden. It is `None` if that census was of another word.
+    /// The docs that have become visible and the docs that have become hidden since an `earlier`
+    /// record for the same segment. It is `None` if that record is for another term.
     pub fn changes_since(&self, earlier: &TermVisibility) -> Option<DocSetDifference> {
         if self.word() != earlier.word() {
             return None;

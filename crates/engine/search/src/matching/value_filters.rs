@@ -20,11 +20,11 @@ use crate::deadline::Deadline;
 /// The Bloom filter of a set of numbers has at least this many bits for each.
 const BLOOM_BITS_PER_NUMBER: usize = 64;
 
-/// Testing many ordinals against each of so many runs beats a binary search for each ordinal.
+/// Testing many ordinals against each of this many runs beats a binary search for each ordinal.
 const MAX_RUNS_TESTED_IN_TURN: usize = 64;
 const ELEMENTS_PER_BATCH: usize = 4096;
 
-/// Any of several keywords.
+/// Matches docs that have any of several keywords.
 pub(crate) struct KeywordSetFilter<'a> {
     pub column: KeywordColumn<'a>,
     pub terms: TermDictionary<'a>,
@@ -34,7 +34,7 @@ pub(crate) struct KeywordSetFilter<'a> {
     pub docs: u64,
 }
 
-/// A number in one range.
+/// Matches docs whose number is in one range.
 pub(crate) struct NumberRangeFilter<'a> {
     pub filter: RangeFilter<'a>,
     bands: Option<RangePostings<'a>>,
@@ -42,7 +42,7 @@ pub(crate) struct NumberRangeFilter<'a> {
     overlapping: OnceCell<Range<usize>>,
 }
 
-/// A number in any of many ranges, most of which are single values.
+/// Matches docs whose number is in any of many ranges, most of which are single values.
 pub(crate) struct NumberSetFilter<'a> {
     pub column: NumericColumn<'a>,
     pub bands: Option<RangePostings<'a>>,
@@ -53,7 +53,8 @@ pub(crate) struct NumberSetFilter<'a> {
     asked_docs: usize,
 }
 
-/// A hash set behind a Bloom filter with one hash, which turns most numbers away without a branch.
+/// A hash set behind a Bloom filter with one hash function, which rejects most numbers without a
+/// branch.
 struct NumberHashSet {
     bloom: Vec<u64>,
     numbers: HashSet<i64>,

@@ -1,4 +1,4 @@
-//! What a `terms`, a histogram or a `composite` wants of its groups, in common terms.
+//! Describes in one form which groups a `terms`, a histogram or a `composite` turns into buckets.
 
 use snapdex_query::limits::MAX_BUCKETS;
 use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy};
@@ -13,9 +13,9 @@ use crate::ordered_key::OrderedKey;
 pub(super) struct SelectionCriteria {
     pub size: usize,
     pub min_count: u64,
-    /// Whether the choice must take the order into account, or just the labels.
+    /// Whether groups are selected by count or by a metric, and not only by their keys.
     pub is_ranked: bool,
-    /// How many values a label has.
+    /// How many values an ordered key has.
     pub values: usize,
 }
 
@@ -33,7 +33,7 @@ impl SelectionCriteria {
             | AggregationKind::Filters(_)
             | AggregationKind::Ranges(_) => (0, 0, false, 0),
         };
-        // One more than the limit is as bad as any number more.
+        // One bucket more than the limit is enough to detect that the limit is exceeded.
         SelectionCriteria { size: size.min(MAX_BUCKETS + 1), min_count, is_ranked, values }
     }
 
@@ -43,7 +43,7 @@ impl SelectionCriteria {
         large.map(|group| Bucket::new(group, of)).collect()
     }
 
-    /// How many groups a share's page need have.
+    /// How many groups a leaf's page need have.
     pub fn page_limit(&self) -> usize {
         if self.is_ranked || self.min_count > 1 { usize::MAX } else { self.size }
     }

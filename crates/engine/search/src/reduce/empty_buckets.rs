@@ -8,8 +8,8 @@ use super::state::{Bucket, ResponseBudget};
 use crate::histogram_steps::{next_step, step_of_bound};
 use crate::ordered_key::OrderedKey;
 
-/// Which step follows which, in each histogram. That takes a calendar, and a histogram inside a
-/// thousand buckets has the same steps in all of them.
+/// Caches the step that follows each step of each histogram. Computing it needs a calendar, and a
+/// histogram inside a thousand buckets has the same steps in all of them.
 #[derive(Default)]
 pub(super) struct EmptyBucketFiller(HashMap<(usize, i128), Option<i128>>);
 

@@ -1,12 +1,14 @@
-//! The gatherer's side of the aggregations: from the shares' replies to the true buckets.
+//! The root's side of the aggregations: reduces the leaves' replies to the exact buckets.
 //!
-//! The tree is settled from the top down. First the buckets of an aggregation are chosen, and only
-//! then are the shares asked about what is inside them. So every bucket that is ever made is one of
-//! the response's, and whether a request passes the limit on buckets depends on nothing but its
-//! answer: not on the shares, nor on their parts, nor on rows that are not visible.
+//! The tree is resolved from the top down. First the root selects the buckets of an aggregation,
+//! and only then does it ask the leaves for their contents. So every bucket that is ever created is
+//! in the response. Whether a request exceeds the limit on buckets therefore depends only on its
+//! answer, and not on the leaves, their parts, or invisible rows.
 //!
-//! There are three ways to choose. The largest groups can nearly always be proved from each share's
-//! own largest ([`top_by_count`]), and the first by a metric often can ([`top_by_metric`]). Anything else reads all the groups, a bounded page at a time ([`paging`]).
+//! There are three ways to select buckets. The largest groups can nearly always be proved from each
+//! leaf's own largest ([`top_by_count`]). The first groups by a metric can often be proved in a
+//! similar way ([`top_by_metric`]). In all other cases the root reads every group, one bounded page
+//! at a time ([`paging`]).
 
 mod bucket_selection;
 mod empty_buckets;

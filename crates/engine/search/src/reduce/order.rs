@@ -8,7 +8,7 @@ use snapdex_schema::Mapping;
 use super::state::{Bucket, ReduceState};
 use crate::metric_state::MetricValue;
 
-/// The keys of an aggregation's order that come before its label, which breaks every tie.
+/// The keys of an aggregation's order that come before its ordered key, which breaks every tie.
 pub(super) fn keys(aggregation: &Aggregation) -> &[Order] {
     let order = match &aggregation.kind {
         AggregationKind::Terms(terms) => &terms.order[..],
@@ -66,7 +66,7 @@ fn sort_by_count(buckets: &mut Vec<Bucket>) {
     *buckets = keys.into_iter().map(|(_, place)| std::mem::take(&mut buckets[place])).collect();
 }
 
-/// Sorts the chosen buckets at every level of some settled tallies.
+/// Sorts the chosen buckets at every level of some settled states.
 pub(super) fn sort_all(
     states: &mut [ReduceState],
     aggregations: &[Aggregation],
@@ -76,7 +76,7 @@ pub(super) fn sort_all(
         if let ReduceState::Fixed { buckets, .. } | ReduceState::Selected { buckets, .. } = state {
             let is_sorted_last = match aggregation.kind {
                 AggregationKind::Histogram(_) => true,
-                // While they were gone into, they were in the order of their labels.
+                // While they were gone into, they were in the order of their ordered keys.
                 AggregationKind::Terms(_) => !aggregation.subs.is_empty(),
                 AggregationKind::Metric(_)
                 | AggregationKind::Filter(_)

@@ -1,8 +1,8 @@
-//! Reading all the groups of all the shares, in the order of their labels, in bounded memory.
+//! Reading all the groups of all the leaves, in the order of their ordered keys, in bounded memory.
 //!
-//! Each share sends its first groups after some label. Up to the earliest end of a page that has
-//! more behind it, every share has told all that it has, so those counts are true. The next pages
-//! start from there.
+//! Each leaf sends its first groups after some key. Take the pages that have more groups behind
+//! them, and the least of their last keys. Up to that key every leaf has sent all its groups, so
+//! those counts are exact. The next pages start there.
 
 use snapdex_schema::Result;
 
@@ -12,13 +12,13 @@ use crate::ordered_key::OrderedKey;
 /// How far the groups have been read.
 #[derive(Debug)]
 pub(crate) enum PageCursor {
-    /// Up to this label, or else not at all.
+    /// Up to this key, or not at all if it is `None`.
     After(Option<OrderedKey>),
     Finished,
 }
 
 impl PageCursor {
-    /// Takes a page from each share, and gives the next groups, with their true counts.
+    /// Takes a page from each leaf, and returns the next groups, with their true counts.
     pub(super) fn absorb(&mut self, pages: Vec<GroupPage>) -> Result<Vec<GroupResult>> {
         let PageCursor::After(after) = self else { return Err(malformed()) };
         if !pages.iter().all(|page| advances(page, after.as_ref())) {
@@ -33,7 +33,8 @@ impl PageCursor {
         Ok(groups)
     }
 
-    /// The same for pages of bare numbers. It gives how many distinct ones came next.
+    /// Like [`absorb`](Self::absorb), for pages of plain numbers. Returns the number of new
+    /// distinct values.
     pub(super) fn absorb_numbers(&mut self, pages: Vec<DistinctNumbersPage>) -> Result<u64> {
         let after = self.last_number();
         let advances = |page: &DistinctNumbersPage| {

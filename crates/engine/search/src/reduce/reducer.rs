@@ -1,7 +1,8 @@
-//! Walking the tallies: once to ask about what is open, and once more to take in the replies.
+//! Walks the tree of aggregation states twice per round: once to list the requests for what is
+//! still incomplete, and once to add the leaves' replies.
 //!
-//! The two walks must visit the same tallies in the same order, since nothing else ties a reply to
-//! its ask.
+//! The two walks must visit the same states in the same order, because nothing else ties a reply to
+//! its request.
 
 use std::mem;
 
@@ -22,15 +23,16 @@ use crate::messages::{
 };
 use crate::ordered_key::OrderedKey;
 
-/// About how many groups all shares together may send in one round.
+/// About how many groups all leaves together may send in one round.
 const GROUPS_PER_ROUND: usize = 1 << 20;
-/// How many groups a sub-aggregation counts as, where groups must be weighed to be put in order.
+/// When sub-aggregations must be computed to order the groups, each counts as this many groups.
 const GROUPS_PER_ORDERING_SUB: usize = 8;
-/// The least allowance of a reply, however many there are.
+/// The lowest group limit of a reply, however many replies there are.
 const MIN_GROUP_LIMIT: usize = 4;
-/// The most groups that a share adds to its top, to save a second round.
+/// The most extra groups that a leaf adds to its largest, to save a second round.
 const SPARE_GROUPS: usize = 2048;
-/// How many groups a share adds to its first by a metric, so that the rest are far behind.
+/// How many extra groups a leaf adds to its first by a metric, so that the omitted ones are far
+/// behind.
 const SPARE_CANDIDATES: usize = 100;
 
 /// The aggregations of one search.
@@ -47,7 +49,7 @@ struct ReduceContext<'a> {
     empty_buckets: EmptyBucketFiller,
 }
 
-/// One round's asks, while they are being listed.
+/// Builds the list of one round's requests.
 #[derive(Default)]
 struct RequestListBuilder {
     list: Vec<AggregationRequest>,
@@ -77,7 +79,7 @@ impl<'a> AggregationReducer<'a> {
         AggregationRequests { list: builder.list, group_limit: group_limit.max(MIN_GROUP_LIMIT) }
     }
 
-    /// Takes each share's replies to the last [`requests`](Self::requests).
+    /// Takes each leaf's replies to the last [`requests`](Self::requests).
     pub fn absorb(&mut self, leaves: impl Iterator<Item = Vec<AggregationReply>>) -> Result<()> {
         let mut replies = LeafReplies::new(leaves);
         self.context.absorb_all(&mut self.states, self.aggregations, &mut replies)?;
@@ -89,7 +91,7 @@ impl<'a> AggregationReducer<'a> {
         self.states.iter().all(ReduceState::is_complete)
     }
 
-    /// The tallies, once they are settled.
+    /// The final states. They must be complete.
     pub fn take(&mut self) -> Vec<ReduceState> {
         order::sort_all(&mut self.states, self.aggregations, self.context.mapping);
         mem::take(&mut self.states)
@@ -197,7 +199,7 @@ impl ReduceContext<'_> {
                 });
             }
             SelectionPhase::TopByOrder => {
-                // Every share will be asked about the groups of all.
+                // Every leaf will be asked about the groups of all.
                 builder.portions += self.leaves;
                 builder.list.push(AggregationRequest::TopByOrder {
                     size: 2 * criteria.size + SPARE_CANDIDATES,
@@ -293,7 +295,7 @@ impl ReduceContext<'_> {
         buckets.iter_mut().try_for_each(|it| self.absorb_all(&mut it.subs, &of.subs, replies))
     }
 
-    /// Takes a choice one step on, and gives its next stage unless it has been made.
+    /// Advances a selection by one round. Returns its next phase, or `None` if it is finished.
     fn advance_selection(
         &mut self,
         selection: &mut BucketSelection,
@@ -385,7 +387,8 @@ impl ReduceContext<'_> {
             .then_some(SelectionPhase::Page(cursor)))
     }
 
-    /// Opens the sub-aggregations that the order depends on, and says whether any is not known yet.
+    /// Opens the sub-aggregations that the order depends on, and returns whether any of them is
+    /// still unknown.
     fn needs_order_values(&self, buckets: &mut [Bucket], of: &Aggregation) -> bool {
         let paths = order::paths(of);
         buckets.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
@@ -410,7 +413,8 @@ impl ReduceContext<'_> {
         }
         best.truncate(criteria.size);
         best.shrink_to_fit();
-        // These may yet give way to better ones, but the response will have at least as many.
+        // Better groups may still replace these, but the response will have at least as many
+        // buckets.
         self.budget.add_buckets(best.len() - before)
     }
 
@@ -431,8 +435,8 @@ impl ReduceContext<'_> {
             self.empty_buckets.fill(&mut buckets, histogram, &mut self.budget)?;
         }
         if !of.subs.is_empty() {
-            // The same groups are then asked about in the same words, whatever their counts are,
-            // which lets the shares answer from their caches.
+            // With the keys in order, the next request is the same whatever the counts are, so the
+            // leaves can answer from their caches.
             buckets.sort_unstable_by(|a, b| a.ordered_key.cmp(&b.ordered_key));
             buckets.iter_mut().try_for_each(|bucket| self.open_subs(bucket, of))?;
         }
@@ -441,7 +445,8 @@ impl ReduceContext<'_> {
         Ok(ReduceState::Selected { buckets, others })
     }
 
-    /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known already.
+    /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known
+    /// already.
     fn open_subs(&mut self, bucket: &mut Bucket, of: &Aggregation) -> Result<()> {
         self.budget.add_results(of.subs.len())?;
         bucket.subs.resize_with(of.subs.len(), || ReduceState::Skipped);
@@ -496,8 +501,8 @@ impl RequestListBuilder {
     }
 }
 
-/// A share with very many groups leaves some metrics out. The others' figures for those are then of
-/// no use, and the chosen buckets are asked for them in a later round.
+/// A leaf with very many groups leaves some metrics out. The other leaves' states for those metrics
+/// are then useless, and a later round requests them for the selected buckets.
 fn with_common_metrics(mut tops: Vec<TopGroups>) -> Vec<TopGroups> {
     let lists = tops.iter().map(|top| &top.groups).filter(|groups| groups.len() > 0);
     if let Some(common) = lists.map(GroupColumns::metrics_per_group).min() {

@@ -1,4 +1,4 @@
-//! Reading every share's replies in step, and trusting none of them to fit.
+//! Reads the replies of all leaves in step. A reply of the wrong kind is an error, never a panic.
 
 use std::vec;
 
@@ -12,7 +12,7 @@ use crate::messages::{
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
 
-/// What is left of each share's replies to one round.
+/// What is left of each leaf's replies to one round.
 pub(super) struct LeafReplies(Vec<vec::IntoIter<AggregationReply>>);
 
 impl LeafReplies {
@@ -28,7 +28,7 @@ impl LeafReplies {
         })
     }
 
-    /// The sum of the next figures.
+    /// The sum of the next metric states.
     pub fn metric_state(&mut self) -> Result<MetricState> {
         let mut sum = None::<MetricState>;
         for leaf in &mut self.0 {
@@ -43,7 +43,9 @@ impl LeafReplies {
         Ok(sum.unwrap_or_default())
     }
 
-    /// The replies to an [`AggregationRequest::CountGroups`](crate::messages::AggregationRequest::CountGroups) of some groups.
+    /// The replies to an
+    /// [`AggregationRequest::CountGroups`](crate::messages::AggregationRequest::CountGroups) of
+    /// some groups.
     pub fn groups(
         &mut self,
         ordered_keys: Vec<OrderedKey>,
@@ -57,7 +59,7 @@ impl LeafReplies {
         ordered_keys.into_iter().map(group).collect()
     }
 
-    /// The next tops, unless some share has too many groups to find its own.
+    /// Each leaf's top groups, unless some leaf has too many groups to find them.
     pub fn tops(&mut self) -> Result<Option<Vec<TopGroups>>> {
         let top = |reply| match reply {
             Some(AggregationReply::TopGroups(top)) => Ok(Some(*top)),
@@ -68,7 +70,7 @@ impl LeafReplies {
         Ok(tops.into_iter().collect())
     }
 
-    /// The only share's count of distinct values, unless they are too many for it.
+    /// The only leaf's count of distinct values, unless they are too many for it.
     pub fn single_leaf_distinct(&mut self) -> Result<Option<u64>> {
         match self.0.first_mut().and_then(Iterator::next) {
             Some(AggregationReply::Count(count)) => Ok(Some(count)),

@@ -1,4 +1,5 @@
-//! What is known so far of one aggregation in one bucket, and how many of those there may be.
+//! The root's state for each aggregation in each bucket, and the limits on the size of the
+//! response.
 
 use snapdex_query::limits::{MAX_BUCKETS, MAX_RESULTS};
 use snapdex_query::{Aggregation, AggregationKind, MetricKind};
@@ -12,17 +13,17 @@ use crate::ordered_key::OrderedKey;
 /// One aggregation in one bucket.
 #[derive(Debug)]
 pub(crate) enum ReduceState {
-    /// It has not been opened, since it is not needed to put a group in its place.
+    /// Not requested, because it is not needed to order the groups.
     Skipped,
-    /// A metric, before and after the shares have replied.
+    /// A metric, before and after the leaves have replied.
     Metric(Option<MetricState>),
-    /// A `cardinality` that the only share is to count by itself.
+    /// A `cardinality` that the only leaf is to count by itself.
     SingleLeafDistinct,
     /// A `cardinality`, with the values counted so far.
     Distinct(PageCursor, u64),
     /// Buckets that the request spells out.
     Fixed { buckets: Vec<Bucket>, counted: bool },
-    /// Groups, while it is open which become buckets.
+    /// The root is still selecting which groups become buckets.
     Selecting(Box<BucketSelection>),
     /// The buckets, and the sum of the counts of the other groups.
     Selected { buckets: Vec<Bucket>, others: u64 },
@@ -35,10 +36,11 @@ pub(crate) struct Bucket {
     pub subs: Vec<ReduceState>,
 }
 
+/// The progress of selecting the buckets of a `terms`, a histogram or a `composite`.
 #[derive(Debug)]
 pub(crate) struct BucketSelection {
     pub phase: SelectionPhase,
-    /// The best of the groups whose true figures are known.
+    /// The best of the groups whose exact counts and metrics are known.
     pub best: Vec<Bucket>,
     /// The sum of the counts of all groups.
     pub total: u64,
@@ -47,15 +49,16 @@ pub(crate) struct BucketSelection {
 /// What a [`BucketSelection`] will ask next.
 #[derive(Debug)]
 pub(crate) enum SelectionPhase {
-    /// Each share's largest groups: a few at first, and if those prove nothing, as many as may be sent.
+    /// Each leaf's largest groups: a few at first, and if those prove nothing, as many as may be
+    /// sent.
     TopByCount { is_long: bool },
     /// The true counts of the groups that might be among the largest.
     Recount { exact: Vec<GroupResult>, to_recount: Vec<OrderedKey> },
-    /// Each share's first groups by a metric, or by their counts in some other way.
+    /// Each leaf's first groups by a metric, or by their counts in some other way.
     TopByOrder,
-    /// The true figures of those groups. They are enough if they beat the `omitted_bounds` of the shares.
+    /// The exact metrics of those groups. They suffice if they beat the leaves' `omitted_bounds`.
     Verify { ordered_keys: Vec<OrderedKey>, omitted_bounds: Vec<GroupResult> },
-    /// The next groups by label.
+    /// The next groups by ordered key.
     Page(PageCursor),
     /// The sub-aggregations that put the last page's groups in order.
     ComputeOrder(PageCursor, Vec<Bucket>),
@@ -89,7 +92,7 @@ impl ReduceState {
         }
     }
 
-    /// One figure of a settled metric. `None` is `null`.
+    /// One value of a complete metric. `None` is `null`.
     pub fn metric_value(
         &self,
         metric_value: MetricKind,
@@ -128,7 +131,7 @@ impl Bucket {
     }
 }
 
-/// How much of its limits the response is already certain to use.
+/// How many buckets and aggregation results the response is already certain to have.
 #[derive(Default)]
 pub(super) struct ResponseBudget {
     buckets: usize,
@@ -146,7 +149,7 @@ impl ResponseBudget {
         self.check()
     }
 
-    /// Both limits give one error, since which is passed first does depend on the shares.
+    /// Both limits give the same error, because which one is exceeded first depends on the leaves.
     fn check(&self) -> Result<()> {
         if self.buckets <= MAX_BUCKETS && self.results <= MAX_RESULTS {
             return Ok(());

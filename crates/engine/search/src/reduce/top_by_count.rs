@@ -1,19 +1,22 @@
-//! Proving which groups are the largest, from each share's own largest.
+//! Proves which groups are the largest, from each leaf's own largest.
 //!
-//! A share also names the best group that it left out, and so bounds all that it left out. Adding
-//! up gives each group a least and a greatest possible count. Say that the top two are wanted:
+//! A leaf also reports the best group that it omitted, which bounds all the groups that it omitted.
+//! Adding up gives each group a least and a greatest possible count. Suppose that the top two are
+//! wanted:
 //!
 //! ```text
-//!            share 1   share 2    least  greatest
+//!            leaf 1    leaf 2     least  greatest
 //!   acme        9         8         17      17      in
-//!   bolt        7      (≤ 2)         7       9      in or out? ask for its count
+//!   bolt        7      (≤ 2)         7       9      in or out? request its count
 //!   crux     (≤ 3)        6          6       9      the same
 //!   any other(≤ 3)     (≤ 2)         0       5      out, since two have 7 or more
 //! ```
 //!
-//! If even a group that nobody named could be in, nothing is proved, and the shares are asked
-//! for much longer tops. If those fail too, all groups must be read.
-//! This is the threshold algorithm of Fagin, Lotem and Naor, in the fixed phases of Cao and Wang's TPUT.
+//! If even a group that no leaf reported could be in the top, nothing is proved, and the leaves are
+//! asked for much longer lists. If those fail too, all groups must be read.
+//!
+//! This is the threshold algorithm of Fagin, Lotem and Naor (PODS 2001), in the fixed phases of Cao
+//! and Wang's TPUT (PODC 2004).
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -24,31 +27,32 @@ use hashbrown::HashTable;
 use crate::messages::{GroupResult, TopGroups};
 use crate::ordered_key::OrderedKey;
 
-/// What the shares' tops show.
+/// What the leaves' top groups prove.
 #[derive(Debug, PartialEq)]
 pub(super) enum TopGroupsProof {
-    /// The largest are among these, of which the `to_recount` still need their true counts.
+    /// The largest groups are among these. Those in `to_recount` still need their exact counts.
     Among { exact: Vec<GroupResult>, to_recount: Vec<OrderedKey> },
-    /// Some group that no share named may be among the largest.
+    /// Some group that no leaf named may be among the largest.
     Unproven,
 }
 
-/// What is known of a group that some share named.
+/// What is known of a group that some leaf named.
 struct CandidateGroup<'a> {
     ordered_key: &'a [u8],
-    /// The sum over the shares that named it.
+    /// The sum over the leaves that named it.
     min_total: u64,
-    /// What the shares that named it add to the bound on unnamed groups.
+    /// The part of the bound on unreported groups that comes from the leaves which reported this
+    /// one.
     reporting_leaves_bound: u64,
-    /// Its place in the list of all mentions.
+    /// The index of its last occurrence.
     last_occurrence: u32,
 }
 
-/// One share's naming of a group.
+/// One occurrence of a group in one leaf's list.
 struct GroupOccurrence {
     leaf: u32,
     place: u32,
-    /// The same group's mention before this.
+    /// The index of the same group's previous occurrence.
     earlier: Option<u32>,
 }
 
@@ -64,7 +68,8 @@ pub(super) fn prove_top_groups(tops: &[TopGroups], size: usize, min_count: u64) 
     let may_be_in = |count: u64, ordered_key: &[u8]| {
         count >= min_count && last.is_none_or(|last| (Reverse(count), ordered_key) <= last)
     };
-    // To have as many rows as every share's best of the rest, a group must be no earlier than any.
+    // Ties break by key. To equal the count of every leaf's best omitted group, a group's key must
+    // not be before any of their keys.
     let omitted_bounds = || tops.iter().filter_map(|top| top.best_omitted.as_ref());
     let unnamed = omitted_bounds().fold(0u64, |sum, rest| sum.saturating_add(rest.count));
     if omitted_bounds()
@@ -104,12 +109,13 @@ pub(super) fn prove_top_groups(tops: &[TopGroups], size: usize, min_count: u64) 
             false => {}
         }
     }
-    // The same groups are then asked about in the same words, which the shares may have cached.
+    // With the keys in order, the same groups give the same request, which the leaves may have
+    // cached.
     to_recount.sort_unstable();
     TopGroupsProof::Among { exact, to_recount }
 }
 
-/// Each distinct group of some tops, and all their mentions.
+/// Each distinct group in the leaves' lists, and all the occurrences of those groups.
 fn add_up(tops: &[TopGroups]) -> (Vec<CandidateGroup<'_>>, Vec<GroupOccurrence>) {
     let capacity = tops.iter().map(|top| top.groups.len()).sum();
     let mut candidates = Vec::<CandidateGroup>::with_capacity(capacity);
@@ -152,8 +158,8 @@ fn add_up(tops: &[TopGroups]) -> (Vec<CandidateGroup<'_>>, Vec<GroupOccurrence>)
     (candidates, occurrences)
 }
 
-/// The rank of the last of the top by least counts, if there are enough to fill it. Whatever ranks
-/// below is out.
+/// The rank of the `size`-th group by least possible count, if there are that many. A group that
+/// must rank below it is not in the top.
 fn last_guaranteed_rank<'a>(
     candidates: &[CandidateGroup<'a>],
     size: usize,
@@ -163,14 +169,14 @@ fn last_guaranteed_rank<'a>(
         candidates.iter().map(|candidates| Reverse(candidates.min_total)).collect();
     let place = size.checked_sub(1).filter(|&place| place < counts.len())?;
     let count = Some(counts.select_nth_unstable(place).1.0).filter(|&count| count >= min_count)?;
-    // Only the groups that tie at that count have their labels compared.
+    // Only the groups that tie at that count have their ordered keys compared.
     let larger = candidates.iter().filter(|candidates| candidates.min_total > count).count();
     let mut tied: Vec<_> =
         candidates.iter().filter(|it| it.min_total == count).map(|it| it.ordered_key).collect();
     Some((Reverse(count), *tied.select_nth_unstable(place - larger).1))
 }
 
-/// The most rows that a group can have on a share that left it out.
+/// The most rows that a group can have on a leaf that left it out.
 fn bound(ordered_key: &[u8], best_omitted: &GroupResult) -> u64 {
     best_omitted.count.saturating_sub((ordered_key < best_omitted.ordered_key.bytes()).into())
 }

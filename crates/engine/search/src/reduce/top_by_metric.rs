@@ -1,14 +1,16 @@
-//! Proving which groups come first by a metric, from each share's own first.
+//! Proves which groups come first by a metric, from each leaf's own first groups.
 //!
-//! Every group that some share named gets its true figures in a second round. A group that no share
-//! named is no better on any share than the best that the share left out, its *rest*. That bounds it:
+//! Every group that some leaf reported gets its exact metrics in a second round. A group that no
+//! leaf reported is no better, on any leaf, than the best group that the leaf omitted. That bounds
+//! it:
 //!
-//! | figure | an unnamed group is no better than |
+//! | metric | an unreported group is no better than |
 //! |---|---|
-//! | `min`, `max`, `avg` | the best of the rests |
-//! | `sum`, `value_count` | the sum of the rests that are better than zero, or else the best of them |
+//! | `min`, `max`, `avg` | the best of the leaves' best omitted groups |
+//! | `sum`, `value_count` | the sum of those that are better than zero, or else the best of them |
 //!
-//! If the last of the chosen groups is clearly better than that, they are the first of all.
+//! If the last selected group is clearly better than that bound, the selected groups are the first
+//! of all.
 
 use snapdex_query::{Aggregation, MetricKind};
 use snapdex_schema::Mapping;
@@ -19,14 +21,14 @@ use crate::exact_sum::nearest_double;
 use crate::messages::{GroupResult, inline_metrics, ranking_key};
 use crate::metric_state::MetricValue;
 
-/// Figures are compared as doubles, each of which has been rounded a few times. A lead of this
-/// fraction is beyond what the roundings of a million shares could add up to.
+/// Metric values are compared as doubles, each of which has been rounded a few times. A lead of
+/// this fraction is beyond what the roundings of a million leaves could add up to.
 const RELATIVE_MARGIN: f64 = 1e-9;
 /// Outside these magnitudes, a sum or a mean may have underflowed or overflowed.
 const MIN_MAGNITUDE: f64 = 1e-200;
 const MAX_MAGNITUDE: f64 = 1e200;
 
-/// Whether `last` certainly comes before every group that no share named.
+/// Whether `last` certainly comes before every group that no leaf named.
 pub(super) fn beats_omitted_groups(
     last: &Bucket,
     omitted_bounds: &[GroupResult],
@@ -51,7 +53,8 @@ pub(super) fn beats_omitted_groups(
     let mut best = f64::NEG_INFINITY;
     let mut gains = 0.0;
     for rest in omitted_bounds {
-        // After a rest whose figure is `null`, a share has only groups with no values.
+        // If the best omitted group's metric is `null`, all the leaf's other omitted groups have no
+        // values either.
         if let Some(metric_value) = rest.metrics.get(place)?.get(kind, field) {
             let theirs = score(metric_value)?;
             best = best.max(theirs);

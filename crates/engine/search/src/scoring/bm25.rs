@@ -10,10 +10,11 @@
 //! needs no margin.
 //!
 //! **It is within `12·u·w` of the exact score**, `w·f / (f + norm)`. The quotient that it subtracts
-//! from `w` is at most `w`, and comes from ten roundings of products, quotients and sums of positive
-//! numbers. The subtraction adds one more. This error is a share of the *weight* and not of the
-//! score: the subtraction cancels, so a rare word in a long text has a score with few correct digits.
-//! Any bound that is worked out another way must allow for that, and must never scale a score up.
+//! from `w` is at most `w`, and comes from ten roundings of products, quotients and sums of
+//! positive numbers. The subtraction adds one more. This error is a fraction of the *weight* and
+//! not of the score: the subtraction cancels, so a rare term in a long text has a score with few
+//! correct digits. Any bound that is computed another way must allow for that, and must never scale
+//! a score up.
 
 use snapdex_segment::{BlockMax, Doc, Impact, LengthColumn, vectorised};
 
@@ -22,12 +23,12 @@ use crate::messages::TermStatistics;
 const K1: f32 = 1.2;
 const B: f32 = BlockMax::B;
 
-/// The most that one rounding changes a normal `f32`, as a share of it.
+/// The most that one rounding changes a normal `f32`, as a fraction of it.
 pub(super) const UNIT_ROUNDOFF: f32 = f32::EPSILON / 2.0;
 /// The most that a score differs from the exact one, in unit roundoffs of its weight.
 pub(super) const SCORE_ROUNDINGS: f32 = 12.0;
 
-/// The score of one word or phrase, as a function of its frequency and the doc's length.
+/// The score of one term or phrase, as a function of its frequency and the doc's length.
 #[derive(Clone, Copy)]
 pub(crate) struct Bm25 {
     weight: f32,
@@ -35,7 +36,7 @@ pub(crate) struct Bm25 {
 }
 
 impl Bm25 {
-    /// For a word, or for the words of a phrase, which are all in one field.
+    /// For a term, or for the terms of a phrase, which are all in one field.
     pub fn new(boost: f32, words: impl Iterator<Item = TermStatistics>) -> Self {
         let mut idfs = 0.0;
         let mut mean_length = 0.0;
@@ -54,12 +55,12 @@ impl Bm25 {
         Bm25 { weight: 1.0, ..self }
     }
 
-    /// Whether the two mean lengths differ by at most this share.
+    /// Whether the two mean lengths differ by at most this fraction.
     pub fn is_close_to(self, other: Bm25, fraction: f32) -> bool {
         (self.mean_length - other.mean_length).abs() <= fraction * self.mean_length
     }
 
-    /// The most that a doc of a block can score if it has the word so often.
+    /// The most that a doc of a block can score if it has the term so often.
     #[inline]
     pub fn block_bound_for_frequency(self, impact: Impact, frequency: u32) -> f32 {
         self.score(
@@ -75,14 +76,15 @@ impl Bm25 {
             .max(self.block_bound_for_frequency(impact, 1))
     }
 
-    /// The exact score of the best of some postings, or more, but for 16 roundings. Nothing cancels
-    /// here, so unlike with [`score`](Self::score) each takes at most a share `u` off the result.
+    /// An upper bound on the exact score of some postings, apart from 16 roundings. Nothing cancels
+    /// here, so unlike in [`score`](Self::score) each rounding lowers the result by at most the
+    /// fraction `u`.
     #[inline]
     pub fn max_score(self, best: BlockMax) -> f32 {
         self.weight / (1.0 + K1 * best.least_penalty(self.mean_length))
     }
 
-    /// What no frequency or length scores more than.
+    /// The weight, which no score exceeds.
     pub fn weight(self) -> f32 {
         self.weight
     }
@@ -100,7 +102,7 @@ impl Bm25 {
     }
 }
 
-/// The same over one part, for a block of docs at a time.
+/// Computes BM25 scores in one part, for a block of docs at a time.
 pub(crate) struct Bm25Scorer<'a> {
     pub(super) bm25: Bm25,
     column: LengthColumn<'a>,
@@ -130,13 +132,13 @@ impl<'a> Bm25Scorer<'a> {
     }
 }
 
-/// What is left of a length after Lucene has kept it in a byte.
+/// A field length after Lucene's lossy one-byte encoding (`SmallFloat.intToByte4`).
 #[inline]
 fn stored(length: u32) -> f32 {
     const EXACT: u32 = 24;
     // A float's exponent and first three digits are the four bits that are kept. Unlike counting
-    // leading zeros, that can be vectorised on any processor. From 2²⁴ on, the conversion could round
-    // up into those bits, so the lowest are cleared first.
+    // leading zeros, that can be vectorised on any processor. From 2²⁴ on, the conversion could
+    // round up into those bits, so the lowest are cleared first.
     let rest = length.saturating_sub(EXACT);
     let rest = if rest < 1 << 24 { rest } else { rest & !0xff } as i32 as f32;
     length.min(EXACT) as i32 as f32 + f32::from_bits(rest.to_bits() & u32::MAX << 20)

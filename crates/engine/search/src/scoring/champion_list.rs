@@ -1,15 +1,17 @@
-//! The docs of a segment that score best for one word, whatever the snapshot.
+//! Champion lists: the docs of a segment that score best for one term, at any snapshot (Manning,
+//! Raghavan and Schütze, "Introduction to Information Retrieval", section 7.1.3). Unlike in the
+//! book, the results are exact.
 //!
-//! In short texts thousands of docs tie for a word's last hit, and bounds cannot tell those apart:
-//! each has its length fetched, and then its key. But which docs lead hardly depends on the snapshot.
-//! The word's weight scales all scores alike, and the mean length moves slowly. So the best are kept,
-//! hidden or not, with the frequency and the length that they are scored by:
+//! In short texts, thousands of docs tie for a term's last hit, and score bounds cannot separate
+//! them: each needs its length read, and then its key. But which docs are best hardly depends on
+//! the snapshot. The term's weight scales all scores alike, and the mean length changes slowly. So
+//! the best docs are cached, hidden or not, with their frequencies and lengths:
 //!
 //! - every doc that scores at least nearly as much as the n-th best;
 //! - but of those with one frequency and one length, which always tie, only the first n by key.
 //!
-//! A doc that was left out is thus behind n that were kept, for as long as the mean length stays
-//! close. If enough of each such n are visible, it cannot be a hit.
+//! Every omitted doc therefore ranks behind n cached docs, as long as the mean length stays close.
+//! If enough docs are visible in each such set of n, no omitted doc can be a hit.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,18 +23,20 @@ use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
 use crate::cache::CacheHandle;
 use crate::matching::QueryCompiler;
 
-/// The docs within this share of the n-th best score are kept too.
+/// Docs that score at least this fraction of the n-th best score are cached too.
 const MIN_SCORE_RATIO: f32 = 0.99;
-/// The mean length may move by this share. No score moves by more, so the gap cannot close.
+/// The mean length may change by this fraction. No score changes by more, so the gap between cached
+/// and omitted docs cannot close.
 const MAX_MEAN_LENGTH_DRIFT: f32 = 0.002;
-/// A doc that is not a finalist either scores less than the last hit by this fraction, or comes after
-/// as many finalists of its own frequency and length as there are hits.
+/// A doc that is not a candidate either scores less than the last hit by this fraction, or ranks
+/// behind as many candidates with its own frequency and length as there are hits.
 pub(crate) const CHAMPION_MARGIN: f32 = 0.005;
-/// Below this, at a weight of 1, rounding could close it.
+/// Below this score, at a weight of 1, rounding errors could close the gap.
 const MIN_SCORE: f32 = 0.01;
 // Take a doc that was left out and the n-th best, whose score was `s`. The first scored under
-// `MIN_SCORE_RATIO·s`. A change in the mean length moves each exact score by at most the same share. Each of
-// the two docs is also scored twice, then and now, with the error that `bm25` works out.
+// `MIN_SCORE_RATIO·s`. A change in the mean length moves each exact score by at most the same
+// fraction. Each of the two docs is also scored twice, then and now, with the error that `bm25`
+// computes.
 const _: () = assert!(
     (1.0 - CHAMPION_MARGIN
         - MIN_SCORE_RATIO * (1.0 + MAX_MEAN_LENGTH_DRIFT) / (1.0 - MAX_MEAN_LENGTH_DRIFT))
@@ -40,19 +44,21 @@ const _: () = assert!(
         > 4.0 * SCORE_ROUNDINGS * UNIT_ROUNDOFF,
     "a doc that was left out could come too close to one that was kept"
 );
-/// For more hits than this nothing is kept, nor if more docs than this are nearly tied.
+/// No list is cached for more than `MAX_HITS` hits, or if more than `MAX_DOCS` docs nearly tie.
 const MAX_HITS: usize = 128;
 const MAX_DOCS: usize = 4096;
-/// Finding them reads every posting, which must be this many for each hit to be repaid.
+/// Building a list reads every posting. That pays only if the term has at least this many docs per
+/// hit.
 const MIN_DOCS_PER_HIT: u64 = 8;
 
-/// One word's best docs in one segment.
+/// One term's best docs in one segment.
 struct ChampionList {
     /// Best first, and then by key.
     docs: Vec<ChampionDoc>,
-    /// The places of each n that some other docs are behind.
+    /// Each range holds n docs that some omitted docs rank behind. Each must have enough visible
+    /// docs.
     guards: Vec<Range<usize>>,
-    /// The n.
+    /// The n of the module's documentation.
     depth: usize,
     formula: Bm25,
 }
@@ -69,11 +75,11 @@ struct ChampionCacheEntry {
     part: PartId,
     field: FieldId,
     term: Box<str>,
-    /// `None` after the first search, since most words are never asked for again.
+    /// `None` after the first search, since most terms are never asked for again.
     champions: Option<ChampionList>,
 }
 
-/// A word, and how a search scores it.
+/// The BM25 weight of a query that is a single term.
 #[derive(Clone, Copy)]
 pub(crate) struct SingleTermWeight<'a> {
     pub(super) field: FieldId,
@@ -82,8 +88,8 @@ pub(crate) struct SingleTermWeight<'a> {
 }
 
 impl SingleTermWeight<'_> {
-    /// Some visible docs with their scores, among which are all of a part's best `hits`, if such are
-    /// known. The word has so many matches there.
+    /// Visible docs with their scores that include the part's best `hits` hits, if the champion
+    /// list can supply them. `matches` is the term's number of matches in the part.
     pub fn candidates(
         self,
         (part, view): (QueryCompiler, &View),
@@ -111,7 +117,7 @@ impl SingleTermWeight<'_> {
         let fits = |it: &ChampionCacheEntry| {
             (it.part.address(), it.field, &*it.term) == (address, field, term)
         };
-        // Enough for some more to be hidden than are now.
+        // The depth leaves room for somewhat more docs to be hidden than are hidden now.
         let depth = |spare| {
             (spare * hits as u64 * u64::from(part.reader.len()) / 4 / view.count()) as usize
         };
@@ -174,7 +180,8 @@ impl ChampionList {
         Ok(champions)
     }
 
-    /// Drops the docs that are well behind the n-th best, and gives the score that the others have.
+    /// Drops the docs that score well below the n-th best, and returns the least score that is
+    /// kept.
     fn drop_worst(&mut self) -> f32 {
         if self.docs.len() < self.depth {
             return 0.0;
@@ -186,7 +193,7 @@ impl ChampionList {
         threshold
     }
 
-    /// Puts the docs in order, and leaves out those that are behind n of their own kind.
+    /// Sorts the docs, and drops each that ranks behind n docs with the same frequency and length.
     fn break_ties(&mut self, part: QueryCompiler) {
         let keys = part.reader.keys();
         let mut all = std::mem::take(&mut self.docs);

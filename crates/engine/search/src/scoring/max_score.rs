@@ -1,14 +1,14 @@
 //! Finding the matches that might reach a score, without scoring them all: block-max MaxScore
 //! (Turtle and Flood, 1995; Ding and Suel, SIGIR 2011).
 //!
-//! No query scores more than the sum of its words, phrases and constants. Each word has a maximum
-//! score for its whole list, and one for each block. The words whose maxima add up to less than the
-//! threshold are *non-essential*: no doc can be a hit by them alone. Only the essential words' lists
-//! are read, and blocks that cannot reach the threshold are skipped. The other words are then probed
-//! for the docs that still can, the most valuable word first. If a query has far fewer matches than
-//! its essential words have postings, the matches themselves are the candidates.
+//! No query scores more than the sum of its terms, phrases and constants. Each term has a maximum
+//! score for its whole list, and one for each block. The terms whose maxima add up to less than the
+//! threshold are *non-essential*: no doc can be a hit by them alone. Only the essential terms'
+//! lists are read, and blocks that cannot reach the threshold are skipped. The other terms are then
+//! probed for the docs that still can, the most valuable term first. If a query has far fewer
+//! matches than its essential terms have postings, the matches themselves are the candidates.
 //!
-//! A phrase is bounded by its rarest word, since it occurs no more often than that word does.
+//! A phrase is bounded by its rarest term, since it occurs no more often than that term does.
 //!
 //! # Why no hit is lost to rounding
 //!
@@ -20,12 +20,12 @@
 //!
 //! | what is rounded | error |
 //! |---|---|
-//! | the scores of the words, by the scorer and again here (see [`super::bm25`]) | 2 × 12 |
+//! | the scores of the terms, by the scorer and again here (see [`super::bm25`]) | 2 × 12 |
 //! | the scorer's sum for each compound clause | 2n |
-//! | the boosts of a word that the query repeats, added up and weighted | n + 2 |
+//! | the boosts of a term that the query repeats, added up and weighted | n + 2 |
 //! | the [maximum](super::bm25::Bm25::max_score) of a list or a block | 16 |
 //! | a bound's sum | n |
-//! | the constants; the other words' maxima, added and taken off again; the threshold | 3n + 4 |
+//! | the constants; the other terms' maxima, added and taken off again; the threshold | 3n + 4 |
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
@@ -39,22 +39,22 @@ use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
 use crate::matching::{LazyMatches, PostingsCursor, QueryCompiler};
 
-/// Probing costs more than reading, so words are non-essential only while their maxima add up to
-/// this share of the threshold.
+/// Probing costs more than reading, so terms are non-essential only while their maxima add up to
+/// this fraction of the threshold.
 const NON_ESSENTIAL_FRACTION: f32 = 0.6;
-/// The share is higher for a word with [`COMMON_RATIO`] times the docs of those before it.
+/// The fraction is higher for a term with [`COMMON_RATIO`] times the docs of those before it.
 const COMMON_NON_ESSENTIAL_FRACTION: f32 = 0.98;
 const COMMON_RATIO: u64 = 3;
-/// Probing a word for one match costs about as much as reading so many postings.
+/// Probing a term for one match costs about as much as reading this many postings.
 const POSTINGS_PER_PROBE: u64 = 2;
 
-/// One in so many postings is sampled for a first threshold, up to a limit.
+/// One in this many postings is sampled for a first threshold, up to a limit.
 const POSTINGS_PER_SAMPLE: usize = 32;
 const MAX_SAMPLED_POSTINGS: usize = 2048;
 const MAX_LIKELY_HITS: usize = 256;
 
 const WINDOW_DOCS: usize = 16384;
-/// Candidates are probed in batches of about so many, so that the threshold can rise in between.
+/// Candidates are probed in batches of about this many, so that the threshold can rise in between.
 const MIN_BATCH_DOCS: usize = 32;
 const MATCHES_PER_BATCH: usize = 256;
 
@@ -67,12 +67,12 @@ pub(crate) struct BlockMaxScorer<'a> {
     /// The most by which rounding can leave a bound below the score that it bounds.
     margin: f32,
     matches: &'a LazyMatches<'a>,
-    /// Present if every visible doc of every word matches, so that the matches need not be listed.
+    /// Present if every visible doc of every term matches, so that the matches need not be listed.
     view: Option<&'a View>,
     match_count: u64,
     /// The first doc that has not been considered, or `None` once no more can be competitive.
     position: Option<Doc>,
-    /// For each candidate, its score by the words that have been read or probed.
+    /// For each candidate, its score by the terms that have been read or probed.
     scores: Vec<f32>,
     /// The scores so far of the docs of a window, and which docs those are.
     window: Vec<f32>,
@@ -86,7 +86,7 @@ struct TermScorer<'a> {
     max_score: f32,
 }
 
-/// Some postings of one word.
+/// A block of one term's postings, with their scores.
 #[derive(Default)]
 struct ScoredPostings {
     docs: Vec<Doc>,
@@ -109,7 +109,7 @@ impl<'a> BlockMaxScorer<'a> {
         let mut total_weight = clauses.constants;
         for ((field, phrase), boost) in clauses.boosts {
             let cursors = phrase.iter().map(|word| part.word(field, word));
-            // If the part lacks one of the words, that is the least.
+            // If the part lacks one of the terms, that is the least.
             let rarest = cursors.min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
             let Some(cursor) = rarest.flatten() else { continue };
             let bm25 = weights.bm25(field, phrase, boost);
@@ -134,8 +134,9 @@ impl<'a> BlockMaxScorer<'a> {
         }
     }
 
-    /// The matches that score most by the rarest words alone, best first. They are likely to be
-    /// hits, so their scores are a high threshold to begin with. There are none if that would save little.
+    /// The matches that score most by the rarest terms alone, best first. They are likely to be
+    /// hits, so their scores are a high threshold to begin with. There are none if that would save
+    /// little.
     pub fn likely_hits(&mut self) -> Result<Vec<Doc>> {
         let postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
         let postings = postings.min(self.match_count * POSTINGS_PER_PROBE) as usize;
@@ -165,7 +166,7 @@ impl<'a> BlockMaxScorer<'a> {
         Ok(sums.into_iter().map(|(doc, _)| doc).filter(|&doc| is_match(doc)).collect())
     }
 
-    /// A test of whether a doc that has one of the words is a match.
+    /// A test of whether a doc that has one of the terms is a match.
     fn test_of_matches(&self) -> Result<impl Fn(Doc) -> bool + use<'a>> {
         let view = self.view;
         let matches = if view.is_some() { None } else { Some(self.matches.all()?) };
@@ -174,7 +175,7 @@ impl<'a> BlockMaxScorer<'a> {
         })
     }
 
-    /// Replaces `docs` with the next matches that may score `threshold`, and says whether there
+    /// Replaces `docs` with the next matches that may score `threshold`, and returns whether there
     /// were any. The threshold must never fall.
     pub fn next(
         &mut self,
@@ -182,7 +183,7 @@ impl<'a> BlockMaxScorer<'a> {
         docs: &mut Vec<Doc>,
         deadline: &Deadline,
     ) -> Result<bool> {
-        // What a doc must score by words. The margin is infinite if scores might overflow.
+        // What a doc must score by terms. The margin is infinite if scores might overflow.
         let threshold = threshold.filter(|it| it.is_normal()).unwrap_or(0.0);
         let needed = threshold - self.margin - self.constants;
         let essential = self.essential_terms(needed);
@@ -215,10 +216,10 @@ impl<'a> BlockMaxScorer<'a> {
         Ok(!docs.is_empty())
     }
 
-    /// How many of the first words are to be read, or `None` if the matches are better candidates.
+    /// How many of the first terms are to be read, or `None` if the matches are better candidates.
     fn essential_terms(&self, needed: f32) -> Option<usize> {
         if needed.is_nan() || needed <= 0.0 {
-            // Any match may be a hit. A lone word's postings are the matches, without listing them.
+            // Any match may be a hit. A lone term's postings are the matches, without listing them.
             let is_single_term = self.view.is_some() && self.words.len() == 1;
             return (is_single_term && needed.is_finite()).then_some(1);
         }
@@ -242,12 +243,12 @@ impl<'a> BlockMaxScorer<'a> {
         (postings <= POSTINGS_PER_PROBE * self.match_count).then_some(essential)
     }
 
-    /// The sum of the maxima of the words from this one on.
+    /// The sum of the maxima of the terms from this one on.
     fn max_score_from(&self, word: usize) -> f32 {
         self.words[word..].iter().map(|word| word.max_score).sum()
     }
 
-    /// Reads some postings of the essential words from `first` on, and appends the docs that can
+    /// Reads some postings of the essential terms from `first` on, and appends the docs that can
     /// still score what is `needed`. Returns where to go on from.
     fn read(
         &mut self,
@@ -259,7 +260,7 @@ impl<'a> BlockMaxScorer<'a> {
     ) -> Result<Option<Doc>> {
         let by_essential_terms = needed - self.max_score_from(essential);
         let total = self.max_score_from(0);
-        // What a doc needs by one word, if it has all the others at their maxima.
+        // What a doc needs by one term, if it has all the others at their maxima.
         let by_term = |word: &TermScorer| needed - (total - word.max_score);
         let BlockMaxScorer { words, block, scores, window, touched, .. } = self;
         deadline.spend(essential)?;
@@ -314,7 +315,7 @@ impl<'a> BlockMaxScorer<'a> {
         Ok(Some(end))
     }
 
-    /// Adds the scores of the words from `first_word` on, and drops each doc as soon as it can no
+    /// Adds the scores of the terms from `first_word` on, and drops each doc as soon as it can no
     /// longer score what is `needed`.
     fn probe(
         &mut self,
@@ -357,7 +358,7 @@ impl<'a> BlockMaxScorer<'a> {
     }
 }
 
-/// The sum of the errors in this module's table, for so many clauses of this total weight.
+/// The sum of the errors in this module's table, for this many clauses of this total weight.
 fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
     // A result that underflows is off by up to 2⁻¹⁵⁰ whatever its size. A margin for at least this
     // weight covers that too.
@@ -374,7 +375,7 @@ fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
 /// The scoring clauses of a query, taken as if all their scores were added up.
 #[derive(Default)]
 struct ScoringClauses<'q> {
-    /// The sum of the boosts of each word or phrase.
+    /// The sum of the boosts of each term or phrase.
     boosts: BTreeMap<(FieldId, &'q [String]), f32>,
     constants: f32,
     /// How many clauses there are, including those that only hold others.
@@ -411,7 +412,7 @@ impl TermScorer<'_> {
     /// The first doc from `from` on that is in a block where some doc may score what is `needed`.
     ///
     /// No doc that is skipped can be a hit, now or at any higher threshold. So it does no harm that
-    /// this word will seem absent from those docs, if another word puts them forward.
+    /// this term will seem absent from those docs, if another term puts them forward.
     #[inline]
     fn seek(&mut self, from: Doc, needed: f32) -> Option<Doc> {
         let bm25 = self.formula.bm25;

@@ -1,7 +1,7 @@
 //! Scoring matches by BM25, with the statistics of exactly the rows that the snapshot sees.
 //!
-//! Those statistics span the whole index. So each share first counts its own, the gatherer adds
-//! them up, and only then is a doc's true score known.
+//! Those statistics span the whole index. So each leaf first counts its own, the root adds them up,
+//! and only then is a doc's true score known.
 
 mod bm25;
 mod champion_list;

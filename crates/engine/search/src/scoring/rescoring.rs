@@ -1,8 +1,9 @@
 //! Scoring a doc again, on another node and with other statistics.
 //!
 //! A doc's score depends on the statistics of the whole index, and on a few numbers of its own: the
-//! frequency of each word or phrase, the length of that field, and which optional filters it passes.
-//! A leaf reads those [`ScoreInputs`], and the root can then work out the true score without the doc.
+//! frequency of each term or phrase, the length of that field, and which optional filters it
+//! passes. A leaf reads those [`ScoreInputs`], and the root can then work out the true score
+//! without the doc.
 //!
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
 //! as the [`Scorer`](super::Scorer) does.
@@ -21,11 +22,11 @@ use crate::doc_set::BLOCK_DOCS;
 use crate::matching::QueryCompiler;
 use crate::messages::TermStatistics;
 
-/// The most that rounding moves a score, as a share of the query's [`top_score`]. The words' scores
-/// have the error that [`super::bm25`] works out. Their weights, mean lengths and the bound itself
-/// take under eight more roundings, and each level of nesting at most two.
+/// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
+/// scores have the error that [`super::bm25`] computes. Their weights, mean lengths and the bound
+/// itself take under eight more roundings, and each level of nesting at most two.
 const ROUNDING: f64 = ((SCORE_ROUNDINGS + 8.0 + 2.0 * MAX_DEPTH as f32) * UNIT_ROUNDOFF) as f64;
-/// Outside this range of top scores, overflow or underflow could exceed that allowance.
+/// Outside this range of top scores, overflow or underflow could exceed that margin.
 const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
 
 /// All that a doc's score depends on, apart from statistics. Docs with equal inputs always tie.
@@ -149,8 +150,8 @@ fn score_clause(
 /// The most that a doc can score with the `whole` index's statistics, if it scored at most `score`
 /// with those of the `leaf` that holds it.
 ///
-/// A word's score is its idf times a factor that grows with the mean length, and never faster than
-/// in proportion. So each word has a ratio by which its score can rise. A phrase sums idfs, and the
+/// A term's score is its idf times a factor that grows with the mean length, and never faster than
+/// in proportion. So each term has a ratio by which its score can rise. A phrase sums idfs, and the
 /// rest of a query only takes sums and maxima of scores that are not negative. The whole score
 /// therefore rises by no more than the largest of those ratios.
 pub(crate) fn upper_bound(
@@ -162,7 +163,7 @@ pub(crate) fn upper_bound(
     let idf = |word: &TermStatistics| f64::from(Bm25::new(1.0, [*word].into_iter()).weight());
     let mean_length = |word: &TermStatistics| word.field_length as f64 / word.field_docs as f64;
     let ratios = (leaf.statistics().iter().zip(whole.statistics()))
-        // A word that the leaf lacks adds nothing to the score of any of its docs.
+        // A term that the leaf lacks adds nothing to the score of any of its docs.
         .filter(|(leaf, _)| leaf.term_docs > 0)
         .map(|(leaf, whole)| {
             idf(whole) / idf(leaf) * (mean_length(whole) / mean_length(leaf)).max(1.0)

@@ -5,7 +5,7 @@
 //! is a best-first branch and bound: the set that could score most is split by its next optional
 //! clause, until it has none left. Sets that cannot reach the page are never split.
 //!
-//! A query may have [clauses with words](clauses_with_terms) too. The matches that lack them all
+//! A query may have [clauses with terms](clauses_with_terms) too. The matches that lack them all
 //! still fall into tiers.
 
 use std::borrow::Cow;
@@ -16,7 +16,7 @@ use snapdex_schema::Result;
 use crate::doc_set::DocSet;
 use crate::matching::{QueryCompiler, find_among};
 
-/// After so many splits, scoring the remaining docs is likely to be cheaper than splitting on.
+/// After this many splits, scoring the remaining docs is likely to be cheaper than splitting on.
 const MAX_SPLITS: usize = 32;
 
 /// The matches of one part, in sets that come out by descending score.
@@ -27,10 +27,11 @@ pub(crate) struct ScoreTiers<'a> {
     splits: usize,
 }
 
-/// Some matches.
+/// Matches that are handed out together.
 pub(crate) struct ScoreTier<'a> {
     pub docs: Cow<'a, DocSet>,
-    /// The score of them all. They have the same one unless [`MAX_SPLITS`] has been reached.
+    /// The score of all these docs. It is `None` if they may differ, which happens only after
+    /// [`MAX_SPLITS`] splits.
     pub score: Option<f32>,
 }
 
@@ -43,7 +44,7 @@ pub(crate) struct TopScoreTier<'a> {
 }
 
 impl<'a> TopScoreTier<'a> {
-    /// `None` if any score depends on words, or if a clause can be missed at no loss.
+    /// `None` if any score depends on terms, or if a clause can be missed at no loss.
     pub fn of(query: &'a Query) -> Option<Self> {
         let score = max_score(query, &[])?;
         let mut clauses = Vec::new();
@@ -71,7 +72,7 @@ struct PendingTier<'a> {
 }
 
 impl<'a> ScoreTiers<'a> {
-    /// The docs must have `failed` every clause with words.
+    /// The docs must have `failed` every clause with terms.
     pub fn new(
         query: &'a Query,
         part: QueryCompiler<'a>,
@@ -100,7 +101,8 @@ impl<'a> ScoreTiers<'a> {
             let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
             set.untried.retain(|&it| !set.failed.iter().any(|&failed| std::ptr::eq(it, failed)));
             let score = set.untried.is_empty().then_some(set.max_score);
-            // Few docs match the usual term, which leaves few for the dearer clauses to test.
+            // A term query usually matches few docs, which leaves few for the more expensive
+            // clauses to test.
             set.untried.sort_by_key(|clause| is_term(clause));
             match set.untried.pop().filter(|_| self.splits < MAX_SPLITS) {
                 Some(clause) => self.split(set, clause)?,
@@ -133,7 +135,7 @@ impl<'a> ScoreTiers<'a> {
     }
 }
 
-/// The largest clauses whose scores depend on words and on no constant. A doc that matches none of
+/// The largest clauses whose scores depend on terms and on no constant. A doc that matches none of
 /// them scores by constants alone.
 #[allow(
     clippy::wildcard_enum_match_arm,
@@ -168,7 +170,7 @@ fn add_optional_clauses<'a>(query: &'a Query, clauses: &mut Vec<&'a Query>) {
 }
 
 /// The score of a doc that matches every clause but those that have `failed`, or `None` if that
-/// depends on words. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
+/// depends on terms. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
 /// reverses an order, so no doc that fails those clauses scores more.
 pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
     match query {

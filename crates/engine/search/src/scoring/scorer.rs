@@ -1,7 +1,7 @@
 //! A query bound to one part, as a function from blocks of matches to their scores.
 //!
 //! A clause scores 0 in a doc that it does not match. No score is negative, so that changes neither
-//! a sum nor a maximum, and a word needs no separate test of whether it matches.
+//! a sum nor a maximum, and a term needs no separate test of whether it matches.
 
 use snapdex_query::Query;
 use snapdex_schema::Result;
@@ -18,7 +18,7 @@ pub(crate) enum Scorer<'a> {
     Term(Box<PostingsCursor<'a>>, Bm25Scorer<'a>, Vec<u32>),
     Phrase(PhraseMatcher<'a>, Bm25Scorer<'a>),
     Sum(Vec<Scorer<'a>>),
-    /// The best, and this share of the others.
+    /// The best clause's score, plus this fraction of the others'.
     DisMax(Vec<Scorer<'a>>, f32),
     /// A scorer that is only right for the docs that pass the filter.
     Filtered(Filter<'a>, Box<Scorer<'a>>),

@@ -1,7 +1,7 @@
 //! Counting what scores depend on, over visible docs only.
 //!
-//! A view keeps each field's totals. How many visible docs have a word cannot be kept for every
-//! word and snapshot, so it is [counted](visible_docs).
+//! A view keeps each field's totals. How many visible docs have a term cannot be kept for every
+//! term and snapshot, so it is [counted](visible_docs).
 
 use snapdex_query::{Query, Request, SortBy};
 use snapdex_schema::{FieldId, Result};
@@ -19,10 +19,10 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
     request.size > 0 && (request.scores || request.max_score || sorts_by_score)
 }
 
-/// The words whose statistics a request needs, in an order that every node agrees on.
+/// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a>(Vec<(FieldId, &'a str)>);
 
-/// Those words with their statistics over the whole index.
+/// Those terms with their statistics over the whole index.
 pub(crate) struct QueryWeights<'a> {
     words: &'a ScoredTerms<'a>,
     statistics: Vec<TermStatistics>,
@@ -67,7 +67,7 @@ impl<'a> ScoredTerms<'a> {
         self.0.is_empty()
     }
 
-    /// Looks the words up in the part of each view.
+    /// Looks the terms up in the part of each view.
     pub fn all_term_states<'v>(
         &self,
         views: impl Iterator<Item = &'v View>,
@@ -75,7 +75,7 @@ impl<'a> ScoredTerms<'a> {
         TermStates::of_each(&self.0, views.map(View::part))
     }
 
-    /// One of those lexicons, from what was kept of it.
+    /// Rebuilds one part's term states from its saved ordinals.
     pub fn term_states(&self, ordinals: &TermOrdinals) -> TermStates<'_> {
         TermStates::from_ordinals(&self.0, ordinals)
     }
@@ -85,7 +85,8 @@ impl<'a> ScoredTerms<'a> {
         vec![TermStatistics::default(); self.0.len()]
     }
 
-    /// Adds one part to the statistics. If the word's visible docs are `known`, they are not counted.
+    /// Adds one part to the statistics. If the term's visible docs are `known`, they are not
+    /// counted.
     pub fn count(
         &self,
         part: QueryCompiler,
@@ -105,7 +106,7 @@ impl<'a> ScoredTerms<'a> {
         Ok(())
     }
 
-    /// Adds up the statistics of all the shares.
+    /// Adds up the statistics of all the leaves.
     pub fn add_up(
         &self,
         leaves: impl Iterator<Item = Vec<TermStatistics>>,
@@ -137,7 +138,7 @@ impl QueryWeights<'_> {
         &self.statistics
     }
 
-    /// The word, if a query is just one.
+    /// The weight of the query's term, if the query is a single term.
     pub fn term_weight<'q>(&self, query: &'q Query) -> Option<SingleTermWeight<'q>> {
         let &Query::Word { field, ref word, boost } = query else { return None };
         Some(SingleTermWeight {
@@ -147,7 +148,7 @@ impl QueryWeights<'_> {
         })
     }
 
-    /// The formula for a word or a phrase of the request's query.
+    /// The formula for a term or a phrase of the request's query.
     pub(super) fn bm25(&self, field: FieldId, words: &[String], boost: f32) -> Bm25 {
         let places = words.iter().flat_map(|word| self.words.0.binary_search(&(field, word)));
         Bm25::new(boost, places.map(|place| self.statistics[place]))

@@ -1,4 +1,5 @@
-//! The aggregation engine against the oracle, under pressure of every kind, and what its work depends on.
+//! The aggregation engine against the oracle, under pressure of every kind, and what its work
+//! depends on.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -120,7 +121,8 @@ fn a_state_that_is_partitioned_or_flushed_can_join_a_query_s_two_entries() {
     }
 }
 
-/// Once a page has been flushed it may hold more groups, and then counts the rest of the part by terms.
+/// Once a page has been flushed it may hold more groups, and then counts the rest of the part by
+/// terms.
 #[test]
 fn a_long_page_that_is_flushed_in_the_middle_of_a_part_counts_each_row_once() {
     let row = |id: i64| row_with(id, "code", Value::Text(format!("c{}", id % 17_000)));
@@ -207,8 +209,9 @@ fn bodies_for_large_parts(random: &mut Random) -> Vec<String> {
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..Default::default() })]
 
-    /// Only large parts have several blocks, zones that need not be read, arrays of counts that grow,
-    /// and pages that close their windows early. Some of that is done only when nothing is cached.
+    /// Only large parts have several blocks, zones that need not be read, arrays of counts that
+    /// grow, and pages that close their windows early. Some of that is done only when nothing is
+    /// cached.
     #[test]
     fn large_parts_give_the_oracle_s_answer_with_and_without_the_cache(seed: u64) {
         let random = &mut Random::new(seed);
@@ -335,7 +338,7 @@ fn rows_with_skewed_values(size: i64, random: &mut Random) -> Vec<Row> {
 proptest! {
     #![proptest_config(ProptestConfig { cases: 40, max_shrink_iters: 0, ..Default::default() })]
 
-    /// There are groups enough for every share to leave some out.
+    /// There are groups enough for every leaf to leave some out.
     #[test]
     fn the_first_groups_by_a_metric_are_true_however_the_leaves_disagree(seed: u64) {
         let random = &mut Random::new(seed);
@@ -360,7 +363,7 @@ proptest! {
 
 #[test]
 fn a_group_that_no_leaf_names_may_have_the_greatest_sum() {
-    // Each share has 200 groups of its own that sum to 10, and 9 in group 0. Only one has group −1.
+    // Each leaf has 200 groups of its own that sum to 10, and 9 in group 0. Only one has group −1.
     let rounds_and_winner = |rival: i64| {
         let row = |id: i64, group, value| {
             let mut row = row_with(id, "count", Value::Int(group));
@@ -396,7 +399,7 @@ fn a_group_that_no_leaf_names_may_have_the_greatest_mean() {
         row.values[6] = Value::Int(value);
         row
     };
-    // The other share halves the means of all that come before group 0.
+    // The other leaf halves the means of all that come before group 0.
     let high = Vec::from_iter((0..200).map(|it| row(it, it, if it == 0 { 90 } else { 100 })));
     let low = Vec::from_iter((1..200).map(|group| row(1000 + group, group, 0)));
     let terms = json!({"field": "count", "size": 1, "order": {"m": "desc"}});

@@ -1,4 +1,4 @@
-//! Random requests over random layouts, against one clean part and against the scan.
+//! Random requests over random layouts, against one clean part and against the oracle.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::test_index::{NO_CACHES, TestIndex};
 
 const REQUESTS: usize = 40;
 
-/// The same visible rows, three ways.
+/// Three indexes that show the same rows in different layouts.
 struct EquivalentIndexes {
     rows: Vec<Row>,
     clean: TestIndex,

@@ -39,7 +39,8 @@ fn layout(table: &RowGenerator, size: i64, random: &mut Random) -> TestIndex {
     TestIndex::random(&mapping, rows, hidden, random)
 }
 
-/// Another snapshot of the same parts, in which some docs have begun or ended, and tails have grown.
+/// Another snapshot of the same parts, in which some docs have begun or ended, and tails have
+/// grown.
 pub fn changed(
     leaves: &[Vec<View>],
     table: &RowGenerator,
@@ -125,7 +126,8 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..Default::default() })]
 
     /// Each step begins from any earlier one, as an old snapshot or a writer's own view does. The
-    /// queries ask for different aggregations each time, so that the two entries have different states.
+    /// queries ask for different aggregations each time, so that the two entries have different
+    /// states.
     #[test]
     fn counts_stay_exact_through_merges_and_changes_of_shards(seed: u64) {
         let random = &mut Random::new(seed);

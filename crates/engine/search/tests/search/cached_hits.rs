@@ -1,7 +1,9 @@
-//! Kept matches, counts of words and champions change no answer, whichever snapshots use them in turn.
+//! Cached matches, term counts and champion lists change no answer, in whatever order snapshots use
+//! them.
 //!
-//! The snapshots are made from each other, by the changes that such notes bear worst: a few docs at
-//! random, the very hits of a search, and so many long or short texts that the mean length moves.
+//! Each snapshot is derived from another by the changes that are hardest for these caches: a few
+//! random docs, exactly the hits of a search, or enough long or short texts to move the mean
+//! length.
 
 use std::sync::Arc;
 

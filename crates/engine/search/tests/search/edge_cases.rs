@@ -110,7 +110,8 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..ProptestConfig::default() })]
 
     /// The outliers are in no view, as if their transactions had rolled back. They are written both
-    /// at the search's checks, which a seed repeats, and by a thread of their own, which it does not.
+    /// at the search's checks, which a seed repeats, and by a thread of their own, which it does
+    /// not.
     #[test]
     fn outliers_that_are_written_concurrently_change_no_answer(seed: u64) {
         let random = &mut Random::new(seed);
@@ -268,7 +269,7 @@ fn nesting_a_long_array_in_itself_takes_little_memory() {
     let field = json!({"field": "tags"});
     let by_tag = |inner| json!({"terms": {"field": "tags", "size": 300}, "aggs": {"b": inner}});
     let sources = json!([{"x": {"terms": field}}, {"y": {"terms": field}}]);
-    // Each case has so many distinct values, among so many elements.
+    // Each case has this many distinct values, among this many elements.
     let cases = [
         (300, 30_000, by_tag(json!({"value_count": field}))),
         (300, 30_000, by_tag(json!({"cardinality": field}))),
@@ -359,7 +360,8 @@ fn a_sort_by_long_arrays_takes_little_memory_and_checks_its_deadline() {
     }
 }
 
-/// A common word's matches are listed only when they are needed. Their filters must be limited all the same.
+/// A common word's matches are listed only when they are needed. Their filters must be limited all
+/// the same.
 #[test]
 fn many_filters_over_a_common_word_keep_to_the_memory_for_groups() {
     const FILTERS: i64 = 1000;
@@ -391,7 +393,8 @@ fn many_filters_over_a_common_word_keep_to_the_memory_for_groups() {
     }
 }
 
-/// Each parent bucket's top names the best group that it leaves out, and that may be one long keyword.
+/// Each parent bucket's top names the best group that it leaves out, and that may be one long
+/// keyword.
 #[test]
 fn copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made() {
     let tags = Value::Texts((0..300).map(|tag| Some(format!("t{tag}"))).collect());
@@ -411,7 +414,8 @@ fn copies_of_a_long_keyword_in_many_tops_are_charged_as_they_are_made() {
     }
 }
 
-/// Grouping by a keyword copies each distinct text, and one block of rows may have gigabytes of them.
+/// Grouping by a keyword copies each distinct text, and one block of rows may have gigabytes of
+/// them.
 #[test]
 fn many_long_keywords_are_charged_as_they_are_read() {
     let row = |id| row_with(id, "name", Value::Text(format!("{id}{}", "n".repeat(1 << 19))));

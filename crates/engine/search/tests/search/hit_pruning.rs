@@ -1,4 +1,4 @@
-//! Hits that are found by bounds, against the scan, which reads every row.
+//! Hits that are found by bounds, against the oracle, which reads every row.
 //!
 //! Bounds come into play only in long lists, and rule docs out only if few are among the best. So
 //! these rows are many, their words and lengths uneven, and their numbers spread wide.
@@ -58,8 +58,8 @@ pub fn row(table: &RowGenerator, id: i64, random: &mut Random) -> Row {
     row
 }
 
-/// A tree of clauses, most of which have constant scores, and which match anything from a few rows to
-/// nearly all. So they are answered by every mix of lists, bitmaps, bands, sketches and columns.
+/// A tree of clauses, most of which have constant scores, and which match anything from a few rows
+/// to nearly all. So they are answered by every mix of lists, bitmaps, bands, sketches and columns.
 fn filter(depth: u32, random: &mut Random) -> Json {
     if depth > 0 && random.percent(80) {
         let mut clauses =

@@ -19,7 +19,7 @@ fn layout(rows: &[Row], hidden: &[Row]) -> TestIndex {
     TestIndex::random(&Arc::new(mapping(KeyType::Int, None)), rows, hidden, &mut Random::new(3))
 }
 
-/// The aggregation's response, which must be the same in one share and in rounds.
+/// The aggregation's response, which must be the same in one leaf and in rounds.
 fn aggregate(layout: &TestIndex, aggregation: Json) -> Result<Json, ErrorKind> {
     let request =
         layout.request(&json!({"size": 0, "aggs": {"a": aggregation}}).to_string()).unwrap();

@@ -93,7 +93,7 @@ proptest! {
                 _ => {}
             }
             let request = layout.request(&body.to_string()).unwrap();
-            // A word's champions are used from its second search on.
+            // A word's champion list are used from its second search on.
             let gathered = [(); 2].map(|()| layout.search_in_rounds(&request).unwrap().json);
             let expected = layout.answer(&request).unwrap();
             prop_assert_eq!(gathered, [expected.clone(), expected], "{}", body);

@@ -1,4 +1,4 @@
-//! How many rounds a search takes, in cases worked out by hand.
+//! How many rounds a search takes, in cases computed by hand.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::test_index::TestIndex;
 
 const TOP_ONE: &str = r#"{"size": 0, "aggs": {"a": {"terms": {"field": "name", "size": 1}}}}"#;
 
-/// Shares that have so many rows of each value in a field.
+/// Leaves that have this many rows of each value in a field.
 fn layout(field: &str, leaves: &[&[(&str, usize)]]) -> TestIndex {
     let mut ids = 0..;
     let mut rows_of = |leaf: &[(&str, usize)]| -> Vec<Row> {
@@ -61,7 +61,7 @@ fn the_top_term_may_be_in_no_leaf_s_top() {
 }
 
 proptest! {
-    /// The counts are large and uneven enough for shares to leave terms out, and they often tie.
+    /// The counts are large and uneven enough for leaves to leave terms out, and they often tie.
     #[test]
     fn the_top_is_true_however_the_leaves_disagree(
         counts in prop::collection::vec([(); 8].map(|()| select(vec![0, 1, 9, 10, 20, 40, 60])), 2..5),
@@ -85,7 +85,7 @@ proptest! {
         prop_assert_eq!(&response["aggregations"]["a"]["buckets"], &expected);
     }
 
-    /// There are terms enough for one share to leave most of them unread in its parts.
+    /// There are terms enough for one leaf to leave most of them unread in its parts.
     #[test]
     fn the_top_is_true_however_the_parts_disagree(
         counts in prop::collection::vec(
@@ -162,7 +162,7 @@ fn only_a_leaf_with_more_than_its_part_of_the_page_is_asked_again() {
 }
 
 proptest! {
-    /// Shares are many, and some have far more than their part of the best.
+    /// Leaves are many, and some have far more than their part of the best.
     #[test]
     fn the_page_is_the_same_however_the_hits_are_spread(
         leaves in prop::collection::vec((0..4usize, prop::collection::vec(0..3usize, 0..30)), 2..16),
@@ -190,7 +190,7 @@ proptest! {
 
 #[test]
 fn groups_that_outgrow_a_reply_are_read_in_pages() {
-    // Forty shares and 250 aggregations leave each reply about a hundred groups.
+    // Forty leaves and 250 aggregations leave each reply about a hundred groups.
     let row =
         |leaf: i64, at: i64| row_with(leaf * 1000 + at, "count", Value::Int(at * (1 + leaf % 2)));
     let layout = of_rows((0..40).map(|leaf| (0..300).map(|at| row(leaf, at)).collect()).collect());

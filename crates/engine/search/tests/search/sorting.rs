@@ -1,4 +1,4 @@
-//! Random lists of sort keys, and pages from anywhere in their order, against the scan.
+//! Random lists of sort keys, and pages from anywhere in their order, against the oracle.
 //!
 //! The parts are large enough for zone maps to be used, and the values are chosen to tie, to be
 //! missing, to be extreme, and to differ only after their abbreviated keys end.
@@ -128,8 +128,8 @@ proptest! {
 proptest! {
     #![proptest_config(ProptestConfig { cases: 8, max_shrink_iters: 0, ..ProptestConfig::default() })]
 
-    /// The requests differ little, so that a cache which took one for another would be found out. Their
-    /// hits are hidden again and again, and older snapshots then show them once more.
+    /// The requests differ little, so that a cache which took one for another would be found out.
+    /// Their hits are hidden again and again, and older snapshots then show them once more.
     #[test]
     fn a_page_that_is_asked_for_again_is_that_of_the_oracle_at_any_snapshot(seed: u64) {
         let random = &mut Random::new(seed);

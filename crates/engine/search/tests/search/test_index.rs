@@ -1,4 +1,5 @@
-//! Laying rows out over shares and parts, and searching them as a node would.
+//! A test index whose rows are spread over leaves and parts, and which is searched as a node would
+//! search it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ pub const EAGER: CacheLimits = CacheLimits {
     group_bytes: 1 << 30,
 };
 
-/// An index's views, share by share.
+/// An index's views, leaf by leaf.
 pub struct TestIndex {
     pub mapping: Arc<Mapping>,
     pub leaves: Vec<Vec<View>>,
@@ -39,12 +40,12 @@ pub struct TestIndex {
 pub struct SearchOutcome {
     pub json: String,
     pub rounds: usize,
-    /// The shares that each was for.
+    /// The leaves that each was for.
     pub asked: Vec<Vec<usize>>,
 }
 
 impl TestIndex {
-    /// One tail for each share, with nothing hidden.
+    /// One tail for each leaf, with nothing hidden.
     pub fn plain(mapping: &Arc<Mapping>, leaves: &[&[Row]]) -> TestIndex {
         let leaves = leaves.iter().map(|rows| vec![View::all(tail(mapping, rows.iter()))]);
         TestIndex {
@@ -91,7 +92,7 @@ impl TestIndex {
         Request::parse(&Body::parse(body)?, &self.mapping, 0)
     }
 
-    /// Searches as if one share had every view.
+    /// Searches as if one leaf had every view.
     pub fn answer(&self, request: &Request) -> Result<String> {
         self.answer_by(request, far_off())
     }
@@ -117,7 +118,8 @@ impl TestIndex {
         self.search_in_rounds_with(request, |_, response| Some(over_the_wire(&response)))
     }
 
-    /// Searches in rounds. `carry` is told the round, and may change or lose a partial.
+    /// Searches in rounds. `carry` is given the number of the round, and may change or lose a
+    /// response.
     pub fn search_in_rounds_with(
         &self,
         request: &Request,
@@ -130,7 +132,7 @@ impl TestIndex {
         for rounds in 1..1000 {
             let sent = over_the_wire(&round);
             let mut responses = Vec::new();
-            // Now and then a share is divided, as it is when no one node can take it over.
+            // Now and then a leaf is divided, as it is when no one node can take it over.
             let at = root.pending_leaves()[0];
             if leaves.len() > 1 && leaves[at].len() > 1 && (rounds + leaves.len()).is_multiple_of(2)
             {
@@ -143,7 +145,7 @@ impl TestIndex {
                 let views = &leaves[at];
                 let cache = self.caches.of_index(0, true);
                 let mut leaf = LeafSearch::new(request, &self.mapping, views, cache, far_off());
-                // Every third share loses what it had found.
+                // Every third leaf loses what it had found.
                 if let Some(saved_matches) = saved_matches.remove(&at).filter(|_| at % 3 != 1) {
                     leaf.resume(saved_matches);
                 }

@@ -1,8 +1,8 @@
-//! Totals that are counted without finding the matches, and pages that are picked from such matches,
-//! against the scan.
+//! Totals that are counted without finding the matches, and pages that are picked from such
+//! matches, against the oracle.
 //!
-//! The numbers are spread wide and lie in no order, so that every numeric type has bands and a sketch.
-//! Few rows are hidden in some cases, because only then is a range worth counting.
+//! The numbers are spread wide and lie in no order, so that every numeric type has bands and a
+//! sketch. Few rows are hidden in some cases, because only then is a range worth counting.
 
 use std::sync::Arc;
 
