@@ -1,8 +1,8 @@
-//! Sending the rows of a build.
+//! Sends the backfill: the rows that a table already holds when its index is built.
 //!
-//! A large table is scanned on every core that the database has. Each scanner encodes its rows into
-//! a run for each shard, and queues a run at a time, so that scanners seldom meet, and a row is made
-//! and freed on one thread.
+//! A large table is scanned on all of the database's cores. Each scanner encodes its rows into one
+//! buffer per shard, and queues a whole buffer at a time. Scanners therefore seldom contend for a
+//! lock, and each row is allocated and freed on the same thread.
 
 use snapdex_schema::{Result, Row, Value};
 
@@ -12,12 +12,12 @@ use crate::stream::{EncodedChanges, encode};
 const RUN_BYTES: usize = 32 << 10;
 const FLUSH_BYTES: usize = 512 << 10;
 
-/// One scanner's part of a base. An index may have many at once.
+/// Sends one scanner's part of a backfill. An index may have many senders at once.
 pub struct BackfillSender {
     index: Index,
-    /// The run that is being filled, for each shard.
+    /// The buffer that is being filled for each shard.
     runs: Vec<EncodedChanges>,
-    /// The runs that are full, with the numbers of their shards.
+    /// The full buffers, with the numbers of their shards.
     full: Vec<(usize, EncodedChanges)>,
 }
 
@@ -40,8 +40,9 @@ impl BackfillSender {
         Ok(())
     }
 
-    /// As [`add`](Self::add), for a caller that appends the postcard encoding of a [`Row`] itself. The row
-    /// must fit the mapping and [`MAX_ROW_BYTES`](crate::MAX_ROW_BYTES), or else its shard will fail.
+    /// Like [`add`](Self::add), for a caller that appends the postcard encoding of a [`Row`]
+    /// itself. The row must fit the mapping and [`MAX_ROW_BYTES`](crate::MAX_ROW_BYTES), or else
+    /// its shard will fail.
     pub fn add_encoded(&mut self, routing: &Value, append_row: impl FnOnce(&mut Vec<u8>)) {
         let shard = usize::from(self.index.route(routing).shard().number);
         let run = &mut self.runs[shard];
@@ -52,12 +53,12 @@ impl BackfillSender {
         }
     }
 
-    /// Whether so much has been added that it is time to [`flush`](Self::flush).
+    /// Whether enough has been added that the caller should [`flush`](Self::flush).
     pub fn is_full(&self) -> bool {
         self.full.iter().map(|(_, run)| run.size_bytes()).sum::<usize>() >= FLUSH_BYTES
     }
 
-    /// Queues the runs that are full. It waits for any shard that is behind.
+    /// Queues the full buffers. It waits for any shard that is behind.
     pub async fn flush(&mut self) -> Result<()> {
         while let Some((shard, run)) = self.full.last_mut() {
             self.index.streams()[*shard].send_run(run).await?;
@@ -66,7 +67,7 @@ impl BackfillSender {
         Ok(())
     }
 
-    /// Queues the rows that are left, as must be done before [`Index::complete_backfill`].
+    /// Queues the remaining rows. This must be called before [`Index::complete_backfill`].
     pub async fn finish(mut self) -> Result<()> {
         self.flush().await?;
         for (stream, run) in self.index.streams().iter().zip(&mut self.runs) {

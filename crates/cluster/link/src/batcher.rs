@@ -1,16 +1,18 @@
-//! A queue whose items leave together, one batch behind another.
+//! A queue that collects items into batches, and releases one batch at a time.
 //!
 //! A round of replication costs a dozen thread wake-ups and an fsync on every replica, whether it
-//! carries one commit or a hundred. If each commit began a round of its own, a few thousand a second
-//! would keep every core busy.
+//! carries one commit or a hundred. If each commit started its own round, a few thousand commits
+//! per second would keep every core busy.
 //!
-//! So a batch waits until the one before it has come back.
+//! So a batch waits until the previous batch has completed, much as in Nagle's algorithm.
 //!
-//! - A lone caller finds nothing ahead, and never waits. Nor do clients that have all come.
-//! - Where a round is quick, a batch that carried several is still followed by a little *spacing*.
-//!   That feeds on itself only above 2,000 items a second, where rounds begin to cost whole cores.
-//! - The busier the cluster, the longer a round takes, and the more the next one carries.
-//! - A batch that is slow, or stuck, is waited for only so long.
+//! - A single caller finds no batch in flight, and never waits. Nor do clients that all arrive
+//!   together.
+//! - When rounds are fast, a batch of several items is still followed by a short pause, the
+//!   *spacing*. This sustains itself only above 2,000 items per second, where rounds begin to cost
+//!   whole cores.
+//! - The busier the cluster, the longer a round takes, and the more items the next batch carries.
+//! - The wait for a slow or stuck batch is limited.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -21,35 +23,36 @@ use snapdex_protocol::latency::CommitStage;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-/// The spacing behind a batch, for each item beyond its first, and at most.
+/// The pause after a batch for each item beyond its first, and the longest such pause.
 const SPACING_PER_ITEM: Duration = Duration::from_micros(500);
 const MAX_SPACING: Duration = Duration::from_millis(2);
 
-/// Items from many callers, for one taker. Each caller waits for the outcome of its item, which is
-/// what bounds the queue.
+/// Collects items from many callers for one consumer. The queue is bounded because each caller
+/// waits for the outcome of its item.
 pub struct Batcher<T> {
     max_wait: Duration,
-    /// Where the wait of each batch's first item is counted.
+    /// The latency stage that records how long the first item of each batch waited.
     stage: CommitStage,
     waiting: Mutex<BatcherState<T>>,
     wakeup: Arc<Notify>,
 }
 
-/// Holds the next batch back. Keep it until the item's outcome is known.
+/// Delays the next batch while it exists. Keep it until the item's outcome is known.
 #[must_use]
 pub struct BatchGuard {
     _batch: Arc<BatchCompletion>,
 }
 
-/// Lives until all of a batch's callers have their outcomes.
+/// Wakes the consumer when it is dropped, which is when all of a batch's callers have their
+/// outcomes.
 struct BatchCompletion(Arc<Notify>);
 
 struct BatcherState<T> {
     items: VecDeque<T>,
-    /// The batch that `items` will be, and the last that left.
+    /// The batch that `items` will form. `ahead` is the last batch that was released.
     next: Arc<BatchCompletion>,
     ahead: Weak<BatchCompletion>,
-    /// When the next batch may leave if `ahead` is back, and when even if it is not.
+    /// When the next batch is due if `ahead` has completed. `latest` applies if it has not.
     earliest: Instant,
     latest: Instant,
     /// When the first of `items` came.
@@ -58,7 +61,7 @@ struct BatcherState<T> {
 }
 
 impl<T> Batcher<T> {
-    /// An empty queue, in which no batch is waited for longer than `max_wait` after it left.
+    /// An empty queue. A batch delays the next one for at most `max_wait` after its release.
     pub fn new(max_wait: Duration, stage: CommitStage) -> Self {
         let wakeup = Arc::new(Notify::new());
         let waiting = BatcherState {
@@ -91,8 +94,8 @@ impl<T> Batcher<T> {
         guard
     }
 
-    /// Waits until some items are due, and takes them in order until one `fills` the batch. The
-    /// rest are then due at once. It is cancel-safe.
+    /// Waits until a batch is due, and takes items in order until `fills` returns true. Any
+    /// remaining items are then due at once. This is cancel-safe.
     pub async fn next(&self, mut fills: impl FnMut(&T) -> bool) -> Vec<T> {
         loop {
             let due = {
@@ -138,7 +141,7 @@ impl<T> Batcher<T> {
 }
 
 impl<T> BatcherState<T> {
-    /// When the items are to go, as things stand, if there are any.
+    /// When the waiting items are due, if there are any.
     fn due(&self) -> Option<Instant> {
         let due = if self.ahead.strong_count() == 0 { self.earliest } else { self.latest };
         (!self.items.is_empty()).then_some(due)

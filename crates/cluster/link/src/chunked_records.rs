@@ -1,7 +1,7 @@
-//! The feed's records in the order of their positions, in chunks that clones share.
+//! The feed's records in order of position, in copy-on-write chunks that clones share.
 //!
-//! Commits wait while a checkpoint copies the feed and while it is trimmed. It may hold a million
-//! records, and to touch one is a cache miss, so both must work on whole chunks.
+//! Commits wait while a checkpoint copies the feed and while the feed is trimmed. It may hold a
+//! million records, and touching one is a cache miss, so both operations must work on whole chunks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

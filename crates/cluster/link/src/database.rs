@@ -1,4 +1,4 @@
-//! What the cluster needs of a database.
+//! The interface that a database implements for the cluster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,14 +18,15 @@ use snapdex_protocol::to_node::LONG_POLL;
 
 use crate::{Feed, FeedTrim};
 
-/// One process of a database, leader or not. One that does not lead answers
-/// [`DatabaseError::NotLeading`].
+/// One process of a database, leader or not. A process that is not the leader answers
+/// [`Refusal::NotLeading`].
 ///
-/// Whatever concerns snapshots must be answered only after confirming, with a round begun after
-/// the call, that this process still leads: a deposed leader's idea of the present is stale.
+/// Before answering any request about snapshots, the process must confirm that it is still the
+/// leader, with a round that begins after the call (Raft's ReadIndex). Otherwise a deposed leader
+/// could return a stale snapshot.
 #[async_trait]
 pub trait Database: Send + Sync + 'static {
-    /// Whether this process believes that it leads. It only steers readers of the feed.
+    /// Whether this process believes that it is the leader. This only directs readers of the feed.
     fn is_leading(&self) -> bool;
 
     /// The feed, as far as this process has applied its log.
@@ -53,10 +54,10 @@ pub trait Database: Send + Sync + 'static {
     /// Durably releases the pin with this id, if it is open.
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError>;
 
-    /// Notes a node's lease, in its [`HorizonLeases`](crate::HorizonLeases).
+    /// Records a node's lease in the database's [`HorizonLeases`](crate::HorizonLeases).
     async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError>;
 
-    /// Moves the horizon as far as it can go, and returns a position by which the feed has it.
+    /// Advances the horizon as far as possible. Returns a position at which the feed contains it.
     async fn settle_horizon(&self) -> Result<Position, DatabaseError>;
 
     /// Durably turns cleanup on or off.
@@ -65,14 +66,14 @@ pub trait Database: Send + Sync + 'static {
     /// Cleans this process's own rows, leader or not, once it has reached `through`.
     async fn clean_up(&self, through: Position) -> CleanupProgress;
 
-    /// Lets every process of the database [`Feed::trim`] its feed. Failing does no harm.
+    /// Makes every process of the database call [`Feed::trim`]. A failure does no harm.
     async fn trim_feed(&self, trim: FeedTrim);
 
-    /// How this process is.
+    /// The status of this process.
     async fn describe(&self) -> StoreReport;
 }
 
-/// Adds the answers to everything that nodes ask of a database.
+/// Adds a handler for each request that nodes send to a database.
 pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
     router
         .request_with(&database, async |db, GetFreshSnapshot| db.fresh().await)

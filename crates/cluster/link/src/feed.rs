@@ -1,10 +1,11 @@
-//! The stretch of the feed that some replica may still need.
+//! The part of the feed that the database retains because some replica may still need it.
 //!
-//! It is part of the database's durable state: every process builds it from the committed log, and
-//! a checkpoint carries its [`FeedImage`].
+//! It is durable state of the database: every process builds it from the committed log, and a
+//! checkpoint contains its [`FeedImage`].
 //!
-//! A shard whose majority is down takes no commits, so what it will need when it is back is a fixed
-//! few of the records, however many others follow. It is *spared*: those stay, and the rest go.
+//! A shard whose majority is down accepts no commits. It will therefore need only a fixed set of
+//! records when it comes back, however many others follow. Those records are retained, and the rest
+//! are trimmed.
 
 use std::collections::BTreeMap;
 
@@ -17,10 +18,11 @@ use tokio::sync::watch;
 use crate::chunked_records::ChunkedRecords;
 
 const MAX_BATCH_RECORDS: usize = 8192;
-/// A batch ends once its commits have this many marks and rolled-back ranges between them. A reply
-/// that is too long for a frame would never arrive, and its reader would never catch up.
+/// A batch ends once its commits have this many marks and rolled-back ranges in total. A reply that
+/// is too long for a frame would never arrive, and its reader would never catch up.
 const MAX_BATCH_ITEMS: usize = 1 << 18;
-/// Commits wait while the feed is trimmed, and to free an old record is to fetch it from memory.
+/// Commits wait while the feed is trimmed, and freeing an old record costs a cache miss. So more
+/// chunks than this are freed on another thread.
 const MAX_CHUNKS_FREED_INLINE: usize = 4;
 
 /// The feed's retained records.
@@ -30,23 +32,24 @@ pub struct Feed {
     head: watch::Sender<Position>,
 }
 
-/// A [`Feed`] at one moment.
+/// The contents of a [`Feed`] at one point in time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FeedImage {
     trimmed: FeedTrim,
     head: Position,
     records: ChunkedRecords,
-    /// Where the horizon is, if one has come since this was read from a checkpoint.
+    /// The position of the horizon record, if one was appended since this was read from a
+    /// checkpoint.
     #[serde(skip)]
     horizon_at: Option<Position>,
 }
 
-/// Which records are not needed.
+/// Describes which records of the feed can be deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedTrim {
-    /// Those up to here.
+    /// Records up to this position can be deleted.
     pub through: Position,
-    /// Except what concerns these shards, after these earlier positions.
+    /// The exceptions: for each of these shards, its records after the given position are retained.
     pub retained: BTreeMap<ShardId, Position>,
 }
 
@@ -56,7 +59,7 @@ impl FeedTrim {
         shard.and_then(|shard| self.retained.get(&shard).copied()).unwrap_or(self.through)
     }
 
-    /// What is gone once both have been done.
+    /// The combined effect of applying both trims.
     fn and(&self, other: &FeedTrim) -> FeedTrim {
         let through = self.through.max(other.through);
         let floor = |&shard| (shard, self.floor(Some(shard)).max(other.floor(Some(shard))));
@@ -65,7 +68,7 @@ impl FeedTrim {
     }
 
     fn retains(&self, record: &FeedRecord) -> bool {
-        // Then the record need not even be fetched from memory.
+        // In this common case the record is not read, which saves a cache miss.
         if self.retained.is_empty() {
             return false;
         }
@@ -83,9 +86,11 @@ impl FeedTrim {
 }
 
 impl Feed {
-    /// Moves the feed on to `through`, with every record up to there, in order. A commit that
-    /// changed no index needs no record. A horizon replaces the one before it, which a reader that
-    /// is behind can do without, and which may be as large as the list of open snapshots.
+    /// Advances the feed to `through`, given all its records up to there, in order. A commit that
+    /// changed no index needs no record.
+    ///
+    /// A horizon record replaces the previous one. A reader that is behind does not need the old
+    /// one, which may be as large as the list of open snapshots.
     pub fn append(&self, records: impl IntoIterator<Item = FeedRecord>, through: Position) {
         let mut image = self.image.lock();
         for record in records {
@@ -102,20 +107,21 @@ impl Feed {
         self.head.send_replace(through);
     }
 
-    /// Forgets the records that are not needed.
+    /// Deletes the records that are not needed.
     pub fn trim(&self, trim: FeedTrim) {
         let image = &mut *self.image.lock();
         let trimmed =
             image.trimmed.and(&FeedTrim { through: trim.through.min(image.head), ..trim });
         let before = std::mem::replace(&mut image.trimmed, trimmed);
-        // Commits wait for this, so what was spared is not gone through again for nothing.
+        // Commits wait for this lock. So records that an earlier trim retained are scanned again
+        // only if a shard's position has moved.
         let stays =
             before.retained.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
         let after = if stays { before.through } else { Position(0) };
         let FeedImage { records, trimmed, .. } = image;
         let unneeded = records.retain_between(after, trimmed.through, |it| trimmed.retains(it));
         if unneeded.len() > MAX_CHUNKS_FREED_INLINE {
-            // If there is no thread to be had, they are freed here after all.
+            // If no thread can be started, the chunks are freed here.
             let _ = std::thread::Builder::new().spawn(move || drop(unneeded));
         }
     }
@@ -147,7 +153,8 @@ impl Feed {
         let _ = self.head.subscribe().wait_for(|head| *head > position).await;
     }
 
-    /// What follows `after`. If `shards` are given, commits that changed none of them are left out.
+    /// The records after `after`. If `shards` are given, commits that changed none of them are left
+    /// out.
     pub(crate) fn read(&self, after: Position, mut shards: Option<Vec<ShardId>>) -> FeedReply {
         shards.iter_mut().for_each(|shards| shards.sort_unstable());
         let is_wanted = |commit: &Commit| match &shards {

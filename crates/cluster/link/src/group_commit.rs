@@ -1,10 +1,10 @@
-//! Sending the changes of many commits together.
+//! Group commit: the changes of many commits are sent to the shards together.
 //!
-//! With many shards, each stream alone sees too few commits to fill a batch. So commits gather in
-//! one place, and then all their streams are hurried at once. A node gets the batches for all its
-//! shards in one read, and replicates them with one message to each peer and one fsync.
+//! With many shards, a single stream sees too few commits to fill a batch. So commits are collected
+//! in one place, and all their streams are flushed at once. A node then receives the batches for
+//! all its shards in one read, and replicates them with one message to each peer and one fsync.
 //!
-//! Only the departure is shared. Each shard answers for itself, so a slow one holds up no other.
+//! Only the sending is shared. Each shard acknowledges separately, so a slow shard delays no other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,12 +25,12 @@ impl GroupCommit {
         GroupCommit(Batcher::new(MAX_WAIT, CommitStage::ShardsQueue))
     }
 
-    /// Has each stream sent up to its serial with the next convoy.
+    /// Adds a commit to the next group, which flushes each stream up to the given serial.
     pub fn join(&self, marks: Vec<(Arc<ChangeStream>, Serial)>) -> BatchGuard {
         self.0.push(marks)
     }
 
-    /// Sends convoys off, for ever.
+    /// Flushes one group after another. It never returns.
     pub async fn run(&self) {
         loop {
             for (stream, serial) in self.0.next(|_| false).await.into_iter().flatten() {
@@ -39,7 +39,8 @@ impl GroupCommit {
         }
     }
 
-    /// Lets go of those that wait or come later. Their streams are closed too, and tell them so.
+    /// Drops the waiting commits and all later ones. Their streams are closed too, and report the
+    /// error.
     pub fn close(&self) {
         self.0.close();
     }

@@ -1,4 +1,4 @@
-//! One generation of an index: its streams, and which of them a row takes.
+//! One generation of an index: its change streams, and the routing of rows to them.
 
 use std::sync::Arc;
 
@@ -12,7 +12,8 @@ use crate::stream::ChangeStream;
 /// The most that the mapped columns of one row may hold.
 pub const MAX_ROW_BYTES: usize = 4 << 20;
 
-/// What an index's streams may have in flight between them, unless it has very few or very many shards.
+/// The total bytes that an index's streams may have in flight, unless it has very few or very many
+/// shards.
 const WINDOW_BYTES: usize = 64 << 20;
 
 /// A handle on one generation of an index.
@@ -47,14 +48,14 @@ impl Index {
         &self.definition
     }
 
-    /// A sender of rows of the base, for one task.
+    /// A sender of backfill rows, for one task.
     pub fn backfill_sender(&self) -> BackfillSender {
         BackfillSender::new(self.clone())
     }
 
-    /// Says that the base was every row that `snapshot` sees, and waits until that is durable.
-    /// Every commit that the snapshot does not include must have gone through a transaction of
-    /// this link.
+    /// Declares that the backfill contained every row that `snapshot` sees, and waits until that is
+    /// durable. Every commit that the snapshot does not include must have gone through a
+    /// [`Transaction`](crate::Transaction) of this link.
     pub async fn complete_backfill(&self, snapshot: &Snapshot) -> Result<()> {
         let complete = |stream: &Arc<ChangeStream>| {
             let serial = stream.push(Change::BackfillComplete(snapshot.clone()));
@@ -72,7 +73,7 @@ impl Index {
         &self.streams
     }
 
-    /// Refuses a row that no shard could take.
+    /// Rejects a row that does not fit the mapping or is too large.
     pub(crate) fn admit(&self, row: &Row) -> Result<()> {
         let problem = if !self.definition.mapping.fits(row) {
             "does not fit the mapping".into()

@@ -1,11 +1,12 @@
-//! The nodes' claims on the recent past, for their fresh searches.
+//! Leases, by which nodes hold back the horizon for searches that name no snapshot.
 //!
-//! A fresh snapshot is not opened in the database, which would cost a second message a search.
-//! Instead each node says now and then how old its searches can be, and the horizon stays behind
-//! that. A node that falls silent is not waited for beyond its lease.
+//! This is like PostgreSQL's `hot_standby_feedback`. A fresh snapshot is not registered in the
+//! database, because that would cost a second message per search. Instead each node periodically
+//! reports the oldest position that its searches may use, and the horizon stays behind it. A node
+//! that stops reporting is ignored once its lease expires.
 //!
-//! This only spares work. If a lease runs out under a search, replicas refuse the snapshot and the
-//! search starts again, so no answer depends on these clocks.
+//! Leases only avoid wasted work. If a lease expires during a search, replicas reject the snapshot
+//! and the search restarts, so no answer depends on these clocks.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -22,22 +23,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct HorizonLeases(Mutex<HashMap<MemberId, (HorizonLease, Instant)>>);
 
 impl HorizonLeases {
-    /// Waits out the leases of the last incarnation, which left the horizon at `horizon`: every
-    /// node is taken to hold it there until the node says otherwise.
+    /// Assumes that every node still has a lease from the previous incarnation, which left the
+    /// horizon at `horizon`. Each holds the horizon there until its node renews it or it expires.
     pub fn inherit(nodes: &[Member], horizon: Position, now: Instant) -> HorizonLeases {
         let inherited =
             |node| (node, (HorizonLease { node, oldest: horizon, searching_for: None }, now));
         HorizonLeases(Mutex::new(nodes.iter().map(|node| inherited(node.id())).collect()))
     }
 
-    /// Replaces a node's lease. One that has run out is forgotten, since its node may have left.
+    /// Replaces a node's lease. Expired leases are removed, since their nodes may have left.
     pub fn renew(&self, lease: HorizonLease, now: Instant) {
         let mut leases = self.0.lock();
         leases.retain(|_, (_, renewed)| now.duration_since(*renewed) < LEASE);
         leases.insert(lease.node, (lease, now));
     }
 
-    /// Gives the nodes the length of a lease to let go of what is before `position`.
+    /// Waits until no lease holds anything before `position`, but for at most the length of a
+    /// lease.
     pub async fn reach(&self, position: Position) {
         let deadline = Instant::now() + LEASE;
         let is_held = |now| self.oldest(now).is_some_and(|lease| lease.oldest < position);
@@ -53,7 +55,7 @@ impl HorizonLeases {
         Some(OpenSnapshot { position: oldest, holder, age_seconds: searching_for?.as_secs() })
     }
 
-    /// The lease that reaches furthest back, of those that have not run out.
+    /// The unexpired lease with the oldest position.
     pub fn oldest(&self, now: Instant) -> Option<HorizonLease> {
         let leases = self.0.lock();
         let aged = leases.values().map(|(lease, renewed)| (lease, now.duration_since(*renewed)));

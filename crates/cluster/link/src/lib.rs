@@ -1,23 +1,24 @@
-//! The link: what a database embeds to keep a Snapdex cluster exact.
+//! The link: the library that a database embeds to keep a Snapdex cluster consistent with it.
 //!
 //! ```text
-//!   statement ──► Transaction ──► one Stream a shard ──► the shard's Raft log
+//!   statement ──► Transaction ──► one ChangeStream per shard ──► the shard's Raft log
 //!   COMMIT    ──► prepare: wait until the streams are durable up to the writer's marks
-//!             ──► the database logs the Commit            ◄── the one commit point
+//!             ──► the database logs the Commit            ◄── the only commit point
 //!             ──► Feed::append, once that log entry is committed ──► every node
 //! ```
 //!
-//! The database keeps four rules:
+//! The database must follow four rules:
 //!
-//! 1. Every change to an indexed table that commits after a build's base goes through a
+//! 1. Every change to an indexed table that commits after a backfill's snapshot goes through a
 //!    [`Transaction`], in the order in which it was made, while its row is locked.
-//! 2. It logs what [`Transaction::prepare`] returns in the same atomic step as the commit, and
-//!    releases the rows only when the commit has its position.
-//! 3. It appends to the [`Feed`] only from its committed log, beginning each incarnation with an
+//! 2. The database logs what [`Transaction::prepare`] returns atomically with the commit. It
+//!    releases the row locks only when the commit has its position.
+//! 3. It appends to the [`Feed`] only from its committed log. It begins each incarnation with a
 //!    [`snapdex_mvcc::FeedEvent::Incarnation`], and starts one [`Link`] for that incarnation. Every
-//!    snapshot that it gives out, a base's too, bears that incarnation's signature.
-//! 4. An [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open or can
-//!    yet be opened, and no more than the one before. It should keep what the [`HorizonLeases`] ask too.
+//!    snapshot that it gives out, including a backfill's, carries that incarnation's nonce.
+//! 4. Each [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open
+//!    or can still be opened, and keeps no more than the previous one. It should also keep what the
+//!    [`HorizonLeases`] ask for.
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 

@@ -1,4 +1,4 @@
-//! One incarnation's link: its generations, and the upkeep that runs beside them.
+//! The link of one incarnation: its generations, and their background maintenance.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -40,17 +40,21 @@ struct LinkShared {
     group_commit: Arc<GroupCommit>,
     runtime: Handle,
     stopped: CancellationToken,
-    /// The generations that the database wants. Upkeep removes all others from the map.
+    /// The generations that the database wants. Maintenance removes all others from the cluster
+    /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
     dropped_one: Notify,
-    /// The last generation handed out. Held while adding one, as the map takes them in order.
+    /// The last generation handed out. It is locked while one is added, because the cluster map
+    /// accepts generations only in order.
     last_generation: tokio::sync::Mutex<Generation>,
 }
 
 impl Link {
-    /// Starts the link, once the incarnation's record is in the feed. `indexes` are all that the
-    /// database's committed state has; what earlier incarnations left half built is removed. It
-    /// does not wait for the cluster, which may be down.
+    /// Starts the link. The incarnation's record must be in the feed already.
+    ///
+    /// `indexes` are all the indexes in the database's committed state. Generations that earlier
+    /// incarnations left half built are removed. This does not wait for the cluster, which may be
+    /// down.
     pub fn start(
         incarnation: Incarnation,
         database: Arc<dyn Database>,
@@ -80,7 +84,7 @@ impl Link {
         link
     }
 
-    /// Ends the incarnation: whoever waits for a shard gets an error.
+    /// Ends the incarnation. Every caller that waits for a shard gets an error.
     pub fn stop(&self) {
         self.0.stopped.cancel();
         self.0.group_commit.close();
@@ -102,9 +106,9 @@ impl Link {
         self.0.indexes.lock().get(&generation).cloned()
     }
 
-    /// Places an empty generation on the nodes. Start capturing changes, send the base, and then
-    /// call [`Index::complete_backfill`]. If this call fails or is cancelled, upkeep removes what it
-    /// left.
+    /// Places an empty generation on the nodes. The caller then starts capturing changes, sends the
+    /// backfill, and calls [`Index::complete_backfill`]. If this call fails or is cancelled,
+    /// maintenance removes what it left.
     pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
         let mut last = self.0.last_generation.lock().await;
         let generation = Generation(last.0 + 1);
@@ -178,13 +182,13 @@ impl Link {
 }
 
 impl LinkShared {
-    /// Whether the generation is this incarnation's or an earlier one's. A later incarnation's are
-    /// none of our business: we may have been deposed without knowing it.
+    /// Whether the generation belongs to this incarnation or an earlier one. We must not drop a
+    /// later incarnation's generations, because we may have been deposed without knowing it.
     fn may_drop(&self, generation: Generation) -> bool {
         generation.0 >> GENERATION_BITS <= u64::from(self.incarnation.0)
     }
 
-    /// Removes unwanted generations from the map, and needless records from the feed.
+    /// Removes unwanted generations from the cluster map, and unneeded records from the feed.
     async fn maintain(&self) {
         let mut retention = FeedRetention::default();
         let mut trimmed = FeedTrim::default();
@@ -196,7 +200,7 @@ impl LinkShared {
                 .call_all(&self.nodes.map.get().nodes(), &report, MAINTENANCE_INTERVAL)
                 .await;
 
-            // No generation is on its way into the map while we decide.
+            // This lock ensures that no generation is being added to the map while we decide.
             let not_adding = self.last_generation.lock().await;
             let (map, unwanted) = self.split_map();
             self.record_replication(&map, &reports);
@@ -238,7 +242,7 @@ impl LinkShared {
         }
     }
 
-    /// The map as it should be, and the generations that must go to make it so.
+    /// Returns the cluster map without the unwanted generations, and those generations.
     fn split_map(&self) -> (ClusterMap, Vec<Generation>) {
         let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
         let wanted = self.indexes.lock();

@@ -1,4 +1,4 @@
-//! The search nodes, as a link sees them.
+//! The link's client for the search nodes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,14 +15,14 @@ use snapdex_protocol::{CachedMap, Channel, LeaderLookup, Member, MemberId, Netwo
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long the cluster may make no progress before whoever waits for it is failed.
+/// A caller that waits for the cluster fails once it has made no progress for this long.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a node may be silent before another is asked as well.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// The connections to the nodes, and a copy of their map.
+/// The connections to the nodes, and a copy of the cluster map.
 pub struct NodeClient {
     pub network: Network,
     /// The same peers, on the channel for searches.
@@ -31,7 +31,7 @@ pub struct NodeClient {
     next_coordinator: AtomicUsize,
 }
 
-/// Finds, and then remembers, the leader of a Raft group, whose members may change.
+/// Sends requests to the leader of a Raft group, whose members may change. It caches the leader.
 pub struct LeaderClient {
     subject: ReplicaGroup,
     guess: Mutex<Option<MemberId>>,
@@ -58,7 +58,7 @@ impl NodeClient {
         }
     }
 
-    /// Has the map's leader make a change, and returns a map from after it.
+    /// Asks the leader of the cluster map to make a change. Returns a map that includes the change.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
         let leader = LeaderClient::of(ReplicaGroup::Map);
         let map = timeout(PROGRESS_TIMEOUT, leader.call(self, change)).await.map_err(|_| {
@@ -71,7 +71,8 @@ impl NodeClient {
         Ok(map)
     }
 
-    /// Has the next node that is up coordinate a search. If it falls silent, another does too.
+    /// Asks the next node that is up to coordinate a search. If that node stops responding, a
+    /// second node is asked as well.
     pub async fn search(&self, search: &SearchAtSnapshot) -> Result<String> {
         let deadline = Instant::now() + PROGRESS_TIMEOUT;
         let ask = |node| async move { (node, self.searches.call(node, search).await) };
@@ -101,8 +102,8 @@ impl NodeClient {
         }
     }
 
-    /// The node whose turn it is, passing over those that are down if it can. While a node that was
-    /// asked is not known to have failed, only one other is.
+    /// The next node in round-robin order, preferring nodes that are up. At most two nodes are
+    /// asked at once.
     fn next_coordinator(&self, asked: &[MemberId]) -> Option<MemberId> {
         let mut nodes: Vec<_> = self.map.get().roster.keys().copied().collect();
         if nodes.is_empty() {

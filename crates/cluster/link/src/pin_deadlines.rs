@@ -1,7 +1,7 @@
-//! When pins expire.
+//! Expiry of pinned snapshots.
 //!
-//! That is one incarnation's own business, by its monotonic clock. A pin may last too long, but
-//! never too short.
+//! Each incarnation tracks expiry by itself, on its monotonic clock. A pin may last longer than was
+//! asked, but never shorter.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct PinDeadlines(Mutex<HashMap<Token, Instant>>);
 
 impl PinDeadlines {
-    /// Draws a token for a new pin, and holds a place for it until [`PinDeadlines::start`].
+    /// Generates a token for a new pin, and reserves its place until [`PinDeadlines::start`].
     pub fn reserve(&self, keep_alive: Duration) -> Result<Token> {
         check(keep_alive)?;
         let token = Token::random()?;

@@ -1,16 +1,18 @@
-//! How much of the feed the database must keep.
+//! Decides how much of the feed the database must keep.
 //!
-//! A replica that restarts needs the feed from its last checkpoint on. We keep it for all of them
-//! while that is cheap, and for a majority of each shard whatever it costs. So any minority can be
-//! lost and leave a replica that can go on; one that finds its part gone copies a peer's files.
+//! A replica that restarts needs the feed from its last checkpoint on. We keep it forevery replica
+//! while that is cheap, and for a majority of each shard at any cost. So after any minority is
+//! lost, some replica can continue. A replica that finds its part of the feed trimmed copies a
+//! peer's files.
 //!
-//! That cost is bounded too. A shard whose majority is down or stuck takes no more commits, so it
-//! is spared the few records that concern it, and the feed is trimmed as if it were not there.
+//! The cost for a majority is bounded too. A shard whose majority is down or stuck accepts no more
+//! commits. So only the few records that concern it are retained, and the rest of the feed is
+//! trimmed as if the shard did not exist.
 //!
-//! A replica that is being made, or made again on a disk that was lost, needs the feed from the
-//! checkpoint that it is copying, and would never finish if that went meanwhile. So its shard is spared
-//! too, while its node answers. That shard does take commits, so there is a limit, beyond which the
-//! copy must be made again.
+//! A replica that is being created, or recreated after the loss of its disk, needs the feed from
+//! the checkpoint that it is copying. It would never finish if that part were trimmed meanwhile. So
+//! its shard's records are retained too, as long as its node responds. That shard does accept
+//! commits, so there is a limit, beyond which the copy must start again.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -21,9 +23,9 @@ use snapdex_protocol::status::NodeReport;
 
 use crate::{Feed, FeedTrim};
 
-/// A minority that is further behind than this is not waited for.
+/// The feed is not kept for a minority of replicas that is more records behind than this.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
-/// Nor is a replica whose node answers, once so many times as much is kept.
+/// For a replica whose node responds, the limit is this many times higher.
 const RECOVERING_REPLICA_FACTOR: usize = 4;
 
 /// The position that each replica last said it had made durable.
@@ -73,7 +75,8 @@ impl FeedRetention {
                 if up <= nodes.len() / 2 || is_far_back(majority) {
                     retained.insert(shard, slowest);
                 } else {
-                    // One that has nothing will copy a peer in any case, so only its shard waits.
+                    // A replica with no checkpoint will copy a peer in any case, so only its own
+                    // shard's records are kept for it.
                     let waited_for = positions.iter().find(|&&position| position > layout.start);
                     all = all.min(waited_for.map_or(majority, |&position| position.min(majority)));
                     majorities = majorities.min(majority);
@@ -149,7 +152,8 @@ mod tests {
         feed
     }
 
-    /// What the shard can do without, once each of these nodes has said how far its replica, if any, is durable.
+    /// What the shard can do without, once each of these nodes has said how far its replica, if
+    /// any, is durable.
     fn unneeded(
         retention: &mut FeedRetention,
         feed: &Feed,

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::to_database::{TOKEN_BYTES, token_is_not_open};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-/// 128 random bits. They mean nothing until they are looked up, so there is nothing to forge.
+/// 128 random bits that name an open snapshot. They carry no data, so they cannot be forged.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Token(u128);
 
 impl Token {
-    /// A new one.
+    /// Generates a new token.
     pub fn random() -> Result<Token> {
         let mut bytes = [0; 16];
         getrandom::fill(&mut bytes).map_err(|error| {
@@ -25,7 +25,7 @@ impl Token {
         u128::from_str_radix(text, 16).ok().map(Token).filter(|token| token.to_string() == text)
     }
 
-    /// The one answer for a token that is not open, whatever the reason.
+    /// The error for a token that is not open. It is the same whatever the reason.
     pub fn not_open_error() -> Error {
         token_is_not_open()
     }

@@ -1,7 +1,7 @@
-//! One writer's dealings with the cluster.
+//! Sends one writer's changes to the shards, and waits for them at commit.
 //!
-//! It remembers only its mark in each shard and its rolled-back commands, so its size does not
-//! depend on how many rows it changes.
+//! A transaction stores only its high-water mark in each shard and its rolled-back commands, so its
+//! size does not depend on how many rows it changes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,7 +32,7 @@ pub struct Transaction {
     group_commit: Arc<GroupCommit>,
 }
 
-/// A writer's changes up to some moment, to be made durable.
+/// A commit that is waiting for its changes to become durable on the shards.
 pub struct PendingCommit {
     commit: Option<Commit>,
     marks: Vec<(Arc<ChangeStream>, Serial)>,
@@ -40,9 +40,11 @@ pub struct PendingCommit {
 }
 
 impl PendingCommit {
-    /// Calls `then` with what to log, once the changes are durable. That may be at once, or on the
-    /// link's thread, so it must not block. If a shard fails or its index is dropped meanwhile, it is
-    /// never called. [`Transaction::durable`] then says whether it is worth trying again.
+    /// Calls `then` with the record to log, once the changes are durable. The call may happen at
+    /// once or on the link's thread, so `then` must not block.
+    ///
+    /// If a shard fails or its index is dropped meanwhile, `then` is never called.
+    /// [`Transaction::durable`] then says whether it is worth trying again.
     pub fn start(self, then: impl FnOnce(Option<Commit>) + Send + 'static) {
         let PendingCommit { commit, marks, group_commit } = self;
         if marks.is_empty() {
@@ -107,13 +109,13 @@ impl Transaction {
         Ok(())
     }
 
-    /// Notes a rollback to a savepoint.
+    /// Records a rollback to a savepoint.
     pub fn roll_back(&mut self, commands: Range<Command>) {
         self.rolled_back.add(commands);
     }
 
-    /// What `command` sees of this writer, if it has changed anything. The changes are sent at
-    /// once, and a replica answers only when it has them.
+    /// Describes the writer's own changes for a search by `command`, if there are any. The changes
+    /// are flushed at once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<OwnChanges> {
         let Commit { writer, rolled_back, marks } = self.commit()?;
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
@@ -134,14 +136,14 @@ impl Transaction {
         Ok(Some(commit))
     }
 
-    /// The same as [`prepare`](Self::prepare), for a database that would rather not wake a task of
-    /// its own between the shards and its log.
+    /// Like [`prepare`](Self::prepare), but with a callback. It saves the database from waking one
+    /// of its own tasks between the shards' answers and its log write.
     pub fn preparation(&self) -> PendingCommit {
         let marks = self.touched.values().cloned().collect();
         PendingCommit { commit: self.commit(), marks, group_commit: self.group_commit.clone() }
     }
 
-    /// Waits until the changes are durable, or says why they cannot be. It does not hurry them.
+    /// Waits until the changes are durable, or returns why they cannot be. It does not flush them.
     pub async fn durable(&self) -> Result<()> {
         for (stream, serial) in self.touched.values() {
             stream.durable(*serial).await?;
@@ -149,8 +151,9 @@ impl Transaction {
         Ok(())
     }
 
-    /// Leaves the outcome to the feed, since the commit is on its way to the database's log. If it
-    /// never gets there, the incarnation must end: that is what tells the shards.
+    /// Ends the transaction without sending an abort, because its commit is being written to the
+    /// database's log. The shards will learn the outcome from the feed. If the commit never reaches
+    /// the log, the incarnation must end, which tells the shards that the writer aborted.
     pub fn disarm_abort(mut self) {
         self.touched.clear();
     }

@@ -1,8 +1,8 @@
-//! The feed: the database's commits, in order, as every node hears of them.
+//! The feed: the ordered log of the database's commits, which every node reads.
 //!
-//! It is made from the database's committed log alone, so no record is ever taken back. Each batch
-//! names the position that it follows. A lost batch is therefore a gap, which makes a replica
-//! wait; it cannot hide a row.
+//! It is derived only from the database's committed log, so no record is ever retracted. Each batch
+//! names the position that it follows. A lost batch is therefore detected as a gap, which makes a
+//! replica wait. It cannot hide a row.
 
 use std::sync::Arc;
 
@@ -13,13 +13,13 @@ use crate::{HighWaterMarks, Horizon, IncarnationStart, Position, RolledBackComma
 /// One record of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedRecord {
-    /// Where it stands.
+    /// The record's position.
     pub position: Position,
     /// What happened.
     pub event: FeedEvent,
 }
 
-/// What the feed can say.
+/// The kinds of record in the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedEvent {
     /// A writer committed. This concerns the shards that it has marks in.
@@ -31,23 +31,23 @@ pub enum FeedEvent {
     Horizon(Horizon),
 }
 
-/// What the database logs with a commit, for the cluster's sake.
+/// What the database logs with a commit, so that the cluster can apply it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// Who committed.
     pub writer: Writer,
-    /// Its commands that did not.
+    /// Its commands that were rolled back.
     pub rolled_back: RolledBackCommands,
-    /// How far its changes reach. They were durable before the commit was logged.
+    /// Its last change in each shard. These changes were durable before the commit was logged.
     pub marks: HighWaterMarks,
 }
 
-/// Every record in a stretch of the feed.
+/// All the records in a range of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedBatch {
-    /// The stretch begins after this position.
+    /// The range begins after this position.
     pub after: Position,
-    /// The stretch ends with this position, which need not have a record.
+    /// The range ends with this position, which need not have a record.
     pub through: Position,
     /// The records, in order.
     pub records: Vec<Arc<FeedRecord>>,

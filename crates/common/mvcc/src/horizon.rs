@@ -1,4 +1,5 @@
-//! Which snapshots can still be asked about, and so which versions must stay.
+//! The horizon says which snapshots can still be searched, and therefore which versions must be
+//! kept. It is like PostgreSQL's xmin horizon, but it can have gaps.
 //!
 //! ```text
 //!   positions ──────●───────────[═══]──────────────┃━━━━━━━━━━━━━━━━━━►
@@ -8,8 +9,9 @@
 //!                 stays    goes         goes
 //! ```
 //!
-//! The database works this out in one step with opening snapshots, and sends it through the feed.
-//! A version that lies wholly in a gap can go, so a long report keeps what it sees and no more.
+//! The database computes the horizon atomically with respect to opening snapshots, and sends it
+//! through the feed. A version whose whole lifetime lies in a gap can be removed, so a long report
+//! keeps only the versions that it sees.
 
 use std::ops::RangeInclusive;
 
@@ -22,7 +24,8 @@ use crate::{Position, Snapshot};
 pub struct Horizon {
     /// No snapshot that is opened from now on, except as a copy of an open one, looks before this.
     position: Position,
-    /// What open snapshots look at before it: in order, and with a gap after each.
+    /// The earlier positions that open snapshots use. The ranges are sorted, and none touches the
+    /// next.
     open: Vec<RangeInclusive<Position>>,
 }
 
@@ -68,8 +71,8 @@ impl Horizon {
                 .is_some_and(|open| open.start() <= span.start() && span.end() <= open.end())
     }
 
-    /// Whether a kept snapshot may see a version that commits at these positions began and ended.
-    /// A base row began at position 0.
+    /// Whether a kept snapshot may see a version that was created by the commit at `began` and
+    /// ended by the commit at `ended`. A backfilled row began at position 0.
     pub fn needs(&self, began: Position, ended: Position) -> bool {
         ended > self.position
             || self.first_reaching(began).is_some_and(|open| *open.start() < ended)

@@ -21,7 +21,8 @@ macro_rules! number {
 }
 
 number! {
-    /// One life of the database, between two restarts or changes of leader. The first is 1.
+    /// One run of the database, between two restarts or changes of leader: an epoch. The first is
+    /// 1.
     Incarnation(u32)
 }
 
@@ -36,7 +37,7 @@ number! {
 }
 
 number! {
-    /// A change's number in the stream from one incarnation to one shard. The first is 1.
+    /// A change's sequence number in the stream from one incarnation to one shard. The first is 1.
     Serial(u64)
 }
 
@@ -48,13 +49,14 @@ number! {
 /// A transaction that writes. A database may reuse an id after a crash, but never the pair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Writer {
-    /// The life of the database in which the transaction ran.
+    /// The incarnation in which the transaction ran.
     pub incarnation: Incarnation,
     /// The id of the top-level transaction.
     pub id: u64,
 }
 
-/// Who made a version or a side record.
+/// The writer and command that made a version or a side record, like PostgreSQL's `xmin` and
+/// `cmin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     /// The transaction.

@@ -1,9 +1,10 @@
-//! Telling a database from an older copy of itself.
+//! Detects a database that was restored from an older copy of itself.
 //!
-//! A database that is restored from a backup uses its positions and incarnations a second time, so
-//! a replica that is ahead of it would seem to be caught up. Each incarnation therefore draws a
-//! signature, which its record in the feed links to the one before, and which all its snapshots
-//! bear. A replica that has followed the chain to a signature has the signer's history.
+//! A restored database reuses positions and incarnation numbers, so a replica that is ahead of it
+//! would seem to be caught up. Each incarnation therefore generates a random nonce. Its first
+//! record in the feed contains that nonce and the previous one, and all its snapshots carry the
+//! nonce. A replica that has followed this chain to a nonce has the same history as that
+//! incarnation.
 //!
 //! ```text
 //!   a ──► b ──► c    what the replica followed
@@ -14,22 +15,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Position};
 
-/// What no other incarnation has, even one with the same number.
+/// Identifies an incarnation uniquely, even if another has the same number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationNonce {
     /// The position of the incarnation's record.
     pub since: Position,
-    /// Drawn as it began.
+    /// A random number, generated when the incarnation began.
     pub random: u64,
 }
 
-/// The beginning of an incarnation.
+/// The feed record that begins an incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationStart {
     /// Its number.
     pub incarnation: Incarnation,
-    /// Its signature.
+    /// Its nonce.
     pub nonce: IncarnationNonce,
-    /// That of the incarnation before it.
+    /// The nonce of the previous incarnation.
     pub follows: IncarnationNonce,
 }

@@ -1,19 +1,20 @@
-//! Who wrote what, when it committed, and who may see it.
+//! Multi-version concurrency control: who wrote what, when it committed, and who may see it.
 //!
-//! A database tells the cluster two things, by two roads:
+//! A database sends the cluster two kinds of information, over separate channels:
 //!
 //! ```text
-//!              stream (one a shard, through Raft)     versions and side records, stamped
+//!              stream (one per shard, through Raft)   versions and side records, stamped
 //!   database ─────────────────────────────────────►   with their writer and command
 //!            ─────────────────────────────────────►   which writers committed, in order,
-//!              feed (one, to every node)              and how far each one's streams reach
+//!              feed (one, to every node)              and their last change in each stream
 //! ```
 //!
-//! A writer counts as aborted until the feed says that it committed. A [`Snapshot`] is a place in
-//! the feed, so whether it sees a version is a pure function, [`Snapshot::sees`], which every
-//! replica computes alike. `docs/visibility.md` argues that this keeps the promises.
+//! A writer is treated as aborted until the feed says that it committed. A [`Snapshot`] is a
+//! position in the feed, so whether it sees a version is a pure function, [`Snapshot::sees`], which
+//! gives the same result on every replica. `docs/visibility.md` explains why this keeps the
+//! promises.
 //!
-//! Nothing here does I/O, and nothing here knows which database is speaking.
+//! This crate does no I/O, and does not depend on the kind of database.
 
 mod feed;
 mod horizon;

@@ -1,9 +1,9 @@
-//! The visibility rule. This is its one home: the index's bitmaps are a fast path, and are tested
-//! against it.
+//! The visibility rule. It is defined only here: the index's bitmaps are a fast path, and are
+//! tested against it.
 //!
-//! A stamp *counts* at a snapshot if its command was not rolled back, and it is either the caller's
-//! own and earlier, or committed within the snapshot. A version is visible if the stamp that
-//! created it counts, and the stamp of none of its side records does.
+//! A stamp *counts* at a snapshot if its command was not rolled back, and it is either from an
+//! earlier command of the caller or committed within the snapshot. A version is visible if the
+//! stamp that created it counts, and no stamp of its side records counts.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -20,7 +20,8 @@ pub struct Snapshot {
     pub running: Option<RunningWriters>,
     /// The caller's own changes, if it has made any.
     pub own: Option<OwnChanges>,
-    /// The incarnation that vouches for it now, which for a pin need not be the one that took it.
+    /// The nonce of the incarnation that serves the snapshot now. For a pin, an earlier incarnation
+    /// may have taken the snapshot.
     pub nonce: IncarnationNonce,
 }
 
@@ -32,11 +33,11 @@ pub struct RunningWriters {
     pub since: Position,
     /// This writer and all later ones had not finished: PostgreSQL's `xmax`.
     pub from: Writer,
-    /// Nor had these earlier ones: PostgreSQL's `xip`.
+    /// These earlier writers had not finished either: PostgreSQL's `xip`.
     pub writers: Vec<Writer>,
 }
 
-/// A writer's view of itself.
+/// Describes which of its own uncommitted changes a writer sees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnChanges {
     /// The caller.
@@ -56,14 +57,15 @@ pub struct RolledBackCommands(Vec<Range<Command>>);
 /// What the feed has said of a writer.
 #[derive(Clone, Copy, Debug)]
 pub enum WriterOutcome<'a> {
-    /// Nothing. Running, aborted and crashed are all the same to a reader.
+    /// The feed has no commit for it. To a reader, running, aborted and crashed are all the same.
     Uncommitted,
     /// It committed at this position, without these commands.
     Committed(Position, &'a RolledBackCommands),
 }
 
 impl Snapshot {
-    /// The snapshot of every commit up to `position`, and nothing else. It has yet to be signed.
+    /// The snapshot of every commit up to `position`, and nothing else. Its nonce has yet to be
+    /// set.
     pub fn at(position: Position) -> Self {
         Snapshot { position, running: None, own: None, nonce: IncarnationNonce::default() }
     }
@@ -80,9 +82,10 @@ impl Snapshot {
         counts(created) && !side_records.into_iter().any(counts)
     }
 
-    /// Whether what was done under `stamp` has happened, as far as this snapshot is concerned.
+    /// Whether this snapshot sees the change that was made under `stamp`.
     pub fn counts(&self, stamp: Stamp, outcome: WriterOutcome<'_>) -> bool {
-        // The caller comes first: PostgreSQL leaves a transaction out of its own running set.
+        // The caller is tested first, because PostgreSQL leaves a transaction out of its own
+        // running set.
         match (&self.own, outcome) {
             (Some(own), _) if own.writer == stamp.writer => own.includes(stamp.command),
             (_, WriterOutcome::Committed(position, rolled_back)) => {
@@ -132,8 +135,8 @@ impl OwnChanges {
         command < self.command && !self.rolled_back.contains(command)
     }
 
-    /// A command before which the two [include](Self::includes) the same commands, unless they
-    /// agree on all.
+    /// A command before which `self` and `other` [include](Self::includes) the same commands.
+    /// Returns `None` if they agree on all commands.
     pub fn first_difference(&self, other: &OwnChanges) -> Option<Command> {
         // A list of ranges is a list of the commands at which `contains` changes its answer.
         let [mut ours, mut theirs] = [self, other]
@@ -150,7 +153,7 @@ impl OwnChanges {
 }
 
 impl RolledBackCommands {
-    /// Undoes `commands`, which reach up to the writer's present.
+    /// Undoes `commands`, which must extend to the writer's current command.
     pub fn add(&mut self, mut commands: Range<Command>) {
         if commands.is_empty() {
             return;

@@ -1,8 +1,8 @@
 //! The stream of changes from the database to one shard.
 //!
 //! Changes are numbered without gaps for each incarnation and shard, and a replica applies each
-//! number once. So a resent batch does no harm, and one number, a [`HighWaterMark`], says "all of this
-//! writer's changes" before any of them has been sent.
+//! number once. So a resent batch does no harm. It also means that one number, a [`HighWaterMark`],
+//! identifies all of a writer's changes in a shard, even before they have been sent.
 
 use serde::{Deserialize, Serialize};
 use snapdex_schema::{Key, Row};
@@ -14,20 +14,20 @@ use crate::{Incarnation, Serial, ShardId, Snapshot, Stamp, Writer};
 pub enum Change {
     /// A new version. An update is a side record followed by a version.
     Version(Stamp, Row),
-    /// The end of the version that this key had for the writer: its own latest, if it has one
-    /// that is neither ended nor rolled back, and otherwise the committed one. The database's row
-    /// lock keeps that from changing until the writer ends.
+    /// A tombstone: it ends the version of this key that the writer sees. That is the writer's own
+    /// latest version, if it has one that is neither ended nor rolled back, and otherwise the
+    /// committed one. The database's row lock keeps this from changing until the writer ends.
     SideRecord(Stamp, Key),
-    /// The writer will never commit, and nothing of its follows. This only frees space.
+    /// The writer will never commit, and sends no more changes. This only frees space.
     Abort(Writer),
     /// A row that the table held when the build scanned it.
     Backfill(Row),
-    /// Every base row has been sent, as this snapshot saw them. Commits that it includes are in
-    /// the base already, so their changes are discarded; all others apply on top of it.
+    /// All the rows that this snapshot sees have been sent. Commits that it includes are in the
+    /// backfill already, so their changes are discarded. All other commits apply on top of it.
     BackfillComplete(Snapshot),
 }
 
-/// A run of changes: one entry of a shard's Raft log.
+/// Consecutive changes of a stream: one entry of a shard's Raft log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChangeBatch {
     /// Whose stream this is. Once a shard has applied a batch, it ignores older incarnations.
@@ -47,12 +47,12 @@ pub struct HighWaterMark {
     pub serial: Serial,
 }
 
-/// A writer's mark in each shard that it changed.
+/// A writer's high-water mark (its *mark*, for short) in each shard that it changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighWaterMarks(Vec<HighWaterMark>);
 
 impl HighWaterMarks {
-    /// Notes a later change to `shard`.
+    /// Records a later change to `shard`.
     pub fn advance(&mut self, shard: ShardId, serial: Serial) {
         match self.0.binary_search_by_key(&shard, |mark| mark.shard) {
             Ok(at) => self.0[at].serial = serial,

@@ -1,4 +1,4 @@
-//! A search's body before it meets a mapping.
+//! The body of a search before it is bound to a mapping.
 //!
 //! URL parameters are folded into the body, so that its text is the whole request and can be
 //! passed from node to node.
@@ -19,7 +19,8 @@ use crate::parse_cache::CachedAggregations;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Body {
     pub(crate) members: Map<String, Value>,
-    /// If a [`AggregationParseCache`](crate::AggregationParseCache) has the aggregations, they are here, and `null` among the members.
+    /// The aggregations, if they came from the [cache](crate::AggregationParseCache). They are then
+    /// `null` in `members`.
     pub(crate) known: Option<Arc<CachedAggregations>>,
 }
 
@@ -32,7 +33,7 @@ pub struct PointInTime {
     pub keep_alive: Option<Duration>,
 }
 
-/// Parameters that steer or loosen a search in OpenSearch, or lay out its response.
+/// Parameters that tune a search in OpenSearch or format its response, and that we ignore.
 const IGNORED_PARAMETERS: &[&str] = &[
     "allow_no_indices",
     "allow_partial_search_results",

@@ -1,13 +1,15 @@
-//! Rounding instants down to days, months and the like, in a time zone.
+//! Rounds instants down to days, months and so on, in a time zone.
 //!
-//! Rounding is done on the local clock. Where that clock jumps, a local time may happen twice or
-//! not at all, and a step's start must still be one instant, at or before all that it holds.
+//! Rounding uses the local clock. Where that clock jumps, a local time may happen twice or not at
+//! all. The start of a step (a bucket) must still be a single instant, at or before every instant
+//! in the step.
 
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
-/// How far from 1970 instants are told apart: some 126,000 years, which leaves room to add steps.
+/// Instants are clamped to this distance from 1970: about 126,000 years, which leaves room to add
+/// steps.
 const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
 
 /// How a `date_histogram` cuts time into steps.
@@ -15,7 +17,7 @@ const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
 pub struct DateBucketing {
     /// The length of a step.
     pub interval: DateInterval,
-    /// Whose clock the steps follow.
+    /// The time zone of the steps.
     pub zone: TimeZone,
     /// How much later than the round time each step starts.
     pub offset_micros: i64,
@@ -126,7 +128,8 @@ impl DateBucketing {
 /// more years than `jiff` does, but the calendar repeats every 400.
 pub(crate) fn bring_near(micros: i64) -> (Timestamp, i64) {
     const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
-    // Not too near, or a zone's history would be taken for its future.
+    // Stay within ten cycles, not one, so that a future date does not get the zone's historical
+    // rules.
     let cycles = micros / CYCLE_MICROS - (micros / CYCLE_MICROS).clamp(-10, 10);
     (instant(micros - cycles * CYCLE_MICROS), cycles * 400)
 }

@@ -4,7 +4,7 @@
 //! `1e400`. To compare exactly it is enough to know the unit at or below the number, and whether
 //! the number is that unit.
 
-/// A number's place among whole units.
+/// A decimal number rounded down to a whole number of units, and whether that lost anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FlooredDecimal {
     /// The greatest unit that is not above the number.
@@ -13,7 +13,7 @@ pub struct FlooredDecimal {
     pub exact: bool,
 }
 
-/// Beyond any field's 38 digits, with room to spare for adding one.
+/// Larger than any value of a field, which has at most 38 digits. Adding one to it cannot overflow.
 const BEYOND: i128 = 10_i128.pow(38);
 
 impl FlooredDecimal {

@@ -122,7 +122,7 @@ pub(crate) fn type_name(kind: FieldType) -> &'static str {
     }
 }
 
-/// Gives every setting its dotted name, without `index.`, and drops the idle ones.
+/// Gives every setting its dotted name, without `index.`, and drops the ignored ones.
 fn flatten(prefix: &str, nested: &Map<String, Value>, flat: &mut Map<String, Value>) -> Result<()> {
     for (name, value) in nested {
         let path = format!("{prefix}{name}");

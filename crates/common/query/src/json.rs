@@ -1,8 +1,8 @@
-//! Reading JSON from a client.
+//! Parses JSON from a client.
 //!
-//! `serde_json`'s own tree keeps the last of two equal keys, so that a second `must` would quietly
-//! undo the first, and it can be led past any limit on depth by a key that it reserves for itself.
-//! This reader builds the same tree and refuses both.
+//! `serde_json`'s own tree keeps the last of two equal keys, so a second `must` would silently
+//! replace the first. Its depth limit can also be bypassed with a key that it reserves for itself.
+//! This parser builds the same tree, and rejects both.
 
 use std::cell::Cell;
 use std::fmt;
@@ -37,8 +37,8 @@ pub fn read_object(text: &str) -> Result<Map<String, Value>> {
     }
 }
 
-/// As [`read_object`], but a member with one of `names` is left unread, and is `null` in the object.
-/// It gives up on anything unusual.
+/// Like [`read_object`], but a member named in `names` is left unparsed, and is `null` in the
+/// object. Returns `None` on any error.
 pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<PartlyParsedObject<'a>> {
     let mut input = serde_json::Deserializer::from_str(text);
     let read =
@@ -46,7 +46,7 @@ pub fn read_object_around<'a>(text: &'a str, names: &[&str]) -> Option<PartlyPar
     read.ok().filter(|_| input.end().is_ok())
 }
 
-/// The member that was left unread.
+/// Parses the member that [`read_object_around`] left unparsed.
 pub fn read_member(text: &str) -> Option<Value> {
     LimitedValueVisitor { depth: MEMBER_DEPTH, values: &Cell::new(0) }
         .deserialize(&mut serde_json::Deserializer::from_str(text))

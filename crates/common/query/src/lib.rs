@@ -1,12 +1,12 @@
-//! OpenSearch's request bodies, parsed into small typed trees.
+//! Parses OpenSearch's request bodies into small typed trees.
 //!
-//! The index and the scan must give the same answer without sharing any counting code, so all that
-//! is a matter of reading happens here, once: names become ids, text becomes words, bounds take
-//! their field's type, and the many ways to say one thing become one. `docs/search.md` says what a
-//! [`Request`] means, down to the order of the float operations.
+//! The index and the oracle must give the same answer without sharing any counting code. So all
+//! interpretation of a request happens here, once: names become ids, text is analysed, bounds take
+//! their field's type, and equivalent forms become one. `docs/search.md` says what a [`Request`]
+//! means, down to the order of the float operations.
 //!
-//! Text becomes a [`Body`] first, which is enough to find the snapshot. The snapshot decides which
-//! mapping is in force, and with that the body becomes a [`Request`].
+//! Text is first parsed into a [`Body`], which is enough to find the snapshot. The snapshot decides
+//! which mapping applies, and with that mapping the body becomes a [`Request`].
 
 /// Returns from the function with a 400 and this reason.
 macro_rules! refuse {

@@ -1,4 +1,4 @@
-//! Taking JSON apart, with errors that name what was wrong.
+//! Reads options from JSON objects, with errors that name the wrong option.
 //!
 //! An object is opened with the list of all that it may hold, so no option is ever ignored by
 //! accident. As in OpenSearch, numbers and flags may be quoted, one item may stand for a list, and
@@ -11,7 +11,7 @@ use crate::limits::{MAX_PATTERN_BYTES, MAX_REPEATED_BYTES};
 
 const FEW_MEMBERS: usize = 16;
 
-/// An object whose members are all known.
+/// A JSON object whose members have been checked against a list of known options.
 #[derive(Clone, Copy)]
 pub struct JsonOptions<'a> {
     owner: &'a str,
@@ -24,12 +24,12 @@ impl<'a> JsonOptions<'a> {
         Self::of(owner, object(owner, value)?, known)
     }
 
-    /// As [`JsonOptions::new`], for what is known to be an object.
+    /// Like [`JsonOptions::new`], for what is known to be an object.
     pub fn of(owner: &'a str, members: &'a Map<String, Value>, known: &str) -> Result<Self> {
         Self::checked(owner, members, &[known])
     }
 
-    /// As [`JsonOptions::new`], with several lists of names.
+    /// Like [`JsonOptions::new`], with several lists of names.
     pub fn among(owner: &'a str, value: &'a Value, known: &[&str]) -> Result<Self> {
         Self::checked(owner, object(owner, value)?, known)
     }

@@ -1,8 +1,9 @@
-//! Reading the same aggregations only once.
+//! A cache of parsed aggregations.
 //!
 //! An application has a few kinds of page, and asks for the same facets with every query. They are
-//! most of the body, and reading them can cost as much as the search. So a node remembers them by
-//! their exact text, as JSON and as last bound to a mapping. What depends on the time is not kept.
+//! most of the body, and parsing them can cost as much as the search. So a node caches them by
+//! their exact text, both as JSON and as last bound to a mapping. Aggregations that depend on the
+//! current time are not cached.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::{Aggregation, Body};
 const MAX_ENTRIES: usize = 256;
 const MAX_TEXT_BYTES: usize = 8 << 10;
 
-/// The aggregations of recent bodies. It starts afresh when it is full.
+/// The parsed aggregations of recent bodies. The cache is cleared when it is full.
 #[derive(Default)]
 pub struct AggregationParseCache(RwLock<HashMap<Box<str>, Arc<CachedAggregations>>>);
 
@@ -30,23 +31,23 @@ pub(crate) struct CachedAggregations {
     bound: Mutex<Option<Arc<BoundAggregations>>>,
 }
 
-/// Aggregations, and all that went into reading them.
+/// Aggregations bound to a mapping, with every input that their parsing depended on.
 #[derive(Debug)]
 pub(crate) struct BoundAggregations {
     pub mapping: Mapping,
     pub typed_keys: bool,
-    /// What they use of the request's allowance.
+    /// How many clauses they count towards the request's limit.
     pub clauses: usize,
     pub aggregations: Arc<[Aggregation]>,
 }
 
 impl AggregationParseCache {
-    /// As [`Body::parse`].
+    /// Like [`Body::parse`].
     pub fn parse(&self, text: &str) -> Result<Body> {
         self.parse_if_usual(text).map_or_else(|| Body::parse(text), Ok)
     }
 
-    /// Anything that is wrong is left for the plain way to describe.
+    /// Returns `None` on any error, so that [`Body::parse`] reports it.
     fn parse_if_usual(&self, text: &str) -> Option<Body> {
         let (members, aggs) = read_object_around(text, &["aggs", "aggregations"])?;
         let known = match aggs {

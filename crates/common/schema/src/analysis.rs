@@ -1,4 +1,4 @@
-//! How `text` becomes words.
+//! The analyser, which splits `text` into words. These become the terms of the index.
 //!
 //! Text is cut at Unicode's word boundaries (UAX #29). The pieces that hold a letter, a digit or an
 //! emoji are words, and are lower-cased one character at a time, as Lucene's `StandardAnalyzer`

@@ -15,7 +15,7 @@ pub struct IndexDefinition {
     pub replicas: u16,
     /// The column whose value picks the shard. It need not be mapped.
     pub routing_column: String,
-    /// Whether nodes keep what they have counted for a query, to correct it the next time.
+    /// Whether nodes cache the counts of a query, and update them incrementally for later searches.
     pub caches_counts: bool,
     /// What is indexed.
     pub mapping: Mapping,
@@ -54,12 +54,12 @@ pub struct Field {
     pub kind: FieldType,
 }
 
-/// A field's place in its mapping, and so in every [`Row`].
+/// A field's index in its mapping, and so in every [`Row`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FieldId(pub u16);
 
 impl FieldId {
-    /// The place as an array index.
+    /// The id as an array index.
     pub fn index(self) -> usize {
         usize::from(self.0)
     }

@@ -1,4 +1,4 @@
-//! What an index holds, and how asking for it can fail.
+//! Index definitions, rows, text analysis and user-facing errors.
 //!
 //! These are plain data, shared by the database's side and the cluster's.
 

@@ -1,4 +1,4 @@
-//! A table's row, cut down to what an index maps.
+//! A table's row, reduced to the columns that an index maps.
 
 use std::fmt;
 

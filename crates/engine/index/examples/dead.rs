@@ -31,7 +31,7 @@ const COMMIT_ROWS: u64 = 100;
 struct Case {
     name: &'static str,
     cleanup: CleanupMode,
-    /// How many updates there are for every hundred rows.
+    /// How many updates there are forevery hundred rows.
     update_percent: u64,
     /// The updates go round this many hundredths of the rows, which are scattered over the table.
     /// With none, each picks any row at random.
@@ -52,7 +52,7 @@ const CASES: [Case; 8] = [
     Case { name: "clean", update_percent: 0, ..PLAIN },
     PLAIN,
     Case { name: "off", cleanup: CleanupMode::Off, ..PLAIN },
-    // Nearly as many dead as a shard at rest leaves in its live segments.
+    // Nearly as many dead as a shard idle leaves in its live segments.
     Case { name: "sprinkled", cleanup: CleanupMode::Off, update_percent: 3, ..PLAIN },
     Case { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
     Case { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },

@@ -312,13 +312,13 @@ unsafe impl GlobalAlloc for Counting {
         let bytes = HEAP_BYTES.load(Relaxed) + layout.size();
         HEAP_BYTES.store(bytes, Relaxed);
         PEAK_HEAP_BYTES.store(PEAK_HEAP_BYTES.load(Relaxed).max(bytes), Relaxed);
-        // SAFETY: the caller's promises are the same.
+        // SAFETY: the caller meets this function's requirementss are the same.
         unsafe { Allocator.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         HEAP_BYTES.store(HEAP_BYTES.load(Relaxed).saturating_sub(layout.size()), Relaxed);
-        // SAFETY: the caller's promises are the same.
+        // SAFETY: the caller meets this function's requirementss are the same.
         unsafe { Allocator.dealloc(pointer, layout) }
     }
 }

@@ -1,13 +1,13 @@
-//! What each change and each outcome does to a replica's state.
+//! Applies changes from the stream and events from the feed to a replica's state.
 //!
-//! The stream only ever adds invisible things: versions and side records, filed under their writer.
-//! Visibility changes in one place, [`ReplicaState::commit`], when the feed says so. A writer that the
-//! feed never mentions therefore never becomes visible, whatever became of its abort.
+//! The stream only adds invisible data: versions and side records, stored under their writer.
+//! Visibility changes in one place, [`ReplicaState::commit`], when the feed reports a commit. A
+//! writer that the feed never mentions therefore never becomes visible, even if its abort is lost.
 //!
-//! A build is the exception. Its rows are visible from the beginning of time, and changes made
-//! during its scan arrive among them, in any order. So no outcome is applied until the base is
-//! complete; then each commit is either in the base already, or applies on top of it. Horizons
-//! wait in the same queue, so nothing that has committed is cleaned up during a build.
+//! A backfill is the exception. Its rows are visible from position 0, and changes made during its
+//! scan arrive among them in any order. So no feed event is applied until the backfill is complete.
+//! Each commit is then either in the backfill already, or applies on top of it. Horizons wait in
+//! the same queue, so nothing that has committed is cleaned up during a build.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,11 +26,11 @@ use crate::state::{RESTORED, ReplicaPhase, ReplicaState};
 use crate::undo_log::UndoRecord;
 use crate::unresolved::{DocAddress, PendingChange};
 
-/// What was impossible about a change or an outcome.
+/// Describes a change or a feed event that a correct database cannot have sent.
 type ApplyError = String;
 
 impl ReplicaState {
-    /// Takes in the next changes of the stream.
+    /// Applies the next changes of the stream.
     pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
         if self.failure().is_none() {
             let changes = changes.filter(|change| !self.is_too_late(change)).collect();
@@ -39,7 +39,7 @@ impl ReplicaState {
         }
     }
 
-    /// Applies every outcome that no longer has to wait.
+    /// Applies every queued feed event that no longer has to wait.
     pub(crate) fn resolve(&mut self, outcomes: &mut OutcomeQueue) {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
@@ -90,7 +90,8 @@ impl ReplicaState {
         Ok(())
     }
 
-    /// Each side record will look for its key in every part, so all those cache misses are begun now.
+    /// Each side record will look up its key in every part. Prefetching lets those cache misses
+    /// overlap.
     fn prefetch_keys(&self, changes: &[Change]) {
         let live = self.part_states.iter().filter(|part_state| part_state.newest.count() > 0);
         for change in changes {
@@ -183,8 +184,9 @@ impl ReplicaState {
         }
     }
 
-    /// The proof's horizon and the ledgers change in one step, so no state admits a snapshot whose
-    /// versions it has let go. That holds even if a horizon should keep more than the last did.
+    /// Applies a horizon. The horizon that the proof checks and the undo logs change in one step,
+    /// so no state accepts a snapshot whose versions it has released. Taking the intersection
+    /// ensures this even if a horizon keeps more than the previous one.
     fn apply_horizon(&mut self, horizon: &Horizon) {
         let horizon = Arc::new(self.progress.horizon.intersection(horizon));
         self.part_states.iter_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));

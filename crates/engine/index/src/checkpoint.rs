@@ -1,8 +1,8 @@
-//! A checkpoint: the whole of a replica at one instant, on disk.
+//! Checkpoints. A checkpoint is the complete state of a replica on disk, like a Raft snapshot.
 //!
-//! It holds one index in the Raft log and one position in the feed, and everything that came before
-//! either: unresolved writers and queued outcomes too. A restart replays the log and the feed from
-//! there, and neither need be kept from any earlier. A peer that is sent the files can do the same.
+//! It covers one index in the Raft log and one position in the feed, and everything before them,
+//! including unresolved writers and queued feed events. A restart replays the log and the feed from
+//! there, so their earlier parts can be deleted. A peer that is sent the files can do the same.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use crate::state::{ReplicaProgress, ReplicaState};
 pub struct Checkpoint {
     /// The replica needs no entry of the log up to here again.
     pub log_index: u64,
-    /// Nor any record of the feed up to here.
+    /// The replica needs no record of the feed up to here again.
     pub position: Position,
     /// The files, which never change. A peer needs them all, in one folder and under these names.
     pub files: Vec<PathBuf>,
@@ -55,8 +55,8 @@ impl Manifest {
         }
     }
 
-    /// Reads the manifest in force. There is no falling back on an older one if it is damaged: the
-    /// log may have been cut on the strength of this one.
+    /// Reads the current manifest. If it is damaged, an older one must not be used instead, because
+    /// the Raft log may have been truncated up to this one.
     pub fn read(folder: &ReplicaFolder, shard: ShardId) -> Result<Self> {
         let id = folder.newest_manifest()?;
         let name = FileName::Manifest(id);

@@ -1,8 +1,8 @@
-//! What a writer's changes add up to when it commits.
+//! Computes the net effect of a writer's changes when it commits.
 //!
-//! Starting from the newest views, and counting the commands that were not rolled back, which
-//! versions begin and which end? A writer that searches asks the same question again and again, so
-//! [`overlay`](crate::own_changes) answers that one incrementally.
+//! Starting from the newest views, and counting only the commands that were not rolled back, it
+//! finds the versions that begin and those that end. A writer's own searches need the same result
+//! repeatedly, so [`own_changes`](crate::own_changes) computes it incrementally for them.
 //!
 //! A side record ends the writer's own latest version of its key if there is one, and otherwise the
 //! committed one. Reading the changes backwards makes that simple, because each side record is then
@@ -30,7 +30,7 @@ use crate::visibility_delta::VisibilityDelta;
 
 type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
 
-/// The sum of a writer's changes.
+/// The net effect of a writer's changes.
 pub struct CommitDeltas {
     /// What it does to each part.
     pub deltas: PartDeltas,
@@ -38,8 +38,8 @@ pub struct CommitDeltas {
     pub unmatched: Option<Key>,
 }
 
-/// Adds up those changes of `writer` whose command `counts`. Where they end a committed version,
-/// it is the one that `view_of` a part's place shows.
+/// Sums the changes of `writer` whose command `counts`. A side record that ends a committed version
+/// ends the one that is visible in the views. `view_of` returns the view of the part at an index.
 pub fn replay<'a>(
     part_states: &[Arc<PartState>],
     view_of: impl Fn(usize) -> &'a View,
@@ -74,8 +74,9 @@ pub fn replay<'a>(
     CommitDeltas { deltas, unmatched }
 }
 
-/// The place of the part, and the doc, of the version of `key` that the views show. Committed views
-/// show at most one: a row lock keeps a key's next writer waiting until its last is visible.
+/// Finds the version of `key` that the views show, and returns its part's index and its doc.
+/// Committed views show at most one, because a row lock makes a key's next writer wait until the
+/// previous writer's commit is visible.
 pub fn find<'a>(
     parts: usize,
     view_of: impl Fn(usize) -> &'a View,

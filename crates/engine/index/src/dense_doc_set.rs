@@ -1,12 +1,13 @@
-//! A plain bitmap of docs, for work on a whole part at once.
+//! An uncompressed bitmap of docs, for work on a whole part at once.
 //!
-//! A [`View`] is made for small changes: it copies on write, and keeps totals. Seals, merges and
-//! recovery visit every doc, so they work on this instead and make one view at the end.
+//! A [`View`] is designed for small changes: it is copy-on-write, and maintains totals. Seals,
+//! merges and recovery visit every doc, so they work on this bitmap and build one view at the end.
+//! For a few docs of a large part, use [`SparseDocSet`](crate::sparse_doc_set::SparseDocSet).
 
 use serde::{Deserialize, Serialize};
 use snapdex_segment::{Doc, Part, View};
 
-/// Some of the docs of a part.
+/// A set of docs with one bit forevery doc of the part.
 #[derive(Serialize, Deserialize)]
 pub struct DenseDocSet(Vec<u64>);
 

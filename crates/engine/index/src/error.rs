@@ -1,4 +1,4 @@
-//! The ways in which a replica says no.
+//! The errors of a replica.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -7,22 +7,23 @@ use std::sync::Arc;
 use snapdex_mvcc::Position;
 use snapdex_segment::SegmentError;
 
-/// Why a replica will not answer at a snapshot.
+/// Why a replica cannot prove that it is caught up with a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CatchUpError {
-    /// It may yet: ask a later state.
+    /// The replica may catch up later. Try again with a later state.
     #[error("the replica has not caught up with the snapshot")]
     Behind,
-    /// It never will: the caller's transaction has ended, or the snapshot is older than the index,
-    /// or it has been closed and cleanup no longer keeps it.
+    /// The replica will never answer: the caller's transaction has ended, or the snapshot is older
+    /// than the index, or it has been closed and cleanup no longer keeps it.
     #[error("the snapshot has been closed, or is older than the index")]
     Closed,
-    /// The database sent something impossible, or has another history, so any answer might be wrong.
+    /// The database sent something impossible, or has another history, so any answer might be
+    /// wrong.
     #[error("the index no longer matches its table ({0}); run `snapdex rebuild`")]
     Failed(Arc<str>),
 }
 
-/// A batch of the feed was not taken. Send the feed again from where the replica has got to.
+/// A batch of the feed was rejected. Send the feed again from `received`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the replica needs the feed from after position {received}")]
 pub struct FeedGap {
@@ -49,12 +50,12 @@ pub enum IndexError {
         /// The format's version.
         found: u32,
     },
-    /// The operating system refused.
+    /// An I/O operation failed.
     #[error("cannot use {}: {source}", path.display())]
     Io {
         /// The file or folder.
         path: PathBuf,
-        /// What it said.
+        /// The operating system's error.
         source: io::Error,
     },
 }

@@ -1,19 +1,19 @@
-//! A replica's files, and the rules that make them safe under a crash.
+//! A replica's files, and the rules that make them safe in a crash.
 //!
 //! ```text
 //!   dir/3/                      the folder in use: the one with the highest number
 //!         41.segment            a part's rows
-//!         41.origin             its ledger when it was written
-//!         41.52.history         some commits since, written by checkpoint 52
+//!         41.origin             the part's state when it was written
+//!         41.52.history         undo records of later commits, written by checkpoint 52
 //!         57.manifest           the checkpoint: the manifest with the highest number
-//!   dir/damaged/                a folder that would not open, until a peer's takes its place
-//!   dir/staging/                a folder that is being put together
+//!   dir/damaged/                a folder that failed to open, kept until a peer's replaces it
+//!   dir/staging/                a folder that is being assembled
 //! ```
 //!
-//! No file changes once it has its name, so a peer can be sent a checkpoint while the next is being
-//! written. Something new takes effect by one rename, after all that it needs is on disk: a
-//! manifest for a checkpoint, and a whole folder for a new or an installed replica. What a crash
-//! leaves behind is named by nothing, and is deleted.
+//! No file changes once it has its name, so one checkpoint can be sent to a peer while the next is
+//! being written. Every change takes effect through a single rename, after everything that it needs
+//! is on disk. A checkpoint renames a manifest, and a new or installed replica renames a whole
+//! folder. Files that a crash leaves behind are in no manifest, and are deleted.
 
 use std::ffi::OsString;
 use std::fmt;
@@ -45,7 +45,7 @@ pub enum FileName {
         manifest: FileId,
     },
     Manifest(FileId),
-    /// A manifest that is not yet in force.
+    /// A manifest that has not been published yet.
     Draft(FileId),
 }
 
@@ -69,14 +69,14 @@ impl ReplicaFolder {
     pub fn current(dir: &Path) -> Result<Option<ReplicaFolder>> {
         create_durably(dir)?;
         let Some(newest) = newest_folder(dir)? else { return Ok(None) };
-        // The rename that made it may have been the last thing before a crash.
+        // A crash may have come just after the rename that created it, and before that was synced.
         sync(dir)?;
         remove_folders_before(dir, newest)?;
         remove_folder(&dir.join(STAGING))?;
         Ok(Some(ReplicaFolder(dir.join(newest.to_string()))))
     }
 
-    /// An empty folder in `dir`, which counts for nothing until it is promoted.
+    /// Creates an empty folder in `dir`, which is ignored until it is promoted.
     pub fn stage(dir: &Path) -> Result<ReplicaFolder> {
         create_durably(dir)?;
         let path = dir.join(STAGING);
@@ -97,8 +97,8 @@ impl ReplicaFolder {
         Ok(ReplicaFolder(path))
     }
 
-    /// Puts the folder in use in `dir` out of use. Of two that are damaged the first is kept, since
-    /// the second began from nothing.
+    /// Takes the current folder in `dir` out of use. If a damaged folder has been set aside
+    /// already, that one is kept, because the second began empty.
     pub fn set_aside(dir: &Path) -> Result<()> {
         let (Some(ReplicaFolder(path)), aside) = (ReplicaFolder::current(dir)?, dir.join(DAMAGED))
         else {
@@ -115,7 +115,7 @@ impl ReplicaFolder {
         remove_folder(&dir.join(DAMAGED))
     }
 
-    /// Takes in every file in `source`, by a hard link where it can.
+    /// Adds every file in `source`, by a hard link where possible.
     pub fn import(&self, source: &Path) -> Result<()> {
         for name in list(source)? {
             let from = source.join(&name);
@@ -132,7 +132,7 @@ impl ReplicaFolder {
         self.0.join(name.to_string())
     }
 
-    /// The manifest in force.
+    /// The id of the current manifest.
     pub fn newest_manifest(&self) -> Result<FileId> {
         let id = |name: &OsString| name.to_str()?.strip_suffix(".manifest")?.parse().ok();
         let newest = list(&self.0)?.iter().filter_map(id).max();
@@ -171,7 +171,8 @@ impl ReplicaFolder {
         }
     }
 
-    /// Writes a manifest and puts it in force. The files that it names must have been written.
+    /// Writes a manifest and makes it the current one. The files that it names must have been
+    /// written.
     pub fn publish(&self, id: FileId, manifest: &impl Serialize) -> Result<()> {
         self.write(&FileName::Draft(id), manifest)?;
         self.sync()?;
@@ -180,7 +181,7 @@ impl ReplicaFolder {
         self.sync()
     }
 
-    /// Every file except those `named`, and those whose id is `is_in_use`.
+    /// Every file except those in `named`, and those whose id `is_in_use`.
     pub fn obsolete_files(
         &self,
         named: &[PathBuf],
@@ -199,7 +200,8 @@ impl ReplicaFolder {
     }
 }
 
-/// Deletes stray files. One that stays does no harm, and is found again after the next checkpoint.
+/// Deletes obsolete files. A file that remains does no harm, and is found again after the next
+/// checkpoint.
 pub fn discard(obsolete_files: &[PathBuf]) {
     for path in obsolete_files {
         let _ = fs::remove_file(path);

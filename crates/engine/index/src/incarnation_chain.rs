@@ -1,14 +1,15 @@
-//! The incarnations whose history a replica has followed, by their signatures.
+//! The incarnations that a replica has followed, by their nonces, like PostgreSQL's timeline
+//! history.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{IncarnationNonce, IncarnationStart};
 
-/// A snapshot is signed when it is asked for, so none in use has a signer further back than this.
+/// A snapshot gets its nonce when it is requested, so no nonce in use is older than this many.
 const MAX_INCARNATIONS: usize = 64;
 
-/// The signer of the base, and those who came after it.
+/// The nonce of the backfill's incarnation, and those of its successors.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IncarnationChain(Arc<[IncarnationNonce]>);
 
@@ -17,7 +18,7 @@ impl IncarnationChain {
         IncarnationChain([nonce].into())
     }
 
-    /// This lineage and one more incarnation, if that one follows the last.
+    /// The chain with one more incarnation, or `None` if that incarnation does not follow the last.
     pub fn extended(&self, incarnation_start: &IncarnationStart) -> Option<Self> {
         let latest = &self.0[self.0.len().saturating_sub(MAX_INCARNATIONS - 1)..];
         (latest.last() == Some(&incarnation_start.follows))

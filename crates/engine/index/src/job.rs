@@ -1,7 +1,7 @@
-//! The slow work, cut loose from the replica so that any thread can do it.
+//! Checkpoints and merges as self-contained jobs that any thread can run.
 //!
-//! A job owns clones of all that it reads, and touches no file that the replica needs. So the
-//! replica carries on meanwhile, and a job that fails, or is cut short by a crash, has spoilt
+//! A job owns clones of everything that it reads, and modifies no file that the replica needs. So
+//! the replica keeps working meanwhile, and a job that fails or is interrupted by a crash damages
 //! nothing.
 
 use std::panic::resume_unwind;
@@ -35,9 +35,9 @@ pub(crate) enum JobKind {
     Discard(Vec<PathBuf>),
 }
 
-/// A replica at the instant that a checkpoint began.
+/// The state of a replica at the start of a checkpoint.
 pub(crate) struct CheckpointInput {
-    /// Complete but for its ledgers.
+    /// The new manifest, still without its parts.
     pub manifest: Manifest,
     pub segments: Vec<Arc<PartState>>,
     /// What to do with the tails. There are several if they fill faster than one thread seals them.
@@ -47,7 +47,7 @@ pub(crate) struct CheckpointInput {
     pub manifest_docs: usize,
 }
 
-/// What came of a [`BackgroundJob`], whether or not it succeeded.
+/// The result of a [`BackgroundJob`], whether or not it succeeded.
 #[must_use]
 pub struct FinishedJob {
     pub(crate) folder: Arc<ReplicaFolder>,
@@ -110,7 +110,7 @@ impl CheckpointInput {
     }
 }
 
-/// Runs the plans side by side. They are few, because the replica bounds what is unsealed.
+/// Runs the plans in parallel. There are few, because the replica limits how much is unsealed.
 fn seal(
     folder: &ReplicaFolder,
     segment_writer: &SegmentWriter,

@@ -1,14 +1,14 @@
 //! One replica of one shard: what each snapshot sees, and how that survives a crash.
 //!
-//! [`snapdex_mvcc::Snapshot::sees`] says whether one version is visible. Asking it for every match
-//! would cost more than the search, so a replica works the answer out once, when a writer commits,
-//! and keeps it as a bitmap:
+//! [`snapdex_mvcc::Snapshot::sees`] says whether one version is visible. Calling it forevery match
+//! would cost more than the search. So a replica computes visibility once, when a writer commits,
+//! and stores it as a bitmap:
 //!
 //! ```text
 //!   stream ──► tail ──────────────────► segment ──► larger segment       the rows
 //!     │                  seal                   merge
 //!     └──────► unresolved changes ──┐
-//!                                   ├─ commit ─► newest view + history   what is known of them
+//!                                   ├─ commit ─► newest view + undo log  their visibility
 //!   feed ────► queued outcomes ─────┘
 //!
 //!   a snapshot's views = newest views − commits that it leaves out + the caller's own changes
@@ -16,16 +16,17 @@
 //!
 //! | to learn | read |
 //! |---|---|
-//! | how changes and commits arrive, once each and in order | `streams`, `outcomes`, `intake` |
-//! | what is known of a part's versions | `part_state`, `unresolved` |
-//! | which dead versions must stay, and how old snapshots see them | `undo_log`, `delta`, `rewind` |
-//! | what a writer's changes add up to, when it commits and when it searches | `replay`, `overlay` |
+//! | how changes and commits arrive, once each and in order | `stream_progress`, `outcome_queue`, `apply` |
+//! | the state of a part's versions | `part_state`, `unresolved` |
+//! | which dead versions must stay, and how old snapshots see them | `undo_log`, `visibility_delta`, `past_views` |
+//! | the net effect of a writer's changes, when it commits and when it searches | `commit_replay`, `own_changes` |
 //! | when a replica may answer, and with what | `state` |
-//! | how parts are sealed, merged and cleaned meanwhile | `replica`, `job`, `rewrite`, `policy`, `tables` |
-//! | what is on disk | `checkpoint`, `saved`, `folder` |
+//! | how parts are sealed, merged and cleaned | `replica`, `job`, `rewrite`, `merge_policy`, `term_tables` |
+//! | what is on disk | `checkpoint`, `saved_part_state`, `folder` |
 //!
-//! There are no threads or clocks here. The node calls a [`Replica`], publishes its [`ReplicaState`] to
-//! searches, and runs its [`BackgroundJob`]s wherever it likes, so a seeded test can drive the real thing.
+//! This crate has no background threads or clocks. The node calls a [`Replica`], publishes its
+//! [`ReplicaState`] to searches, and chooses where to run its [`BackgroundJob`]s. So a seeded test
+//! can drive the real code.
 
 mod apply;
 mod checkpoint;

@@ -1,9 +1,8 @@
-//! The feed as one shard sees it: outcomes that wait for their changes.
+//! The feed events for one shard that are waiting for their changes to arrive.
 //!
-//! The feed and the stream travel by different roads, so a follower may hear of a commit before it
-//! has the writer's changes. The commit then waits here, and so does everything behind it: a later
-//! commit may end a version that this one begins, and a later incarnation would discard its
-//! changes.
+//! The feed and the stream use separate channels, so a follower may hear of a commit before it has
+//! the writer's changes. The commit then waits here, and so does every later event. A later commit
+//! may end a version that this one begins, and a later incarnation would discard its changes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,7 +24,7 @@ pub struct OutcomeQueue {
     queue: VecDeque<(Position, ShardFeedEvent)>,
 }
 
-/// A record of the feed, cut down to one shard.
+/// A record of the feed, reduced to what concerns one shard.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ShardFeedEvent {
     /// A writer committed, and its changes here end at `mark`.
@@ -64,7 +63,7 @@ impl OutcomeQueue {
         Ok(())
     }
 
-    /// Takes the next outcome, if the changes that it speaks of have arrived.
+    /// Takes the next event, if the changes that it refers to have arrived.
     pub fn pop_ready(&mut self, streams: &StreamProgress) -> Option<(Position, ShardFeedEvent)> {
         self.queue.pop_front_if(|(_, outcome)| match outcome {
             ShardFeedEvent::Commit { writer, mark, .. } => {
@@ -74,7 +73,7 @@ impl OutcomeQueue {
         })
     }
 
-    /// How far the feed has been handed over.
+    /// How far the feed has been received.
     pub fn received(&self) -> Position {
         self.received
     }

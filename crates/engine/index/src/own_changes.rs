@@ -1,4 +1,4 @@
-//! A writer's own changes, laid over the committed versions that its snapshot sees.
+//! Overlays a writer's own changes on the committed versions that its snapshot sees.
 //!
 //! A writer sees the committed versions whose keys it has not ended, and the versions of its own
 //! that it has not ended. Among the changes that count, for each key:
@@ -6,9 +6,10 @@
 //! - the committed version is ended if the first change is a side record;
 //! - one of the writer's own versions is ended if the next change is a side record.
 //!
-//! This is the rule by which [`replay`](crate::commit_replay) commits, read forwards. It depends only on
-//! the changes, and not on the snapshot or on how versions are spread over parts. So an [`OwnChangesOverlay`]
-//! is kept between a writer's searches, and each search pays only for what is different:
+//! This is the rule that [`commit_replay`](crate::commit_replay) applies at commit, read forwards.
+//! It depends only on the changes, and not on the snapshot or on how versions are spread over
+//! parts. So an [`OwnChangesOverlay`] is cached between a writer's searches, and each search pays
+//! only for what is different:
 //!
 //! | what is different | what it costs |
 //! |---|---|
@@ -17,8 +18,8 @@
 //! | the commands that count, after a rollback to a savepoint | undoing the changes from the first such command on |
 //! | further changes | applying them |
 //!
-//! Nothing here assumes that searches come in any order, or use the newest state of the replica.
-//! The one thing that all states agree on is the writer's list of changes, of which each has a prefix.
+//! Searches may come in any order, and need not use the newest state of the replica. The overlay
+//! relies on one fact only: every state has a prefix of the same list of the writer's changes.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -46,7 +47,7 @@ struct CachedOverlay {
     overlay: Arc<Mutex<OwnChangesOverlay>>,
 }
 
-/// The result of a writer's first changes.
+/// The result of applying a prefix of a writer's changes.
 #[derive(Default)]
 struct OwnChangesOverlay {
     /// What decided which of those changes count.
@@ -90,7 +91,8 @@ struct PartViews {
 struct VisibilityChanges(Vec<(Vec<Doc>, Vec<Doc>)>);
 
 impl OverlayCache {
-    /// What a writer sees, given the committed versions that its snapshot sees in each of `part_states`.
+    /// What a writer sees, given the committed versions that its snapshot sees in each of
+    /// `part_states`.
     pub fn views(
         &self,
         part_states: &[Arc<PartState>],
@@ -121,8 +123,8 @@ impl OverlayCache {
         lock(&self.0).remove(&writer);
     }
 
-    /// Forgets the writers and the parts that are not in `part_states`, which are the replica's newest.
-    /// A search of an older state may have brought them back.
+    /// Forgets the writers and the parts that are not in `part_states`, which are the replica's
+    /// newest. A search of an older state may have brought them back.
     pub fn trim(&self, part_states: &[Arc<PartState>]) {
         lock(&self.0).retain(|&writer, cached| {
             // An overlay that is in use is left for the next time, since a search may hold it long.
@@ -150,7 +152,7 @@ impl OverlayCache {
         cached.changes = cached.changes.max(changes);
         let overlay = cached.overlay.clone();
         if writers.len() > limits.cached_writers {
-            // The writer with the fewest changes is the cheapest to work out again.
+            // The overlay of the writer with the fewest changes is the cheapest to rebuild.
             let (&smallest, _) = writers.iter().min_by_key(|(_, cached)| cached.changes)?;
             writers.remove(&smallest);
         }
@@ -163,7 +165,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl OwnChangesOverlay {
-    /// Brings the overlay up to date. The writer has so many `changes` in `part_states`.
+    /// Brings the overlay up to date. `changes` is the number of the writer's changes in
+    /// `part_states`.
     fn views(
         &mut self,
         part_states: &[Arc<PartState>],
@@ -181,7 +184,7 @@ impl OwnChangesOverlay {
         self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed).clone()).collect()
     }
 
-    /// Lays the same steps over other committed views, which may be of other parts.
+    /// Applies the same steps to other committed views, which may be of other parts.
     fn rebase(&mut self, part_states: &[Arc<PartState>], committed: Vec<View>, writer: Writer) {
         let mut old_parts = std::mem::take(&mut self.parts);
         let mut first_step = 0;
@@ -214,7 +217,8 @@ impl OwnChangesOverlay {
         Some(part)
     }
 
-    /// A part's views from nothing. The writer's changes in it begin with `first_step`.
+    /// Builds a part's views from scratch. The writer's changes in the part begin with
+    /// `first_step`.
     fn laid_over(
         &mut self,
         part_state: &PartState,
@@ -407,7 +411,8 @@ impl VisibilityChanges {
         &mut self.0[place.expect("rebasing gave every version an address in this state")]
     }
 
-    /// Hiding comes last, because applying or undoing steps never shows a doc after it has hidden it.
+    /// Hiding comes last, because applying or undoing steps never shows a doc after it has hidden
+    /// it.
     fn apply(self, parts: &mut [PartViews]) {
         for (part, (shown, hidden)) in parts.iter_mut().zip(self.0) {
             part.flip(shown, hidden);

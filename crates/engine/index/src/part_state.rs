@@ -1,18 +1,18 @@
-//! A part, and all that is known of its versions.
+//! A part, together with the state of each of its versions.
 //!
-//! Each version in a part is in one of four states, and the ledger says which:
+//! Each version is in one of four states:
 //!
 //! ```text
 //!   unresolved ── commit ──► live ── commit of a side record ──► pinned
-//!       │            (in the newest view)                  (only in the history)
+//!       │            (in the newest view)                  (only in the undo log)
 //!       │                                                          │ no kept snapshot sees it
-//!       └── abort, rollback, or ended by its own writer ──► removable (named nowhere)
+//!       └── abort, rollback, or ended by its own writer ──► removable (referenced nowhere)
 //! ```
 //!
-//! A ledger speaks of no docs but its own part's, so a seal or a merge renumbers the ledgers of its
-//! inputs and touches no other. A side record, which names a key and not a doc, is kept with
-//! whichever part was the tail when it arrived. Parts with unresolved changes stay in the order of
-//! their age, so reading a writer's changes part by part gives the order of the stream.
+//! A [`PartState`] refers only to docs of its own part, so a seal or a merge renumbers the states
+//! of its inputs and touches no other. A side record names a key and not a doc, and is stored with
+//! the part that was the tail when it arrived. Parts with unresolved changes stay ordered by age,
+//! so reading a writer's changes part by part gives them in the order of the stream.
 
 use std::sync::Arc;
 
@@ -36,18 +36,18 @@ pub struct PartState {
     pub docs: u32,
     /// What is visible after every commit applied so far.
     pub newest: View,
-    /// How it came to be so, as far as kept snapshots can tell.
+    /// The commits that led to `newest`, as far as kept snapshots need them.
     pub undo_log: UndoLog,
-    /// What may yet change it.
+    /// The changes of writers that have not committed or aborted yet.
     pub unresolved: UnresolvedChanges,
-    /// The commits that the part's files, or a job that is rewriting it, have yet to hear of. No
-    /// horizon trims these.
+    /// The commits that are not yet in the part's files, or that a running rewrite of the part has
+    /// missed. Horizons do not trim these.
     unsaved: SharedList<Arc<UndoRecord>>,
     past: PastViews,
 }
 
 impl PartState {
-    /// A ledger of which its files know everything.
+    /// A state with no unsaved commits.
     pub fn new(id: FileId, newest: View, undo_log: UndoLog, unresolved: UnresolvedChanges) -> Self {
         let docs = newest.part().len();
         let unsaved = SharedList::default();
@@ -87,7 +87,8 @@ impl PartState {
         self.unsaved.iter().skip_while(move |record| record.position <= position)
     }
 
-    /// Nobody will ask for the news up to `position` again.
+    /// Discards the unsaved commits up to `position`, which no checkpoint or rewrite needs any
+    /// more.
     pub fn mark_saved(&mut self, position: Position) {
         self.unsaved = self.unsaved_after(position).cloned().collect();
     }

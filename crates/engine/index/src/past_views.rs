@@ -1,4 +1,4 @@
-//! From a part's newest view to the one that a snapshot sees.
+//! Derives the view that a snapshot sees from a part's newest view, and caches such views.
 //!
 //! A fresh snapshot undoes a handful of commits, or none. A pin that is twenty minutes old may have
 //! millions of versions to undo, but what a part shows at a past position never changes. So the
@@ -12,9 +12,10 @@
 //!                  cached ─► wanted                               newest
 //! ```
 //!
-//! Neighbouring views share the pages in which they do not differ, so the cache is limited by its
-//! bytes, and holds thousands of pins that are close together. When it is full it evicts by
-//! GreedyDual (Young, 1994), which keeps the views that were used lately or were costly to make.
+//! Neighbouring views share the bitmap pages in which they do not differ. The cache is therefore
+//! limited in bytes, and can hold thousands of pins that are close together. When it is full it
+//! evicts by GreedyDual (Young, 1994), which keeps the views that were used recently or were costly
+//! to build.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -27,7 +28,7 @@ use crate::merge_policy::ReplicaLimits;
 use crate::sparse_doc_set::SparseDocSet;
 use crate::undo_log::{UndoLog, UndoRecord};
 
-/// Once one doc in this many changes, counting a view's totals afresh beats correcting them.
+/// Once one doc in this many changes, recounting a view's totals is faster than adjusting them.
 const BULK_RATIO: u64 = 16;
 
 /// What one part shows at some past positions. Clones share it, since it holds for them all.
@@ -55,7 +56,7 @@ struct CachedView {
     priority: u64,
 }
 
-/// A part's newest view, and its history as far as `horizon` keeps it.
+/// A part's newest view, and its undo log as far as `horizon` keeps it.
 #[derive(Clone, Copy)]
 pub struct CurrentPartState<'a> {
     pub newest: &'a View,
@@ -64,11 +65,11 @@ pub struct CurrentPartState<'a> {
 }
 
 impl PastViews {
-    /// The committed versions that `snapshot` sees. The history must have reached its position.
+    /// The committed versions that `snapshot` sees. The undo log must have reached its position.
     ///
-    /// With running writers the commits left out are not a suffix, so each is asked about. They are
-    /// undone newest first: a version that both began and ended outside the snapshot is shown and
-    /// then hidden, and stays hidden.
+    /// With running writers, the commits to leave out are not a suffix of the log, so each is
+    /// tested. They are undone newest first. A version that both began and ended outside the
+    /// snapshot is therefore shown and then hidden, and stays hidden.
     pub fn rewind(
         &self,
         current: CurrentPartState,
@@ -104,8 +105,8 @@ impl PastViews {
                 return view;
             }
             // Older and newer states of the replica share the cache. A view can be a starting point
-            // only if this state's history has reached its position, and has not joined the commits
-            // on either side of it into one effect.
+            // only if this state's undo log has reached its position, and has not joined the
+            // commits on either side of it into one undo record.
             let is_usable = |&(&at, _): &(&Position, &CachedView)| {
                 horizon.keeps(&Snapshot::at(at)) && undo_log.after(at).next().is_some()
             };
@@ -167,7 +168,7 @@ impl ViewCache {
         if self.views.contains_key(&position) {
             return;
         }
-        // Room is made first, so that the view outlasts at least the search that made it.
+        // Evict before inserting, so that the new view survives at least the search that built it.
         while self.size_bytes + view.max_size_bytes() > max_bytes
             && let Some((&at, cached)) = self.views.iter().min_by_key(|(_, it)| it.priority)
         {
@@ -200,8 +201,8 @@ impl ViewCache {
     }
 }
 
-/// Whether the first effects name fewer versions than the second. It reads about as much of the
-/// longer list as of the shorter.
+/// Whether the first undo records name fewer versions than the second. It reads about as much of
+/// the longer list as of the shorter.
 fn is_shorter<'a>(
     mut first: impl Iterator<Item = &'a Arc<UndoRecord>>,
     mut second: impl Iterator<Item = &'a Arc<UndoRecord>>,

@@ -9,8 +9,8 @@
 //!
 //! One checkpoint and one merge can run at once. They never share an input, since a checkpoint
 //! rewrites only tails and a merge only segments. A merge becomes durable with the next checkpoint,
-//! and its inputs' files stay until then. Cleanup is no job of its own: it is what a seal or a merge
-//! leaves behind, and a merge may have a single input.
+//! and its inputs' files stay until then. Cleanup is not a separate job: a seal or a merge simply
+//! omits the removable versions, and a merge may have a single input.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -75,7 +75,7 @@ impl Replica {
                 staged.promote(dir)?
             }
         };
-        // The manifest's rename may have been the last thing before a crash.
+        // A crash may have come just after the manifest's rename, and before that was synced.
         folder.sync()?;
         let manifest = Manifest::read(&folder, shard)?;
         let state = manifest.load(&folder, &mapping)?;
@@ -100,8 +100,8 @@ impl Replica {
         Ok(Replica::resume(folder, manifest, state, mapping))
     }
 
-    /// Makes way in `dir` for an empty replica. The damaged one's files stay until a peer's
-    /// checkpoint has been installed.
+    /// Moves a damaged replica out of the way, so that an empty one can be opened in `dir`. The
+    /// damaged files stay until a peer's checkpoint has been installed.
     pub fn set_aside(dir: &Path) -> Result<()> {
         ReplicaFolder::set_aside(dir)
     }
@@ -141,7 +141,8 @@ impl Replica {
         self
     }
 
-    /// Sets the size at which a tail is due to be sealed, and in proportion how much may be unsealed.
+    /// Sets the size at which a tail is due to be sealed, and in proportion how much may be
+    /// unsealed.
     pub fn set_tail_bytes(&mut self, tail_bytes: usize) {
         self.state.limits = self.state.limits.with_tail_bytes(tail_bytes);
     }
@@ -151,13 +152,13 @@ impl Replica {
         self.policy.cleanup = cleanup;
     }
 
-    /// Starts no merge from now on that looks like writing more than this.
+    /// From now on, starts no merge that is estimated to write more than this.
     pub fn set_room(&mut self, room_bytes: u64) {
         self.room_bytes = room_bytes;
     }
 
-    /// From now, rewrites whatever holds a removable version until none is left, whatever the mode.
-    /// While writes go on, it rewrites each part once, and does the rest when they pause.
+    /// Requests that every part with a removable version be rewritten, even if cleanup is off.
+    /// While writes continue, each part is rewritten once, and the rest is done when they pause.
     pub fn request_cleanup(&mut self) {
         self.policy.request(self.last_id);
     }
@@ -179,7 +180,7 @@ impl Replica {
         self.state.progress.streams.newest()
     }
 
-    /// How far the feed has been handed over.
+    /// How far the feed has been received.
     pub fn received(&self) -> Position {
         self.outcomes.received()
     }
@@ -212,18 +213,21 @@ impl Replica {
         }
     }
 
-    /// Takes a stretch of the feed, which may overlap what came before, and may hold or omit the
-    /// commits of other shards. It is refused whole if it leaves a gap, or while
-    /// [`ReplicaLimits::queued_outcomes`] are waiting for the log.
+    /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
+    /// commits of other shards. The whole batch is rejected if it leaves a gap, or while
+    /// [`ReplicaLimits::queued_outcomes`] events are waiting for the log.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
         self.outcomes.receive(self.state.shard, batch, self.state.limits.queued_outcomes)?;
         self.state.resolve(&mut self.outcomes);
         Ok(())
     }
 
-    /// Whether a checkpoint should start without waiting for its time: the tail is full, or holds
-    /// up a cleanup that was requested, or is empty while merged segments wait to be deleted, or the
-    /// build has just ended.
+    /// Whether a checkpoint should start before its regular time. That is so if:
+    ///
+    /// - the tail is full;
+    /// - the tail holds removable versions that a requested cleanup covers;
+    /// - the tail is empty, and merged segments are waiting to be deleted; or
+    /// - the build has just ended.
     pub fn seal_is_due(&self) -> bool {
         let tail = self.tail();
         let is_wanted = match tail.is_empty() {
@@ -249,8 +253,8 @@ impl Replica {
     /// The one job is the whole checkpoint. It seals the tail if there is anything in it, and
     /// otherwise usually writes one small file.
     ///
-    /// Call it at a regular interval, as well as when a seal is due. How little happens between
-    /// two such calls tells the replica that it is at rest.
+    /// Call it at a regular interval, as well as when a seal is due. The number of changes between
+    /// two calls tells the replica whether it is idle.
     pub fn start_checkpoint(&mut self) -> Option<BackgroundJob> {
         if !self.seal_is_due() {
             self.policy.tick();
@@ -264,7 +268,7 @@ impl Replica {
         }
         let (tails, segments): (Vec<_>, _) =
             self.before_tail().iter().cloned().partition(|part_state| part_state.is_tail());
-        // What a tail has pinned is seldom pinned for long, so it is not yet worth a segment.
+        // A tail's pinned versions are seldom pinned for long, so they get no segment of their own.
         let tail_bytes = self.state.limits.tail_bytes;
         let runs = tails.split_inclusive(|tail| size_bytes(tail) >= tail_bytes);
         let seals = runs.map(|tails| self.plan(tails.to_vec(), VersionCounts::together)).collect();
@@ -318,8 +322,9 @@ impl Replica {
         Some(self.job(JobKind::Merge { plan, is_ready: self.state.is_ready() }))
     }
 
-    /// Takes in what a job did. If it failed, nothing is lost and the work can be started again. A
-    /// job that another replica started, such as the one that this replaced, is ignored.
+    /// Applies the result of a job. If the job failed, nothing is lost and the work can be started
+    /// again. A job that another replica started, such as one that this replica replaced, is
+    /// ignored.
     pub fn finish(&mut self, done: FinishedJob) -> Result<()> {
         if !Arc::ptr_eq(&done.folder, &self.folder) {
             return Ok(());
@@ -363,8 +368,9 @@ impl Replica {
         RewritePlan { inputs, position: self.state.position, outputs }
     }
 
-    /// How many versions have ended so lately that they will be removable in a second or two. A lone
-    /// input is rewritten only to be rid of its waste, so none may be left in it on that account.
+    /// How many versions ended so recently that they will be removable in a second or two. It is 0
+    /// for a single input, which is rewritten only to remove its waste, so no waste may be left in
+    /// it.
     fn soon_removable(&self, inputs: &[Arc<PartState>]) -> u64 {
         let horizon = self.state.progress.horizon.position();
         let lately = inputs.iter().flat_map(|input| input.undo_log.after(horizon));

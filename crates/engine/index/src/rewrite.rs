@@ -1,4 +1,4 @@
-//! Seals, merges and cleanups, which are the same thing: some parts become new segments.
+//! Seals, merges and cleanups. All three are the same operation: some parts become new segments.
 //!
 //! ```text
 //!                 ┌─► live and unresolved versions ──► a live segment
@@ -6,16 +6,16 @@
 //!                 └─► removable versions ────────────► nowhere, unless cleanup is off
 //! ```
 //!
-//! Every doc in the inputs' ledgers is renumbered. That takes as long as the parts are large, and
-//! the replica must not stop for it. So it happens in two steps:
+//! Every doc in the inputs' states is renumbered. That takes time in proportion to the size of the
+//! parts, and the replica must not stop for it. So there are two steps:
 //!
-//! 1. [`SegmentRewrite::run`] works on clones of the ledgers, on another thread.
-//! 2. [`SegmentRewrite::replace_inputs`] catches up with what has happened to the originals meanwhile.
+//! 1. [`SegmentRewrite::run`] works on clones of the states, on another thread.
+//! 2. [`SegmentRewrite::replace_inputs`] applies what has happened to the originals meanwhile.
 //!
-//! Only three things can happen to a part that is no longer the tail: commits add to its history,
+//! Only three things can happen to a part that is no longer the tail: commits add to its undo log,
 //! writers leave its unresolved changes, and horizons trim it. The first two concern only the live
-//! segment, and cost no more than they did before. A later horizon only ever keeps less, so what the
-//! first step left behind is still not needed.
+//! segment, and cost no more to repeat than they did originally. A later horizon can only keep
+//! less, so the versions that step 1 omitted are still not needed.
 
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ use crate::unresolved::{PendingChange, UnresolvedChanges};
 
 /// What a rewrite is to do.
 pub struct RewritePlan {
-    /// Parts of one kind that no other of that kind comes between, oldest first.
+    /// Parts of one kind, oldest first, with no other part of that kind between them.
     pub inputs: Vec<Arc<PartState>>,
     /// They hold every commit up to here, and none after.
     pub position: Position,
@@ -47,7 +47,7 @@ pub struct SegmentRewrite {
     pub outputs: Vec<PartState>,
     inputs: Vec<FileId>,
     position: Position,
-    /// Into the first output, if that took the live versions.
+    /// The doc numbering of the first output, if that took the live versions.
     live: Option<DocRenumbering>,
 }
 
@@ -55,7 +55,7 @@ pub struct SegmentRewrite {
 struct DocRenumbering(DocMap);
 
 impl SegmentRewrite {
-    /// Writes the segments and their origins.
+    /// Writes the segments and their origin files.
     pub fn run(
         folder: &ReplicaFolder,
         segment_writer: &SegmentWriter,
@@ -127,7 +127,7 @@ fn docs_of(part_state: &PartState, kinds: &[VersionKind]) -> DenseDocSet {
 }
 
 impl DocRenumbering {
-    /// What the inputs' ledgers say of the versions in `segment`.
+    /// Builds the state of `segment` from the states of the inputs.
     fn part_state(
         &self,
         id: FileId,
@@ -159,7 +159,7 @@ impl DocRenumbering {
         unresolved
     }
 
-    /// Some effects from each input, in the order of the feed, and one for each position.
+    /// Some undo records from each input, in the order of the feed, and one for each position.
     fn records<'a>(
         &self,
         inputs: impl Iterator<Item = impl Iterator<Item = &'a Arc<UndoRecord>>>,

@@ -1,21 +1,23 @@
-//! A ledger on disk, laid out so that a checkpoint writes little more than what is new.
+//! A [`PartState`] on disk, laid out so that a checkpoint writes little more than what is new.
 //!
-//! Commits keep ending versions in every live segment, however old, so no ledger is ever finished.
-//! But a ledger is a fixed *origin* plus the commits since, and is stored that way:
+//! Commits keep ending versions in every live segment, however old, so a part's state is never
+//! final. It is stored as a fixed initial state, in the *origin* file, plus the undo records of
+//! later commits:
 //!
 //! ```text
 //!   origin file      history files           in the manifest
-//!   written once,    ████████  ████  █       ▪ the latest effects, and which of the
+//!   written once,    ████████  ████  █       ▪ the latest undo records, and which of the
 //!   with the segment each twice the next       origin's writers are still unresolved
 //! ```
 //!
-//! The latest effects ride in the manifest, so that a quiet part costs a checkpoint no file and no
-//! fsync. When they grow they move to a file, which swallows the files before it that are not much
-//! larger. That keeps both the number of files and the rewrites of each effect small.
+//! The latest records are stored in the manifest, so that a part with few changes costs a
+//! checkpoint no file and no fsync. When they grow they move to a history file, which absorbs the
+//! preceding files that are not much larger. That keeps both the number of files and the number of
+//! rewrites of each record small.
 //!
-//! No horizon trims these files. A side record stays in them for just as long as its version stays
-//! in the segment, and the manifest that stops naming the one stops naming the other. They cannot
-//! grow far, because each effect ends a version, and a segment with many dead is rewritten.
+//! Horizons do not trim these files. A side record stays in them exactly as long as its version
+//! stays in the segment, and the same manifest drops both. The files cannot grow large, because
+//! each record ends a version, and a segment with many dead versions is rewritten.
 
 use std::sync::Arc;
 
@@ -32,7 +34,8 @@ use crate::part_state::PartState;
 use crate::undo_log::UndoRecord;
 use crate::unresolved::UnresolvedChanges;
 
-/// A file with this many effects is swallowed by no other, so that each is cheap to hold in memory.
+/// A file with this many records is never absorbed by another, so that each is cheap to hold in
+/// memory.
 const FULL_FILE_RECORDS: usize = 1 << 16;
 
 /// A segment's entry in a manifest.
@@ -47,7 +50,7 @@ pub struct SavedPartState {
     latest: Vec<Arc<UndoRecord>>,
 }
 
-/// What all the ledgers of one checkpoint are saved with.
+/// The parameters for saving the parts of one checkpoint.
 pub struct SaveContext<'a> {
     pub folder: &'a ReplicaFolder,
     pub manifest: FileId,
@@ -63,7 +66,7 @@ struct UndoLogFile {
     records: usize,
 }
 
-/// A segment's ledger, as it was when the segment was written.
+/// A segment's state, as it was when the segment was written.
 #[derive(Serialize, Deserialize)]
 struct InitialPartState {
     visible: DenseDocSet,
@@ -71,7 +74,7 @@ struct InitialPartState {
     unresolved: UnresolvedChanges,
 }
 
-/// Writes the origin of a new segment.
+/// Writes the origin file of a new segment.
 pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartState) -> Result<()> {
     let origin = InitialPartState {
         visible: DenseDocSet::of(&part_state.newest),
@@ -108,7 +111,7 @@ impl SavedPartState {
         Ok(self)
     }
 
-    /// Reads the segment and its ledger back, and checks them.
+    /// Reads the segment and its part state back, and checks them.
     pub fn load(
         &self,
         folder: &ReplicaFolder,

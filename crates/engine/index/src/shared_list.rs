@@ -1,11 +1,12 @@
-//! A list that is cloned after nearly every push.
+//! An append-only list whose clones share their items. It is cloned after nearly every push.
 //!
-//! A replica publishes its state after each commit or two, so the next push finds the list shared.
-//! But a clone never looks beyond its own end. So the items lie in *runs* of slots that are each
-//! filled once, and a push fills the next slot under the clones' feet, and copies nothing.
+//! A replica publishes its state after every commit or two, so the next push finds the list shared.
+//! But a clone never reads beyond its own end. The items are therefore stored in chunks of
+//! write-once slots. A push fills the next slot of a chunk that clones may share, and copies
+//! nothing.
 //!
 //! ```text
-//!   runs     ▪▪   ▪▪▪▪   ▪▪▪▪▪▪▫▫
+//!   chunks   ▪▪   ▪▪▪▪   ▪▪▪▪▪▪▫▫
 //!   a clone  ├─────────────┤
 //!   the list      ├───────────┤
 //! ```
@@ -15,11 +16,11 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-/// A new run is as long as the list, within these bounds.
+/// A new chunk is as long as the list, within these bounds.
 const MIN_CHUNK_ITEMS: usize = 2;
 const MAX_CHUNK_ITEMS: usize = 1024;
 
-/// Items in the order of their pushing. A clone costs two reference counts.
+/// Items in the order in which they were pushed. A clone costs two reference counts.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<T>", into = "Vec<T>")]
 pub struct SharedList<T: Clone> {
@@ -84,7 +85,8 @@ impl<T: Clone> SharedList<T> {
         self.len += 1;
     }
 
-    /// Takes the first item, if it is `wanted`. Its slot keeps a clone until its whole run has gone.
+    /// Takes the first item, if it is `wanted`. Its slot keeps a clone until the whole chunk is
+    /// freed.
     pub fn pop_front_if(&mut self, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
         let earliest = self.earlier.as_ref().and_then(|runs| runs.front());
         let is_earlier = earliest.is_some();
@@ -125,7 +127,7 @@ impl<T> SharedChunk<T> {
         }
     }
 
-    /// Gives up the first item, and tells whether it was the last.
+    /// Drops the first item from this list's range, and returns whether the range is now empty.
     fn advance(&mut self) -> bool {
         self.start += 1;
         self.start == self.end

@@ -1,7 +1,8 @@
-//! Some docs of a part, in space that grows with their number and not with the part's size.
+//! A set of docs whose size depends on their number, and not on the size of the part.
 //!
-//! Most commits name a doc or two, and those take no allocation. A sum of commits may name millions
-//! for as long as a pin is held, so more are a compressed bitmap, of at most two bytes a doc.
+//! Most commits change one or two docs, which are stored inline without an allocation. A sum of
+//! commits may hold millions of docs for as long as a pin is open, so larger sets are Roaring
+//! bitmaps, which take at most two bytes per doc.
 
 use std::borrow::Cow;
 
@@ -16,7 +17,7 @@ const FEW: usize = 3;
 /// A set of docs.
 #[derive(Clone)]
 pub enum SparseDocSet {
-    /// So many of these, in order.
+    /// A length, and that many docs in ascending order.
     Few(u8, [u32; FEW]),
     Many(Box<RoaringBitmap>),
 }
@@ -85,7 +86,7 @@ impl FromIterator<Doc> for SparseDocSet {
         let mut docs = docs.into_iter().peekable();
         docs.by_ref().take(FEW).for_each(|doc| all.insert(doc));
         if docs.peek().is_some() {
-            // A bitmap takes docs far sooner if they are in order.
+            // A Roaring bitmap is built much faster from sorted docs.
             let mut rest: Vec<u32> = docs.map(|doc| doc.0).collect();
             rest.sort_unstable();
             *all.bitmap_mut() |= RoaringBitmap::from_iter(rest);
@@ -94,7 +95,7 @@ impl FromIterator<Doc> for SparseDocSet {
     }
 }
 
-/// As the gaps between docs, which for one doc or for a dense list take fewer bytes than the docs.
+/// Serializes the gaps between docs. For one doc or a dense list, they are smaller than the docs.
 impl Serialize for SparseDocSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut gaps = serializer.serialize_seq(Some(self.len() as usize))?;

@@ -1,16 +1,17 @@
-//! A replica at one instant: whether it may answer at a snapshot, and with which versions.
+//! The state of a replica that searches read, and the proof that it is caught up with a snapshot.
 //!
-//! Any replica may answer, leader or not, once it can prove that nothing the snapshot includes is
-//! still on its way. The proof uses no clock, and has five steps:
+//! A replica, leader or not, may answer once it can prove that it has everything that the snapshot
+//! includes. The proof uses no clock. It has five steps, which [`ReplicaState::proves`] checks in
+//! this order, and which `docs/visibility.md` refers to by the same numbers:
 //!
-//! 1. The base is complete, and the snapshot includes all of it.
-//! 2. The replica has followed the history of the incarnation that signed the snapshot.
-//! 3. The horizon keeps the snapshot, so cleanup has taken nothing that it sees.
-//! 4. Every record of the feed up to the snapshot's position has been applied. A commit is applied
+//! 1. The backfill is complete, and the snapshot includes all of it.
+//! 2. The replica has followed the chain of incarnations to the snapshot's nonce.
+//! 3. The horizon keeps the snapshot, so cleanup has removed nothing that it sees.
+//! 4. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
+//! 5. Every record of the feed up to the snapshot's position has been applied. A commit is applied
 //!    only after the stream has reached its mark, so this covers the committed changes too.
-//! 5. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
 //!
-//! A state is immutable, so what was proved of it stays true for as long as a search holds it.
+//! A state is immutable, so what was proved about it stays true for as long as a search holds it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,7 +31,7 @@ use crate::own_changes::OverlayCache;
 use crate::part_state::PartState;
 use crate::stream_progress::StreamProgress;
 
-/// Why a replica's history is not the database's.
+/// The failure reason for a replica whose history differs from the database's.
 pub(crate) const RESTORED: &str = "the database has gone back to an older copy of itself";
 
 /// All that a search needs of a replica. A clone costs a reference count for each part.
@@ -46,7 +47,7 @@ pub struct ReplicaState {
     pub(crate) overlays: OverlayCache,
 }
 
-/// What the stream and the feed have said of the shard as a whole.
+/// How far the stream and the feed have been applied to the shard as a whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaProgress {
     pub phase: ReplicaPhase,
@@ -67,21 +68,21 @@ impl ReplicaProgress {
 /// The stages of a replica's life, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) enum ReplicaPhase {
-    /// Base rows are arriving. Outcomes wait, since they may end rows that have yet to come.
+    /// Backfill rows are arriving. Feed events wait, since they may end rows that have yet to come.
     #[default]
     Building,
-    /// The base is complete, as this snapshot saw it.
+    /// The backfill is complete. It holds the rows that this snapshot saw.
     Ready { backfill: Arc<Snapshot> },
     /// The database sent something impossible. Refusing to answer is all that is still safe.
     Failed { reason: Arc<str> },
 }
 
-/// A replica's figures, for operators.
+/// A replica's statistics, for operators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStats {
     /// How far the feed has been applied.
     pub position: Position,
-    /// Whether the base is complete, and the replica has not failed.
+    /// Whether the backfill is complete, and the replica has not failed.
     pub ready: bool,
     /// Versions that are visible at `position`.
     pub live_versions: u64,
@@ -149,8 +150,8 @@ impl ReplicaState {
         Ok(views)
     }
 
-    /// Whether its segments are still as they were written. Ask before reading them, and again
-    /// before using what was read.
+    /// Whether its segment files are still as they were written. Call this before reading them, and
+    /// again before using what was read.
     pub fn is_intact(&self) -> bool {
         are_intact(self.segments())
     }
@@ -165,15 +166,15 @@ impl ReplicaState {
         self.position
     }
 
-    /// Moves to the end of `empty_range`, a stretch of the feed with no record for this shard, if all that
-    /// came before it has been applied.
+    /// Advances to the end of `empty_range`, a range of the feed with no record for this shard, if
+    /// everything before that range has been applied.
     pub fn skip_empty_range(&mut self, empty_range: Range<Position>) {
         if empty_range.contains(&self.position) {
             self.position = empty_range.end;
         }
     }
 
-    /// Whether the base is complete, and the replica has not failed.
+    /// Whether the backfill is complete, and the replica has not failed.
     pub fn is_ready(&self) -> bool {
         matches!(self.progress.phase, ReplicaPhase::Ready { .. })
     }
@@ -186,7 +187,7 @@ impl ReplicaState {
         }
     }
 
-    /// The replica's figures. This takes time in proportion to its unresolved writers.
+    /// The replica's statistics. This takes time in proportion to its unresolved writers.
     pub fn stats(&self) -> ReplicaStats {
         let position = self.position;
         let horizon = self.progress.horizon.position();
@@ -240,7 +241,7 @@ impl ReplicaState {
         } else if !streams.reached(writer.incarnation, mark) {
             Err(CatchUpError::Behind)
         } else if !self.is_unresolved(writer) {
-            // Its changes came and have gone, and with them the numbers of their commands.
+            // The writer has ended, and the command numbers of its changes have been discarded.
             Err(CatchUpError::Closed)
         } else {
             Ok(())

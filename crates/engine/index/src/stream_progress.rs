@@ -1,8 +1,8 @@
-//! How far a shard has got in each incarnation's stream.
+//! How far a shard has applied each incarnation's stream. This deduplicates the Raft log.
 //!
-//! A link resends whatever it is unsure of, and Raft may log a batch twice, or log one whose
-//! predecessor was lost with a leader. So the log is not the stream: the stream is what is left
-//! after this filter, which passes each change once, in order, without gaps.
+//! A link resends whatever it is unsure of. Raft may log a batch twice, or log one whose
+//! predecessor was lost with a leader. So the log is not the stream. The stream is what remains
+//! after this filter, which passes each change once, in order and without gaps.
 //!
 //! The filter depends on the log alone, never on the feed. Every replica therefore passes the same
 //! changes, and "the stream has reached this mark" means the same on all of them.
@@ -17,7 +17,7 @@ use snapdex_mvcc::{Change, ChangeBatch, Incarnation, Serial};
 pub struct StreamProgress(BTreeMap<Incarnation, Serial>);
 
 impl StreamProgress {
-    /// A filter that goes on as one would whose [`newest`](Self::newest) is this.
+    /// A filter whose [`newest`](Self::newest) is the given incarnation and serial.
     pub fn at(incarnation: Incarnation, serial: Serial) -> StreamProgress {
         StreamProgress(BTreeMap::from([(incarnation, serial)]))
     }
@@ -29,8 +29,8 @@ impl StreamProgress {
         changes.into_iter().skip(repeats)
     }
 
-    /// Advances past a batch of so many `changes`, and returns how many of them were applied before,
-    /// or `None` if it is to be ignored.
+    /// Advances past a batch of this many `changes`, and returns how many of them were applied
+    /// before, or `None` if it is to be ignored.
     pub fn advance(
         &mut self,
         incarnation: Incarnation,

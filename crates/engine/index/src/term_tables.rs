@@ -1,8 +1,9 @@
-//! Which segments are worth their tables of terms.
+//! Decides which segments get a hash table of their terms.
 //!
-//! A table takes about as much heap for a small segment as for one ten times its size. Nobody
-//! searches a build, which may have hundreds of small segments, and few search history. So only the
-//! live segments of a replica that is ready get tables, and only those that are going to last.
+//! A table takes about as much heap for a small segment as for one ten times its size. A build may
+//! have hundreds of small segments and is not searched, and few searches read history segments. So
+//! tables are built only for the live segments of a ready replica, and only for those that will not
+//! be merged soon.
 
 use std::cmp::Reverse;
 
@@ -11,11 +12,11 @@ use snapdex_segment::Segment;
 use crate::merge_policy::VersionKind;
 use crate::part_state::PartState;
 
-/// Beyond this many, segments are waiting to be merged, unless they have so many docs.
+/// Segments beyond this many will be merged soon, unless they have at least [`LASTING_DOCS`] docs.
 const LASTING_SEGMENTS: usize = 16;
 const LASTING_DOCS: u32 = 1 << 20;
 
-/// Gives tables to those that deserve them and lack them.
+/// Builds the missing tables of the segments that qualify.
 pub fn make_tables<'a>(part_states: impl Iterator<Item = &'a PartState>) {
     let live =
         part_states.filter(|part_state| part_state.version_counts().kind() == VersionKind::Live);

@@ -1,19 +1,23 @@
-//! What commits did to one part, so that they can be undone for a snapshot that leaves them out.
+//! The undo log of one part: what each commit changed, so that it can be undone for a snapshot that
+//! does not include the commit.
 //!
-//! Nearly every search is at the newest position or just behind it, so a part keeps the newest
-//! view and walks *back*. Only as much is remembered as the kept snapshots can tell apart:
+//! Nearly every search is at or just behind the newest position, so a part stores the newest view
+//! and works backwards from it. The log keeps only as much detail as the kept snapshots can
+//! distinguish:
 //!
 //! ```text
 //!   kept         ────────●──────────────●─────────────┃━━━━━━━━━━━
 //!                      a pin          a pin        the horizon
 //!   commits       ▪ ▪ ▪ ▪  ▪ ▪ ▪ ▪ ▪ ▪ ▪  ▪ ▪ ▪ ▪ ▪ ▪ ▪  ▪  ▪  ▪
-//!   history      forgotten ├─── one ───┤  ├─── one ───┤  ▪  ▪  ▪
+//!   undo log     discarded ├─── one ───┤  ├─── one ───┤  ▪  ▪  ▪
 //! ```
 //!
-//! Commits that every kept snapshot includes are forgotten, and those with no kept position between
-//! them become one effect. A committed side record is an entry in an effect's list of ended
-//! versions, and is the only thing that names its version. So the step that drops the one is the
-//! step that makes the other removable, and neither can be left behind.
+//! Commits that every kept snapshot includes are discarded. Commits with no kept position between
+//! them are combined into one record.
+//!
+//! A committed side record is an entry in an undo record's set of ended versions, and it is the
+//! only reference to its version. So dropping the side record is the same step as making the
+//! version removable, and neither can outlive the other.
 
 use std::sync::Arc;
 
@@ -24,8 +28,8 @@ use snapdex_segment::Doc;
 use crate::shared_list::SharedList;
 use crate::visibility_delta::VisibilityDelta;
 
-/// What one commit did to one part, or a run of commits that every kept snapshot includes all or
-/// none of. A run goes by the position and the writer of its last.
+/// What one commit changed in one part. It may also combine consecutive commits of which every kept
+/// snapshot includes all or none. It then has the position and the writer of the last.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct UndoRecord {
     pub position: Position,
@@ -33,7 +37,7 @@ pub struct UndoRecord {
     pub delta: VisibilityDelta,
 }
 
-/// The effects on one part, in the order of the feed. Clones share their contents.
+/// The undo records on one part, in the order of the feed. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct UndoLog {
     records: SharedList<Arc<UndoRecord>>,
@@ -51,12 +55,12 @@ impl UndoLog {
         self.records.iter()
     }
 
-    /// The effects after `position`, newest first.
+    /// The undo records after `position`, newest first.
     pub fn after(&self, position: Position) -> impl Iterator<Item = &Arc<UndoRecord>> {
         self.records.iter_back().take_while(move |record| record.position > position)
     }
 
-    /// The effects after one position and through another, newest first.
+    /// The undo records after one position and through another, newest first.
     pub fn between(
         &self,
         after: Position,
@@ -76,8 +80,9 @@ impl UndoLog {
         self.ended
     }
 
-    /// Forgets what no snapshot that `horizon` keeps could notice. This costs a step for each
-    /// effect that the horizon has newly passed, and one for each open snapshot.
+    /// Discards and combines records as far as no snapshot that `horizon` keeps could notice. This
+    /// costs one step for each record that the horizon has newly passed, and one for each open
+    /// snapshot.
     pub fn trim(&mut self, horizon: &Horizon) {
         let mut kept: Vec<Arc<UndoRecord>> = Vec::new();
         while let Some(record) = self.pop_through(horizon.position()) {
@@ -97,7 +102,7 @@ impl UndoLog {
         }
     }
 
-    /// Takes the oldest effect, unless it is after `position`.
+    /// Takes the oldest undo record, unless it is after `position`.
     fn pop_through(&mut self, position: Position) -> Option<Arc<UndoRecord>> {
         let oldest = self.records.pop_front_if(|record| record.position <= position);
         oldest.inspect(|record| self.ended -= record.delta.ended.len())

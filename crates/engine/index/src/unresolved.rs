@@ -1,9 +1,9 @@
 //! The changes of writers whose outcome is not known yet.
 //!
-//! A version's row goes into the tail at once, where no view shows it. All that waits here is a few
-//! words for each change, so a transaction of millions of rows is sealed and merged like any other
-//! data while it runs. Forgetting a writer is all that an abort takes: nothing names its versions
-//! any more, and the next seal or merge leaves them behind.
+//! A version's row goes into the tail at once, where no view shows it. Only a few bytes per change
+//! are stored here, so a transaction of millions of rows is sealed and merged like any other data
+//! while it runs. An abort only has to remove the writer from here. Nothing refers to its versions
+//! after that, and the next seal or merge omits them.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl UnresolvedChanges {
         self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter_back())
     }
 
-    /// The same, oldest first.
+    /// Like the previous function, oldest first.
     pub fn oldest_first(&self, writer: Writer) -> impl Iterator<Item = &(Command, PendingChange)> {
         self.0.get(&writer).into_iter().flat_map(|changes| changes.list.iter())
     }

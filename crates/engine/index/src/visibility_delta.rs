@@ -1,15 +1,15 @@
-//! What some commits did to one part: the versions that they began, and those that they ended.
+//! The effect of some commits on one part: the versions that they began, and those that they ended.
 //!
-//! Deltas add up. The sum of two is what both did, except that a version which the first began and
-//! the second ended is in neither list: seen from outside the pair, it never was. That cancelling is
-//! all there is to deciding that a version can go.
+//! Deltas can be added. In the sum of two, a version that the first began and the second ended is
+//! in neither set, because no snapshot before or after the pair sees it. This cancellation is how a
+//! version becomes removable.
 
 use serde::{Deserialize, Serialize};
 use snapdex_segment::{Doc, View};
 
 use crate::sparse_doc_set::SparseDocSet;
 
-/// Up to this many docs, adding them one by one beats going through both bitmaps.
+/// Up to this many docs, adding them one by one is faster than combining the bitmaps.
 const FEW_DOCS: u64 = 256;
 
 /// The versions in one part that began and ended. None is in both lists.
@@ -28,7 +28,7 @@ impl VisibilityDelta {
         self.began.len() + self.ended.len()
     }
 
-    /// Adds what happened next.
+    /// Adds the delta of later commits.
     pub fn add(&mut self, later: &VisibilityDelta) {
         let began = self.began.bitmap_mut();
         let ended = self.ended.bitmap_mut();
@@ -46,7 +46,7 @@ impl VisibilityDelta {
         }
     }
 
-    /// The same for another numbering, without the docs that have no place in it.
+    /// Maps the docs to new numbers, and leaves out those for which `place` returns `None`.
     pub fn renumbered(&self, place: impl Fn(Doc) -> Option<Doc>) -> VisibilityDelta {
         let docs = |docs: &SparseDocSet| docs.iter().filter_map(&place).collect();
         VisibilityDelta { began: docs(&self.began), ended: docs(&self.ended) }
@@ -62,7 +62,7 @@ impl VisibilityDelta {
         view.set(self.began.iter(), false);
     }
 
-    /// Whether a part of `docs` docs has all that it names.
+    /// Whether all its docs exist in a part of `docs` docs.
     pub fn fits(&self, docs: u32) -> bool {
         self.began.iter().next_back().max(self.ended.iter().next_back()) < Some(Doc(docs))
     }

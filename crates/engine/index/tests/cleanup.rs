@@ -32,7 +32,7 @@ thread_local!(static HEAP_BYTES: Cell<isize> = const { Cell::new(0) });
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HEAP_BYTES.set(HEAP_BYTES.get() + layout.size() as isize);
-        // SAFETY: the caller's promises are the ones that this needs.
+        // SAFETY: the caller meets this function's requirementss are the ones that this needs.
         unsafe { System.alloc(layout) }
     }
 
@@ -229,7 +229,8 @@ fn a_request_under_steady_writes_rewrites_a_large_segment_once() {
     }
 }
 
-/// With room, the first would be merged with the new versions, and the second would take them along.
+/// With room, the first would be merged with the new versions, and the second would take them
+/// along.
 #[test]
 fn cleanup_goes_on_where_there_is_no_room_for_a_merge() {
     const ROWS: i64 = 10_000;

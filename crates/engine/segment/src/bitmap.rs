@@ -1,7 +1,7 @@
-//! The loops between bitmaps and lists of docs, which every match goes through.
+//! Conversions between bitmaps and lists of docs. Every match goes through these loops.
 //!
-//! Each is written twice: plainly, and for processors that have AVX-512, whose *compress* turns a
-//! mask into a list in one step. The choice is made as the program runs.
+//! Each has a scalar version and an AVX-512 version, whose *compress* instruction turns a mask into
+//! a list in one step. The version is chosen at run time.
 
 use std::ops::RangeInclusive;
 
@@ -14,23 +14,24 @@ use crate::paged_bitmap::{PAGE_DOCS, PagedBitmap};
 pub fn push_bits(docs: &mut Vec<Doc>, first: Doc, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && is_x86_feature_detected!("avx512vbmi2") {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { avx512::push_bits(docs, first, words) };
     }
     scalar::push_bits(docs, first, words);
 }
 
-/// As [`push_bits`], into room for at most 128 docs. It says whether they filled it exactly.
+/// Like [`push_bits`], but into a slice of at most 128 docs. Returns whether they filled it
+/// exactly.
 pub(crate) fn decode_bitmap(docs: &mut [Doc], first: Doc, words: &[[u8; 8]]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { avx512::decode_bitmap(docs, first, words) };
     }
     scalar::decode_bitmap(docs, first, words)
 }
 
-/// As [`decode_bitmap`], for the docs in `range` of a bitmap that starts at doc 0.
+/// Like [`decode_bitmap`], for the docs in `range` of a bitmap that starts at doc 0.
 pub(crate) fn decode_bitmap_range(
     docs: &mut [Doc],
     bitmap: &[[u8; 8]],
@@ -51,7 +52,8 @@ pub(crate) fn decode_bitmap_range(
 #[inline]
 pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
     let mut set = |doc: &Doc| words[(doc.0 - first.0) as usize / 64] |= 1 << (doc.0 % 64);
-    // Neighbours often share a word, and each would wait for the one before.
+    // Adjacent docs often share a word, so each store would wait for the previous one. Interleaving
+    // the two halves of the list avoids that.
     let (front, back) = docs.split_at(docs.len() / 2);
     for (a, b) in front.iter().zip(back) {
         set(a);
@@ -60,7 +62,7 @@ pub fn set_bits(words: &mut [u64], first: Doc, docs: &[Doc]) {
     back.last().into_iter().for_each(set);
 }
 
-/// Moves the docs whose bits are set to the front, and says how many they are. They must ascend.
+/// Moves the docs whose bits are set to the front, and returns their number. The docs must ascend.
 pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
     /// If docs lie further apart than this on average, few share a cache line of the bitmap.
     const MIN_SPARSE_GAP: usize = 48;
@@ -69,8 +71,9 @@ pub(crate) fn retain_set(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
     if last.index().saturating_sub(first.index()) < MIN_SPARSE_GAP * docs.len() {
         return retain_set_batch(pages, docs);
     }
-    // Where each doc is stored depends on the words of all before it, which keeps the cache misses from
-    // overlapping. Asking for a batch's words first is over twice as fast on a large, cold bitmap.
+    // The position at which each doc is stored depends on the words of all earlier docs, so the
+    // cache misses cannot overlap. Prefetching a batch's words is over twice as fast on a large,
+    // cold bitmap.
     let mut kept = 0;
     for start in (0..docs.len()).step_by(BATCH_DOCS) {
         let end = docs.len().min(start + BATCH_DOCS);
@@ -112,7 +115,7 @@ pub(crate) fn count_set(pages: &PagedBitmap, docs: &[Doc]) -> usize {
 fn retain_set_batch(pages: &PagedBitmap, docs: &mut [Doc]) -> usize {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { avx512::retain_set(pages, docs) };
     }
     scalar::retain_set(pages, docs, 0..docs.len(), 0)
@@ -151,7 +154,7 @@ mod scalar {
         (0..).map(move |at: u32| first.0.wrapping_add(64 * at))
     }
 
-    /// Sifts the docs at some places, and puts them behind the `kept` that are at the front.
+    /// Filters the docs at the indexes `at`, and puts them after the first `kept` docs.
     #[inline(always)]
     pub fn retain_set(
         pages: &PagedBitmap,
@@ -180,10 +183,11 @@ mod avx512 {
     use crate::paged_bitmap::PAGE_DOCS;
 
     const LANES: usize = 16;
-    /// If 64 words have more bits than this, it cannot be predicted which of them have over sixteen.
+    /// If 64 words have more bits than this, it cannot be predicted which of them have over
+    /// sixteen.
     const DENSE_BITS: u32 = 64 * 12;
 
-    /// Writes a word's docs at the start of `room`, and anything after them.
+    /// Writes a word's docs at the start of `room`. The rest of `room` may be overwritten.
     #[target_feature(enable = "avx512f,popcnt,bmi1,bmi2")]
     #[inline]
     fn write_word(room: &mut [MaybeUninit<Doc>; 64], first: u32, word: u64) {
@@ -206,7 +210,8 @@ mod avx512 {
         }
         for (words, chunk) in words.chunks(64).zip(0..) {
             // Which words are empty, and how many bits the others have, cannot be predicted. So the
-            // empty ones are found all at once, and sixteen docs are written for each of the others.
+            // empty ones are found all at once, and sixteen docs are written for each of the
+            // others.
             let mut occupied = 0u64;
             let (groups, rest) = words.as_chunks::<8>();
             for (&group, at) in groups.iter().zip((0..).step_by(8)) {
@@ -238,7 +243,7 @@ mod avx512 {
                 }
                 len += word.count_ones() as usize;
             }
-            // SAFETY: so many docs have just been written.
+            // SAFETY: `len` docs have just been written.
             unsafe { docs.set_len(docs.len() + len) };
         }
     }
@@ -255,7 +260,7 @@ mod avx512 {
             len += word.count_ones() as usize;
         }
         if len == docs.len() {
-            // SAFETY: so many docs have just been written.
+            // SAFETY: `len` docs have just been written.
             docs.copy_from_slice(unsafe { buffer[..len].assume_init_ref() });
         }
         len == docs.len()
@@ -274,7 +279,8 @@ mod avx512 {
             let all: __m512i =
                 bytemuck::pod_read_unaligned(bytemuck::cast_slice(&docs[at..][..LANES]));
             let in_page = _mm512_and_si512(all, _mm512_set1_epi32(PAGE_DOCS as i32 - 1));
-            // SAFETY: whatever the docs are, a 32nd of a place in the page is one of its halves of words.
+            // SAFETY: `in_page` is below `PAGE_DOCS` for any docs, so `in_page / 32` is the index
+            // of a 32-bit word of the page.
             let halves = unsafe {
                 _mm512_i32gather_epi32::<4>(_mm512_srli_epi32::<5>(in_page), page.as_ptr().cast())
             };

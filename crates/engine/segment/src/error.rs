@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 /// Why a segment could not be opened or written.
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {
-    /// The disk refused.
+    /// An I/O operation failed.
     #[error("cannot use the segment {}: {source}", path.display())]
     Io {
         /// The segment's file.
         path: PathBuf,
-        /// What the system said.
+        /// The operating system's error.
         source: io::Error,
     },
     /// The file is not as it was written, or is not a segment of this index.
@@ -33,7 +33,7 @@ pub enum SegmentError {
         path: PathBuf,
         /// The file's format version.
         found: u32,
-        /// Ours.
+        /// The format version that this release reads.
         supported: u32,
     },
 }

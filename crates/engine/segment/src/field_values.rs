@@ -1,8 +1,9 @@
-//! One field's values as they were written, for putting rows together again.
+//! Reads one field's original values, to reconstruct rows.
 //!
-//! A page of hits is a few hundred values, each behind a chain of two or three cache misses. Read
-//! row by row, the misses come one after another. So a caller first [warms](FieldValueReader::prefetch) the first
-//! link of every chain, of all fields and docs, then the second, and so on, and each link's overlap.
+//! A page of hits is a few hundred values, and reading each takes a chain of two or three cache
+//! misses. Row by row, the misses would come one after another. So a caller first
+//! [prefetches](FieldValueReader::prefetch) the first link of every chain, for all fields and docs,
+//! then the second link, and so on. The misses of each step then overlap.
 
 use std::borrow::Cow;
 
@@ -16,7 +17,7 @@ use crate::terms::TermDictionary;
 
 const FEW_TERMS: u32 = 256;
 
-/// One field of one part.
+/// Reads the values of one field of one part.
 #[derive(Clone, Copy)]
 pub struct FieldValueReader<'a>(pub(crate) ValueStorage<'a>);
 
@@ -43,7 +44,7 @@ impl<'a> FieldValueReader<'a> {
     /// The longest chain of loads that leads to a value.
     pub const LINKS: usize = 3;
 
-    /// Asks for one link of the chain to each doc's value. The links before it should have been.
+    /// Prefetches one link of the chain to each doc's value. Prefetch the earlier links first.
     pub fn prefetch(&self, docs: &[Doc], link: usize) {
         let places = docs.iter().map(|doc| doc.index());
         match (&self.0, link) {
@@ -53,7 +54,8 @@ impl<'a> FieldValueReader<'a> {
             (ValueStorage::Text(_, stored), 0) => {
                 places.for_each(|at| stored.texts.spans.prefetch(at))
             }
-            // Text is the first thing to leave memory, and its reads from the disk overlap too.
+            // Stored text is the first data to be evicted from memory, so let its disk reads
+            // overlap too.
             (ValueStorage::Text(_, stored), 1) if docs.len() > 1 && is_paging() => {
                 places.for_each(|at| prefetch_pages(stored.texts.get(at)));
             }
@@ -69,7 +71,7 @@ impl<'a> FieldValueReader<'a> {
             (ValueStorage::Array(_, KeywordColumn { spans: Some(spans), codes, .. }, _), 1) => {
                 places.for_each(|at| codes.prefetch(spans.end(at).saturating_sub(1)));
             }
-            // Of few terms, most are in the cache already.
+            // If there are few terms, most are in the cache already.
             (
                 ValueStorage::Keyword(keywords, terms) | ValueStorage::Array(_, keywords, terms),
                 2,

@@ -1,9 +1,9 @@
-//! Places within one part. They mean nothing in another.
+//! Doc numbers and term ordinals. They are valid only within one part.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-/// A version's place in its part.
+/// The number of a version within its part: Lucene's doc id.
 #[derive(
     Clone,
     Copy,
@@ -22,13 +22,13 @@ use serde::{Deserialize, Serialize};
 #[repr(transparent)]
 pub struct Doc(pub u32);
 
-/// A term's place among those of one field of one part.
+/// The number of a term within one field of one part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Ordinal(pub u32);
 
 impl Doc {
-    /// The place as an array index.
+    /// The number as an array index.
     #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
@@ -51,7 +51,7 @@ impl Ordinal {
     /// Stands for NULL in a batch of ordinals. It is above every real one.
     pub const NULL: Ordinal = Ordinal(u32::MAX);
 
-    /// The place as an array index.
+    /// The number as an array index.
     #[inline]
     pub fn index(self) -> usize {
         self.0 as usize

@@ -1,19 +1,20 @@
-//! Where a replica keeps its versions, laid out for searching.
+//! The storage of a replica's versions, laid out for searching.
 //!
 //! ```text
 //!   push ──► Tail ─── write ──► Segment ─── write ──► Segment
 //!            in memory  (seal)  one file     (merge)
 //!              └───────── Part ───┘
-//!                          ├── Reader   terms and postings, columns, rows
-//!                          └── View     which docs a snapshot sees
+//!                          ├── PartReader   terms and postings, columns, rows
+//!                          └── View         which docs a snapshot sees (Lucene's live docs)
 //! ```
 //!
-//! A version is a [`Doc`] of a [`Part`]. It never changes and is never marked as deleted: writers
-//! and snapshots are unknown here, and all that a search needs to know of them is in a [`View`].
+//! A version is a [`Doc`] of a [`Part`]. It never changes and is never marked as deleted. This
+//! crate knows nothing of writers and snapshots: a [`View`] holds all that a search needs to know
+//! about them.
 //!
-//! Tails and segments are read through the same concrete types, so one executor serves both with
-//! neither generics nor a call through a pointer. A column is the very same code over either's
-//! bytes, and postings choose between the two once a block.
+//! Tails and segments are read through the same concrete types, so one executor serves both without
+//! generics or dynamic dispatch. A column uses the same code for either, and postings choose
+//! between the two once per block.
 
 // A new kind of query, aggregation or field must be considered wherever the kinds are told apart.
 #![warn(clippy::wildcard_enum_match_arm)]

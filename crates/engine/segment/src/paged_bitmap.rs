@@ -1,13 +1,14 @@
-//! A bitmap whose clones share all that neither has changed.
+//! A copy-on-write bitmap, whose clones share every page that neither has changed.
 //!
 //! ```text
-//!   pages ──► shelf ──► page, page, page …
-//!         └─► shelf ──► page, page, page …
+//!   bitmap ──► directory ──► page, page, page …
+//!          └─► directory ──► page, page, page …
 //! ```
 //!
-//! Changing one bit of a clone copies a page and the pointers above it. Each pointer has a count in
-//! a cache line of its own, which every core that searches keeps writing to, so the pointers cost
-//! far more than the page. With two levels there are 36 of them for ten million docs, and not 306.
+//! Changing one bit of a clone copies a page and the pointers above it. Each pointer has a
+//! reference count in its own cache line, which every searching core keeps writing to, so copying
+//! the pointers costs far more than copying the page. With two levels, 36 pointers are copied for
+//! ten million docs, instead of 306.
 
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ const PAGES_PER_DIRECTORY: usize = 16;
 pub(crate) type Page = [u64; PAGE_WORDS];
 type PageDirectory = [Option<Arc<Page>>; PAGES_PER_DIRECTORY];
 
-/// A bitmap that goes on for ever. The pages that it lacks are all zeros.
+/// A bitmap of unlimited length. Missing pages are all zeros.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PagedBitmap(Vec<Arc<PageDirectory>>);
 
@@ -35,7 +36,7 @@ impl PagedBitmap {
         self.get(index / PAGE_WORDS).map_or(0, |page| page[index % PAGE_WORDS])
     }
 
-    /// Asks for a word, without waiting for it.
+    /// Prefetches a word.
     #[inline]
     pub fn prefetch(&self, index: usize) {
         if let Some(page) = self.get(index / PAGE_WORDS) {
@@ -43,7 +44,7 @@ impl PagedBitmap {
         }
     }
 
-    /// Clears the bits that it lacks, in some words of which the first has this index.
+    /// Intersects `words` with this bitmap, starting at its word `index`.
     pub fn mask(&self, mut index: usize, mut words: &mut [u64]) {
         while !words.is_empty() {
             let (within, rest) =
@@ -56,7 +57,8 @@ impl PagedBitmap {
         }
     }
 
-    /// How many bits it has in common with some little-endian words, the first of which has this index.
+    /// How many bits it has in common with some little-endian words, the first of which has this
+    /// index.
     pub fn count_common(&self, mut index: usize, mut words: &[[u8; 8]]) -> u64 {
         let mut count = 0;
         while !words.is_empty() {
@@ -87,7 +89,7 @@ impl PagedBitmap {
         pages.flat_map(|(at, page)| (at * PAGE_WORDS..).zip(page.iter().copied()))
     }
 
-    /// The pages that the two do not share, each with its number.
+    /// The pages that the two bitmaps do not share, each with its number.
     pub fn unshared<'a>(
         &'a self,
         other: &'a PagedBitmap,
@@ -105,7 +107,7 @@ impl PagedBitmap {
         })
     }
 
-    /// About how much memory so many pages take, with the pointers to those of `docs` docs.
+    /// About how much memory this many pages take, with the pointers to those of `docs` docs.
     pub fn size_bytes(pages: usize, docs: u32) -> usize {
         let directories = (docs as usize).div_ceil(PAGE_DOCS * PAGES_PER_DIRECTORY);
         pages * size_of::<Page>()

@@ -7,12 +7,13 @@
 //! | postings, dictionaries, stored text and so on | at a few places | `MADV_RANDOM` | one page |
 //! | the columns, about a fifth of the file | at every match | `MADV_HUGEPAGE` | 4 MB |
 //!
-//! `MADV_RANDOM` for the whole file is the obvious choice. But since Linux 6.3 it also tells the kernel
-//! to ignore accesses when it chooses what to evict, so the columns would leave memory as readily as
-//! text that nobody reads, and a scan would fetch them again a page at a time.
+//! `MADV_RANDOM` for the whole file is the obvious choice. But since Linux 6.3 it also tells the
+//! kernel to ignore accesses when it chooses what to evict, so the columns would leave memory as
+//! readily as text that nobody reads, and a scan would fetch them again a page at a time.
 //!
-//! If even the columns do not fit, every miss would evict 4 MB that is about to be needed. So they have
-//! a [limit](limit_resident_bytes), and a segment that is opened beyond it is random throughout.
+//! If even the columns do not fit, every miss would evict 4 MB that is about to be needed. So they
+//! have a [limit](limit_resident_bytes), and a segment that is opened beyond it is random
+//! throughout.
 
 use std::cell::Cell;
 use std::ptr::NonNull;
@@ -23,9 +24,10 @@ use nix::sys::mman::{MmapAdvise, madvise};
 use nix::sys::resource::{UsageWho, getrusage};
 
 const PAGE_BYTES: usize = 4096;
-/// The kernel reads no more for one `MADV_WILLNEED` than the disk's readahead, which may be this low.
+/// The kernel reads no more for one `MADV_WILLNEED` than the disk's readahead, which may be this
+/// low.
 const PREFETCH_BYTES: usize = 128 << 10;
-/// A thread asks the kernel whether it has been reading from the disk once in so many calls.
+/// A thread asks the kernel whether it has been reading from the disk once in this many calls.
 const CALLS_PER_CHECK: u32 = 64;
 
 static MAX_RESIDENT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -62,7 +64,8 @@ pub(crate) fn advise(bytes: &Mmap, columns_start: Option<usize>) -> ResidentByte
     reserved
 }
 
-/// Starts to read some bytes of a mapping from the disk, if they are not in memory, and does not wait.
+/// Starts to read some bytes of a mapping from the disk, if they are not in memory, and does not
+/// wait.
 pub(crate) fn prefetch_pages(bytes: &[u8]) {
     for chunk in bytes.chunks(PREFETCH_BYTES) {
         let offset = chunk.as_ptr().addr() % PAGE_BYTES;

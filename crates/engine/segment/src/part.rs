@@ -1,4 +1,4 @@
-//! A tail or a segment, for those who do not care which.
+//! A part: either a tail or a segment.
 
 use std::any::Any;
 use std::borrow::Borrow;
@@ -18,11 +18,12 @@ use crate::tail::{SharedTailArrays, Tail};
 pub enum Part {
     /// One fixed state of a part that is in memory. The tail may have grown since.
     Tail(Arc<Tail>),
-    /// In a file, for good.
+    /// An immutable file.
     Segment(Arc<Segment>),
 }
 
-/// Names a part without keeping it. For as long as this lives, no other part has that address.
+/// Identifies a part without keeping its data alive. While this exists, no other part has its
+/// address.
 #[derive(Clone, Debug)]
 pub struct PartId {
     address: usize,
@@ -30,7 +31,7 @@ pub struct PartId {
 }
 
 impl Part {
-    /// What tells it from every other part that exists, or that has a [`PartId`].
+    /// An address that differs from that of every other part that exists or has a [`PartId`].
     ///
     /// All the states of one tail have the same address. They agree on every doc and ordinal that
     /// both have, but on nothing else: not on a column's bounds, nor on a query's matches.
@@ -42,7 +43,7 @@ impl Part {
         }
     }
 
-    /// A name for it, for whoever remembers something about it.
+    /// An id for the part, for use as a cache key.
     pub fn id(&self) -> PartId {
         let part: Weak<dyn Any + Send + Sync> = match self {
             Part::Tail(tail) => Arc::<SharedTailArrays>::downgrade(tail.shared()),
@@ -110,7 +111,7 @@ impl PartId {
         self.address
     }
 
-    /// Whether anybody still has the part.
+    /// Whether the part is still alive.
     pub fn exists(&self) -> bool {
         self.part.strong_count() > 0
     }

@@ -1,8 +1,8 @@
-//! Everything that a search can ask of a part.
+//! Read access to a part, like Lucene's `LeafReader`.
 //!
-//! Asking for a column costs some nanoseconds and allocates nothing, and what comes back is a small
-//! `Copy` value to keep for the length of a loop. Asking a field for what its type does not have
-//! gives a column of NULLs, or no terms.
+//! Opening a column costs a few nanoseconds and allocates nothing. The result is a small `Copy`
+//! value to keep for the length of a loop. Opening a structure that the field's type does not have
+//! gives a column of NULLs, or an empty dictionary.
 
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
 
@@ -93,7 +93,7 @@ impl<'a> PartReader<'a> {
         }
     }
 
-    /// A numeric field's docs by value, if the part lists them.
+    /// A numeric field's range postings, if the part has them.
     pub fn bands(&self, field: FieldId) -> Option<RangePostings<'_>> {
         if let PartRef::Segment(segment) = &self.source { segment.bands(field) } else { None }
     }
@@ -114,7 +114,7 @@ impl<'a> PartReader<'a> {
         }
     }
 
-    /// Starts on the cache miss that [finding](Self::find) `key` will begin with.
+    /// Prefetches the first cache line that [finding](Self::find) `key` will read.
     pub fn prefetch(&self, key: &Key) {
         if let PartRef::Segment(segment) = &self.source {
             segment.prefetch(key);

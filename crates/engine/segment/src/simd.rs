@@ -1,4 +1,4 @@
-//! Choosing the processor's instructions as the program runs, so that one binary runs anywhere.
+//! Selects SIMD instructions at run time, so that one binary runs on any processor.
 
 /// Whether the processor has the parts of AVX-512 that this crate's loops are written with.
 #[cfg(target_arch = "x86_64")]
@@ -16,8 +16,8 @@ pub(crate) fn has_avx512() -> bool {
     *HAS
 }
 
-/// Runs plain loops, which the compiler has also vectorised for wider registers than it can count
-/// on. That reaches only the code that is inlined, so mark `work` with `#[inline(always)]`.
+/// Runs `work` compiled for the widest vector registers that the processor has. This affects only
+/// inlined code, so mark `work` with `#[inline(always)]`.
 #[inline]
 pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
@@ -31,11 +31,11 @@ pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
         if has_avx512() {
-            // SAFETY: the processor has what the function needs.
+            // SAFETY: the required CPU features were detected above.
             return unsafe { with_avx512(work) };
         }
         if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
-            // SAFETY: the same.
+            // SAFETY: as above.
             return unsafe { with_avx2(work) };
         }
     }
@@ -65,7 +65,7 @@ pub fn equal_bits(numbers: &[u32; 16], wanted: u32) -> u32 {
 pub(crate) fn prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
     #[cfg(target_arch = "x86_64")]
     if numbers.len() >= 8 && has_avx512() {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { wide_prefix_sums(numbers, start, step) };
     }
     numbers.iter_mut().fold(start, |sum, number| {
@@ -74,7 +74,7 @@ pub(crate) fn prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
     })
 }
 
-/// The scan of Hillis and Steele, on sixteen numbers at a time.
+/// The parallel prefix sum of Hillis and Steele (1986), on sixteen numbers at a time.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f")]
 fn wide_prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
@@ -104,7 +104,7 @@ fn wide_prefix_sums(numbers: &mut [u32], start: u32, step: u32) -> u32 {
     _mm512_cvtsi512_si32(carry) as u32
 }
 
-/// Asks for the first few cache lines of some bytes, without waiting for them.
+/// Prefetches the first `LINES` cache lines of `bytes`.
 #[inline(always)]
 pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
@@ -117,8 +117,8 @@ pub(crate) fn prefetch<const LINES: usize>(bytes: &[u8]) {
     let _ = bytes;
 }
 
-/// Asks for some elements of a table, unless the table is small enough to be in the cache anyway.
-/// Unlike loads, such requests do not wait for each other.
+/// Prefetches some elements of a table, unless the table is small enough to be in the cache anyway.
+/// Unlike loads, prefetches do not wait for each other.
 #[inline]
 pub fn prefetch_each<T>(table: &[T], indexes: impl Iterator<Item = usize>) {
     const CACHED_BYTES: usize = 1 << 20;

@@ -1,8 +1,9 @@
-//! The steps that a vectorised engine repeats for every block: testing values, keeping those that
+//! SIMD kernels that a vectorised engine runs forevery block: testing values, keeping those that
 //! passed, and looking them up in a table.
 //!
 //! Compilers do not vectorise these well, so they are written with AVX-512 where the processor has
-//! it. Each has a plain version, which runs elsewhere and which the tests compare it with.
+//! it. Each has a scalar version, which runs on other processors and which the tests compare it
+//! with.
 
 use bytemuck::Pod;
 
@@ -35,7 +36,7 @@ fn fold_words<T: Copy, S>(
 ) -> S {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { avx512::fold_words(values, test, first, fold) };
     }
     vectorised(
@@ -49,7 +50,7 @@ fn fold_words<T: Copy, S>(
 pub fn compact<T: Pod>(values: &mut Vec<T>, words: &[u64]) {
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && matches!(size_of::<T>(), 4 | 8) {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         let kept = unsafe { avx512::compact(values, words) };
         return values.truncate(kept);
     }
@@ -63,7 +64,7 @@ pub fn look_up(table: &[u32], indexes: &[u32], to: &mut Vec<u32>) {
     to.resize(if table.is_empty() { 0 } else { indexes.len() }, 0);
     #[cfg(target_arch = "x86_64")]
     if crate::simd::has_avx512() && to.len() >= 16 && i32::try_from(table.len()).is_ok() {
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         return unsafe { avx512::look_up(table, indexes, to) };
     }
     scalar::look_up(table, indexes, to);
@@ -126,7 +127,8 @@ mod scalar {
         u64::from_le_bytes(word)
     }
 
-    /// Begins at the word at `first`, when `kept` values have been kept, and gives their new number.
+    /// Begins at the word at `first`, when `kept` values have been kept, and gives their new
+    /// number.
     #[inline(always)]
     pub fn compact<T: Copy>(
         values: &mut [T],
@@ -164,7 +166,7 @@ pub(crate) mod avx512 {
     /// Up to this many permutations cost less than a gather.
     const MAX_PAGES: usize = 6;
 
-    /// Calls `read` for each sixteen places. The last sixteen may overlap those before.
+    /// Calls `read` for each sixteen indexes. The last sixteen may overlap those before.
     #[inline(always)]
     pub fn in_chunks<T: Copy>(
         places: &[u32],

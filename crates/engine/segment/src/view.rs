@@ -1,11 +1,10 @@
-//! Which of a part's docs one snapshot sees.
+//! A view: which of a part's docs one snapshot sees, like Lucene's live docs.
 //!
-//! A replica publishes a new state after every commit, while searches hold on to older ones. So the
-//! bitmap is cut into [`PagedBitmap`] that views share until one of them writes, and a clone is a counter's
-//! increment.
+//! A replica publishes a new state after every commit, while searches still hold older ones. So the
+//! bitmap is a copy-on-write [`PagedBitmap`], and cloning a view only increments reference counts.
 //!
-//! BM25 needs totals over exactly the visible docs. They change with the bits, so they live here,
-//! and a search never has to add them up.
+//! BM25 needs totals over exactly the visible docs. They change with the bits, so they are
+//! maintained here, and a search never has to add them up.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,7 +32,7 @@ struct VisibleDocs {
     pages: PagedBitmap,
     count: u64,
     totals: Vec<FieldTotals>,
-    /// A tail's views have none: its docs are few, and it is soon sealed.
+    /// The views of a tail have no log, because a tail has few docs and is soon sealed.
     diff_log: Option<ViewDiffLog>,
 }
 
@@ -73,8 +72,8 @@ impl View {
         view
     }
 
-    /// Appends rows to the part, which must be a tail, and returns their docs. This view moves on to
-    /// the tail's new state, in which they are hidden. No other view changes.
+    /// Appends rows to the part, which must be a tail, and returns their docs. This view moves on
+    /// to the tail's new state, in which they are hidden. No other view changes.
     pub fn append<'a>(&mut self, rows: impl IntoIterator<Item = &'a Row>) -> Range<u32> {
         let Part::Tail(tail) = &self.part else { panic!("a segment cannot be appended to") };
         let (first, tail) = tail.extended(rows);
@@ -100,7 +99,8 @@ impl View {
         self.set([doc], false);
     }
 
-    /// Shows or hides some docs. Each field is opened once for them all, and their cache misses overlap.
+    /// Shows or hides some docs. Each field is opened once for them all, and their cache misses
+    /// overlap.
     pub fn set(&mut self, docs: impl IntoIterator<Item = Doc>, is_visible: bool) {
         let (len, mut flipped) = (self.part.len(), SmallVec::<[Doc; 16]>::new());
         for doc in docs {
@@ -125,13 +125,13 @@ impl View {
         }
     }
 
-    /// A name for what it shows, if it is of a segment.
+    /// An id for the view's contents, if its part is a segment.
     pub fn id(&self) -> Option<ViewId> {
         self.visible.diff_log.as_ref().map(ViewDiffLog::id)
     }
 
-    /// The docs that have been shown or hidden since a moment of a related view, ascending, if that is
-    /// known and they are about `most` or fewer. The moment may also be later, or on another branch.
+    /// The docs that differ from the related view `then`, ascending, if they are known and number
+    /// about `most` or fewer. That view may also be later than this one, or on another branch.
     pub fn changes_since(&self, then: ViewId, most: usize) -> Option<Vec<Doc>> {
         self.visible.diff_log.as_ref()?.changes_since(then, most)
     }
@@ -254,13 +254,13 @@ impl View {
         hidden
     }
 
-    /// One word of the bitmap, which goes on for ever with zeros.
+    /// One word of the bitmap. Words beyond the end are zero.
     #[inline]
     pub fn word(&self, index: usize) -> u64 {
         self.visible.pages.word(index)
     }
 
-    /// The bitmap, with a word for every 64 docs that the part has.
+    /// The bitmap, with a word forevery 64 docs that the part has.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         (0..self.part.len().div_ceil(64) as usize).map(|index| self.word(index))
     }

@@ -1,7 +1,7 @@
-//! How one view of a segment differs from another, without comparing them.
+//! Finds the docs in which two views of a segment differ, without comparing their bitmaps.
 //!
-//! Views are made from each other, by cloning one and flipping a few docs, so they form a tree. All
-//! the views of a tree share one log, in which each flip names the flip before it:
+//! A view is made by cloning another and flipping a few docs, so views form a tree. All the views
+//! of a tree share one log, in which each flip points to the previous flip:
 //!
 //! ```text
 //!   origin ◄── 1: doc 40 ◄── 2: doc 7 ◄────────── 4: doc 93     the newest view
@@ -9,8 +9,9 @@
 //!                               └──── 3: doc 7                  a snapshot just behind it
 //! ```
 //!
-//! A view is at one flip, its [`ViewId`]. Going back from two moments until they meet passes every
-//! doc in which their views can differ. The log forgets its oldest flips, and then it cannot say.
+//! A [`ViewId`] names a view's last flip. Walking back from two ids to their common ancestor visits
+//! every doc in which the views can differ. The log discards its oldest flips, and then the
+//! difference is unknown.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,14 +21,14 @@ use parking_lot::RwLock;
 
 use crate::ids::Doc;
 
-/// The log has a flip for so many of the segment's docs, within these bounds.
+/// The log holds one flip for this many of the segment's docs, within the bounds below.
 const DOCS_PER_FLIP: usize = 512;
 const MIN_FLIPS: usize = 256;
 const MAX_FLIPS: usize = 1 << 16;
-/// A change that would take more than one in so many of its places begins a new tree instead.
+/// A change that would fill more than `1 / FLOOD_RATIO` of the log begins a new tree instead.
 const FLOOD_RATIO: usize = 4;
 
-/// Names what a view shows, without keeping it.
+/// Identifies the contents of a view, without keeping the view alive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ViewId {
     tree: u64,
@@ -35,7 +36,7 @@ pub struct ViewId {
     flip: u64,
 }
 
-/// A view's place among those that it is related to.
+/// The log that related views share, and one view's position in it.
 #[derive(Clone, Debug)]
 pub(crate) struct ViewDiffLog {
     id: ViewId,
@@ -51,14 +52,14 @@ struct FlipRingBuffer {
 }
 
 impl ViewId {
-    /// Only views with the same number can be told from each other. They are of one segment.
+    /// Only views of the same tree can be compared. They are all of one segment.
     pub fn tree(self) -> u64 {
         self.tree
     }
 }
 
 impl ViewDiffLog {
-    /// The origin of a new tree, for a segment of so many docs.
+    /// The origin of a new tree, for a segment of this many docs.
     pub fn new(docs: u32) -> Self {
         ViewDiffLog::with_room((docs as usize / DOCS_PER_FLIP).clamp(MIN_FLIPS, MAX_FLIPS))
     }
@@ -74,7 +75,7 @@ impl ViewDiffLog {
         self.id
     }
 
-    /// Moves on by some flips.
+    /// Records that `docs` were flipped.
     pub fn note(&mut self, docs: &[Doc]) {
         let mut log = self.log.write();
         let room = log.room;
@@ -94,7 +95,8 @@ impl ViewDiffLog {
         }
     }
 
-    /// The docs that are otherwise than at `then`, ascending, if that takes at most so many flips.
+    /// The docs that differ from the view `then`, ascending, if finding them takes at most `most`
+    /// flips.
     pub fn changes_since(&self, then: ViewId, most: usize) -> Option<Vec<Doc>> {
         let mut ends = [self.id.flip, then.flip];
         let mut docs = Vec::new();

@@ -1,19 +1,19 @@
-//! Changes that have been encoded, and are not yet numbered.
+//! Changes that have been encoded, but have no serials yet.
 //!
-//! A batch is a short head and then its changes, one after another. So whoever makes a change can
-//! encode it, on its own thread, and all that the stream's one task does is to join bytes.
+//! A batch is a short header followed by its changes. So each change can be encoded on the thread
+//! that makes it, and the stream's single task only has to concatenate bytes.
 
 use bytes::Bytes;
 use serde::Serialize;
 use snapdex_mvcc::{Change, Incarnation, Serial};
 
-/// The most that a batch's head takes.
+/// The maximum size of a batch's header.
 const HEAD_BYTES: usize = 32;
 const USUAL_CHANGE_BYTES: usize = 256;
 /// The tag that postcard gives [`Change::Backfill`].
 const BACKFILL_TAG: u8 = 3;
 
-/// Consecutive changes of one stream.
+/// Consecutive changes of one stream, in postcard encoding.
 #[derive(Default)]
 pub struct EncodedChanges {
     encoded: Vec<u8>,
@@ -21,7 +21,7 @@ pub struct EncodedChanges {
 }
 
 impl EncodedChanges {
-    /// An empty run with room for so many bytes.
+    /// An empty buffer with the given capacity.
     pub fn with_capacity(bytes: usize) -> EncodedChanges {
         EncodedChanges { encoded: Vec::with_capacity(bytes), changes: 0 }
     }
@@ -51,7 +51,7 @@ impl EncodedChanges {
         self.changes
     }
 
-    /// What they take.
+    /// Their encoded size.
     pub fn size_bytes(&self) -> usize {
         self.encoded.len()
     }

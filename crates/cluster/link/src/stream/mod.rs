@@ -1,13 +1,15 @@
 //! The stream of changes to one shard, and the task that sends it.
 //!
 //! ```text
-//!   writers ──► Queue ── a batch at a time ──► Window ◄──► the shard's leader
+//!   writers ──► ChangeQueue ── a batch at a time ──► SendWindow ◄──► the shard's leader
 //! ```
 //!
-//! What to send, and what an answer means, is decided by [`ChangeQueue`] and [`SendWindow`], which have no
-//! I/O and no clock, so the simulation runs them too. This module adds the lock, the timers and the
-//! network. Both are bounded, so a writer that outruns the shard waits; and each shard has its own,
-//! so one that is stuck holds up only the writers that touch it.
+//! [`ChangeQueue`] and [`SendWindow`] decide what to send and what an acknowledgement means. They
+//! have no I/O and no clock, so the simulation runs them too. This module adds the lock, the timers
+//! and the network.
+//!
+//! Both are bounded, so a writer that is faster than the shard waits. Each shard has its own pair,
+//! so a stuck shard delays only the writers that change it.
 
 mod encoded_changes;
 mod queue;
@@ -33,10 +35,11 @@ pub use self::send_window::{AckOutcome, SendWindow, SentBatch};
 use crate::latch::CountdownLatch;
 use crate::node_client::{LeaderClient, NodeClient, PROGRESS_TIMEOUT};
 
-/// Changes that nobody is waiting for are held this long, so that a short transaction's travel
-/// together with its commit.
+/// Changes that nobody waits for are held this long, so that a short transaction's changes are sent
+/// together at its commit.
 const LINGER: Duration = Duration::from_millis(20);
-/// When a leader has acknowledged nothing more for this long, its followers are told of the last.
+/// When a leader has acknowledged nothing new for this long, its followers are told of the last
+/// committed entry.
 const NOTIFY_DELAY: Duration = Duration::from_millis(50);
 
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
@@ -51,13 +54,13 @@ pub struct ChangeStream {
     queue: Mutex<ChangeQueue>,
     /// Tells the sender that the next batch has become due sooner.
     wakeup: Notify,
-    /// The last change that a search waits for, at a replica that may not lead.
+    /// The last change that a search waits for, possibly at a follower.
     read_waits_for: watch::Sender<Serial>,
     /// What the replicas last said that they have.
     replicated: watch::Sender<ReplicationProgress>,
     state: watch::Sender<StreamState>,
-    /// Who waits for which change to be durable. Several batches are in flight at once, so if all
-    /// watched `state`, most would be woken in vain.
+    /// The callers that wait for a change to be durable. Several batches are in flight at once, so
+    /// if all of them watched `state`, most wake-ups would be useless.
     waiters: Mutex<Vec<(Serial, DurabilityWaiter)>>,
     advanced_at: Mutex<Instant>,
 }
@@ -84,9 +87,9 @@ enum StreamState {
     Durable(Serial),
     /// The generation is gone, so changes to it no longer matter.
     Dropped,
-    /// This incarnation is over.
+    /// A later incarnation has taken over.
     Fenced,
-    /// The shard does not have what it was sent: its disks or the database's went back in time.
+    /// The shard lacks changes that it was sent: its disks or the database's were reverted.
     Lost,
 }
 
@@ -128,17 +131,17 @@ impl ChangeStream {
         if has_room() { Ok(()) } else { self.wait_until(Serial(0), |_| has_room()).await }
     }
 
-    /// Queues a change, room or not.
+    /// Queues a change, even if the queue is full.
     pub fn push(&self, change: Change) -> Serial {
         self.update_queue(|queue| queue.push(&change))
     }
 
-    /// Has the changes up to `serial` sent without lingering.
+    /// Sends the changes up to `serial` without waiting for [`LINGER`].
     pub fn flush(&self, serial: Serial) {
         self.update_queue(|queue| queue.flush(serial));
     }
 
-    /// As [`flush`](Self::flush), and the followers are told as soon as the changes are durable.
+    /// Like [`flush`](Self::flush), and the followers are told as soon as the changes are durable.
     pub fn flush_for_read(&self, serial: Serial) {
         self.flush(serial);
         self.read_waits_for.send_if_modified(|read_waits_for| {
@@ -161,8 +164,9 @@ impl ChangeStream {
         self.wait_until(serial, |durable| durable >= serial).await
     }
 
-    /// Counts `latch` down when the changes up to `serial` are durable, or at once if they are or no
-    /// longer matter. If the stream ends meanwhile, it is not counted down.
+    /// Counts `latch` down when the changes up to `serial` are durable. That is at once if they are
+    /// durable already or the generation was dropped. If the stream ends meanwhile, the latch is
+    /// not counted down.
     pub fn count_down_when_durable(&self, serial: Serial, latch: &Arc<CountdownLatch>) {
         let mut waiters = self.waiters.lock();
         let now = *self.state.borrow();
@@ -178,7 +182,7 @@ impl ChangeStream {
         }
     }
 
-    /// Tries `is_done` now, and after each advance that reaches `least`.
+    /// Waits until `is_done` holds. It is tested now, and after each advance that reaches `least`.
     async fn wait_until(&self, least: Serial, is_done: impl Fn(Serial) -> bool) -> Result<()> {
         let problem = loop {
             let woken = {
@@ -196,7 +200,7 @@ impl ChangeStream {
                         break "has lost step with the database; run `snapdex rebuild`";
                     }
                 }
-                // Those who gave up on a stuck shard must not pile up.
+                // Remove waiters that have given up, so that they do not pile up on a stuck shard.
                 if waiters.len() == waiters.capacity() {
                     waiters.retain(
                         |(_, it)| !matches!(it, DurabilityWaiter::Task(task) if task.is_closed()),
@@ -225,7 +229,7 @@ impl ChangeStream {
         true
     }
 
-    /// Takes what the shard's replicas have reported. Call it about once a second.
+    /// Records what the shard's replicas have reported. Call it about once per second.
     pub fn record_replication(&self, replicated: ReplicationProgress) {
         self.replicated.send_replace(replicated);
     }
@@ -250,7 +254,7 @@ impl ChangeStream {
         self.queue.lock().close();
     }
 
-    /// Moves to `next`, unless the stream has ended. Only progress renews a waiter's patience.
+    /// Moves to `next`, unless the stream has ended. Only progress restarts a waiter's timeout.
     fn advance(&self, next: StreamState) {
         let has_moved = self.state.send_if_modified(|state| {
             let moves = matches!(state, StreamState::Durable(_)) && *state != next;
@@ -269,7 +273,7 @@ impl ChangeStream {
                 match (waiter, next) {
                     (DurabilityWaiter::Task(task), _) => _ = task.send(()),
                     (DurabilityWaiter::Latch(latch), StreamState::Durable(_)) => latch.count_down(),
-                    // Whoever closes a stream may hold locks that the latch's action needs.
+                    // The caller that closes a stream may hold locks that the latch's action needs.
                     (
                         DurabilityWaiter::Latch(_),
                         StreamState::Dropped | StreamState::Fenced | StreamState::Lost,
@@ -332,8 +336,9 @@ impl ChangeStream {
                 Ok(()) = replicated.changed() => {
                     let ReplicationProgress { everywhere, at_leader } = *replicated.borrow();
                     window.release(everywhere);
-                    // Searches wait for what the shard has lost, so we must not wait for a write
-                    // to find that out. Only the answer to a batch can say for sure.
+                    // The leader reports less than was durable, so the shard may have lost changes.
+                    // Searches would wait for them, so we must not wait for the next write to find
+                    // out. Only the answer to a batch is conclusive.
                     if at_leader.is_some_and(|serial| serial < durable_at_last_report) {
                         window.probe();
                     }

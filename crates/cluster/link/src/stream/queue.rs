@@ -1,7 +1,7 @@
 //! The changes to one shard that are not yet in a batch.
 //!
-//! Every writer that touches the shard adds to it, and gets a number back. The queue says when a
-//! batch is due, but knows no clock: how long "soon" is, is the sender's business.
+//! Every writer that changes the shard adds to the queue, and gets a serial back. The queue says
+//! how urgent the next batch is. It has no clock, so the sender decides how long "soon" is.
 
 use std::collections::VecDeque;
 
@@ -9,16 +9,16 @@ use snapdex_mvcc::{Change, Serial};
 
 use super::EncodedChanges;
 
-/// A replica takes several times this to decode a batch, and indexes it in one go.
+/// A replica needs several times this much memory to decode a batch, and indexes it in one step.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
 /// Numbers changes, and holds them until they are taken.
 pub struct ChangeQueue {
     capacity_bytes: usize,
-    /// Each is a batch to be, and the last may still grow.
+    /// Each will become one batch. The last may still grow.
     runs: VecDeque<EncodedChanges>,
     bytes: usize,
-    /// The last change numbered.
+    /// The last serial that was assigned.
     last: Serial,
     /// The last change taken.
     taken: Serial,
@@ -27,7 +27,7 @@ pub struct ChangeQueue {
     is_closed: bool,
 }
 
-/// When the next batch should be taken.
+/// How soon the next batch should be taken from the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushUrgency {
     /// There is nothing to take.
@@ -50,12 +50,12 @@ impl ChangeQueue {
         self.bytes < self.capacity_bytes
     }
 
-    /// Adds a change, room or not, and returns its number.
+    /// Adds a change, even if the queue is full, and returns its serial.
     pub fn push(&mut self, change: &Change) -> Serial {
         self.add(1, |last| last.push(change))
     }
 
-    /// Likewise, for all the changes in `run`, which is left empty.
+    /// Like [`push`](Self::push), for all the changes in `run`, which is left empty.
     pub fn append(&mut self, run: &mut EncodedChanges) -> Serial {
         self.add(run.changes(), |last| last.append(run))
     }
@@ -73,7 +73,7 @@ impl ChangeQueue {
         self.last
     }
 
-    /// Notes that somebody waits for the changes up to `serial`.
+    /// Records that a caller waits for the changes up to `serial`.
     pub fn flush(&mut self, serial: Serial) {
         self.wanted = self.wanted.max(serial);
     }

@@ -1,23 +1,24 @@
-//! The batches that have been made for one shard, and that are not yet known to be durable.
+//! A sliding window of the batches for one shard that are not yet known to be durable.
 //!
-//! Several are in flight at once, so a commit does not wait for the round trip of the one before.
+//! The protocol is Go-Back-N with cumulative acknowledgements. Several batches are in flight at
+//! once, so a commit does not wait for the round trip of the previous one.
 //!
 //! ```text
 //!   … durable │ in flight: 1 2 │ to be sent: 3 4 │ the queue …
 //!             └────── rewind() ┘
 //! ```
 //!
-//! Nothing depends on the order in which they arrive. A shard skips what it has had, ignores a
-//! batch that follows a gap, and answers each with how far its stream has durably come. After any
-//! doubt the whole window is sent again.
+//! Batches may arrive in any order. A shard skips changes that it already has, ignores a batch that
+//! follows a gap, and answers each batch with the last serial that is durable. In case of doubt the
+//! whole window is sent again.
 //!
-//! A batch is durable once a majority has it, and that majority may lose its disks before the last
-//! replica has caught up. So durable batches are *retained*, within a limit, until every replica has
-//! them. If the shard then turns out to have gone back, they are simply sent again.
+//! A batch is durable once a majority has it, but that majority may lose its disks before the last
+//! replica has caught up. So durable batches are *retained*, within a limit, until every replica
+//! has them. If the shard then turns out to have lost them, they are sent again.
 //!
-//! An answer can also be impossible: beyond what was sent, or short of what is still retained. Then
-//! the shard's disks or the database's have gone too far back in time, and the stream ends, because
-//! its numbers no longer mean the same at both ends.
+//! An answer can also be impossible: beyond what was sent, or before the oldest retained batch.
+//! Then the shard's disks or the database's were reverted too far. The stream ends, because its
+//! serials no longer mean the same at both ends.
 
 use std::collections::VecDeque;
 
@@ -53,12 +54,12 @@ struct EncodedBatch {
     last: Serial,
 }
 
-/// What the answer to one sending of one batch is judged by.
+/// A record of one transmission of a batch, against which the shard's answer is checked.
 #[derive(Clone, Copy, Debug)]
 pub struct SentBatch {
     /// The batch's last change.
     last: Serial,
-    /// The least that the shard can truthfully answer.
+    /// The lowest serial that a shard which has lost nothing can answer.
     least: Serial,
 }
 
@@ -67,8 +68,8 @@ pub struct SentBatch {
 pub enum AckOutcome {
     /// The batch is durable.
     Durable,
-    /// It overtook an earlier batch, or that one was lost, even after it was durable. Ignore the answers
-    /// to all batches in flight, and call [`SendWindow::rewind`].
+    /// It overtook an earlier batch, or that one was lost, even after it was durable. Ignore the
+    /// answers to all batches in flight, and call [`SendWindow::rewind`].
     Gap,
     /// The shard has heard from a later incarnation.
     Fenced,
@@ -77,9 +78,9 @@ pub enum AckOutcome {
 }
 
 impl SendWindow {
-    /// The first batch is empty, and goes alone, to learn that the shard is at 0. A restored
-    /// database uses an incarnation twice, and its changes would be skipped as repeats of those
-    /// that it forgot.
+    /// The first batch is empty and is sent alone, to check that the shard is at serial 0. A
+    /// database that was restored from a backup reuses an incarnation number. Without this check,
+    /// its changes would be skipped as repeats of the changes that it has forgotten.
     pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> SendWindow {
         let mut window = SendWindow {
             incarnation,
@@ -101,7 +102,8 @@ impl SendWindow {
         SendWindow { max_retained_bytes, ..self }
     }
 
-    /// Drops the retained batches up to `everywhere`, which every replica has, and any beyond the limit.
+    /// Drops the retained batches up to `everywhere`, which every replica has, and any beyond the
+    /// limit.
     pub fn release(&mut self, everywhere: Serial) {
         while let Some(oldest) = self.retained.pop_front_if(|oldest| {
             oldest.last <= everywhere || self.retained_bytes > self.max_retained_bytes
@@ -150,7 +152,7 @@ impl SendWindow {
         self.in_flight = 0;
     }
 
-    /// Takes in a leader's answer, however late it is.
+    /// Processes a leader's answer, which may arrive arbitrarily late.
     pub fn answered(&mut self, sent: SentBatch, applied: AppliedSerial) -> AckOutcome {
         if applied.incarnation > self.incarnation {
             return AckOutcome::Fenced;
@@ -171,7 +173,7 @@ impl SendWindow {
         if self.durable() >= sent.last { AckOutcome::Durable } else { AckOutcome::Gap }
     }
 
-    /// Takes back what was durable after `serial`, if all of that is still retained.
+    /// Moves the batches after `serial` back to be sent again, if all of them are still retained.
     fn go_back_to(&mut self, serial: Serial) -> AckOutcome {
         let is_retained = self.retained.front().is_some_and(|oldest| oldest.follows <= serial);
         if !is_retained || serial >= self.durable() {

@@ -41,7 +41,8 @@ pub(super) fn iso(micros: i64, zone: &TimeZone) -> String {
     ])
 }
 
-/// As [`iso`] in UTC, for a year of four digits. Every date in a hit's source is printed like this.
+/// Like [`iso`] in UTC, for a year of four digits. Every date in a hit's source is printed like
+/// this.
 pub(super) fn usual_iso(micros: i64) -> Option<String> {
     let clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros).ok()?);
     let mut text = *b"0000-00-00T00:00:00.000000Z";

@@ -1,7 +1,7 @@
-//! Reading dates, with date math.
+//! Parses dates, with date math.
 //!
-//! A date that leaves out its time of day, or is rounded to a unit, stands for a stretch of time.
-//! The caller says which end of it is meant.
+//! A date that omits its time of day, or is rounded to a unit, stands for a period of time. The
+//! caller says which end of the period is meant.
 
 use jiff::civil::DateTime;
 use jiff::tz::{Offset, TimeZone};
@@ -14,7 +14,7 @@ use crate::{CalendarUnit, DateBucketing, DateInterval};
 
 const MAX_DATE_BYTES: usize = 256;
 
-/// Which end of a stretch of time is meant.
+/// Which end of a period of time is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rounding {
     /// Its first microsecond.
@@ -105,7 +105,7 @@ fn math_unit(letter: char, amount: i32) -> Option<(Span, DateInterval)> {
     Some((span.ok()?, interval))
 }
 
-/// What a date spelt out.
+/// The components that a date string gave.
 #[derive(Default)]
 struct DateParts {
     year: Option<i32>,
@@ -159,7 +159,7 @@ impl DateParts {
     }
 }
 
-/// The text that is still to be read.
+/// A cursor over the rest of a date string.
 struct DateScanner<'a>(&'a str);
 
 impl DateScanner<'_> {

@@ -13,7 +13,7 @@ use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::{Format, Scalar, ValuesSource};
 
-/// What every part of one request is read against.
+/// The mapping and the limits with which one request is parsed.
 pub struct ParseContext<'a> {
     pub mapping: &'a Mapping,
     pub typed_keys: bool,
@@ -142,7 +142,7 @@ impl ResolvedField<'_> {
         }
     }
 
-    /// Refuses the field for `owner` unless it is of a `suitable` type.
+    /// Returns an error that names `owner` unless the field's type is `suitable`.
     pub fn must_be(&self, suitable: bool, owner: &str) -> Result<()> {
         if !suitable {
             refuse!(

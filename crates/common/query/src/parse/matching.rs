@@ -1,4 +1,5 @@
-//! Queries that analyse their text, and the leaves that they come down to.
+//! The full-text queries (`match`, `match_phrase`, `multi_match`), and the leaf queries that they
+//! become.
 
 use std::borrow::Cow;
 
@@ -20,7 +21,7 @@ const MULTI_MATCH: &str = "query fields type tie_breaker operator minimum_should
 const IGNORED_OPTIONS: &str =
     "prefix_length max_expansions fuzzy_transpositions auto_generate_synonyms_phrase_query";
 
-/// A text, and how its words are to be looked for in any one field.
+/// The text and the options of a full-text query, for use on any one field.
 struct MatchOptions<'a> {
     text: &'a Value,
     words: MatchOperator,
@@ -86,7 +87,7 @@ pub fn in_many_fields(context: &ParseContext, body: &Value, boost: f32) -> Resul
 struct BoostedField {
     field: FieldId,
     boost: f64,
-    /// Whether it was named, and not only caught by a `*`.
+    /// Whether it was named explicitly, and not only matched by a `*`.
     named: bool,
 }
 
@@ -184,7 +185,7 @@ pub fn term(field: &ResolvedField, value: &Value, boost: f32) -> Result<Query> {
     Ok(constant(equal(field, value)?, boost))
 }
 
-/// The rows that have a value, which for a date may be a stretch of time.
+/// The rows that have this value. A date may stand for a period of time.
 pub fn equal(field: &ResolvedField, value: &Value) -> Result<Query> {
     if field.kind == FieldType::Date {
         let range = Range { from: Some(field.at_least(value)?), to: field.above(value)? };

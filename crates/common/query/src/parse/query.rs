@@ -46,7 +46,7 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
     }
 }
 
-/// A query whose score nobody will ask for.
+/// Parses a query whose score is not used.
 pub fn filter(context: &ParseContext, query: &Value) -> Result<Query> {
     Ok(match parse(context, query, 1.0)? {
         Query::Constant { filter, .. } => *filter,

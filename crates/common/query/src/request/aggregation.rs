@@ -1,8 +1,8 @@
 //! The aggregation tree.
 //!
-//! An aggregation is given a set of rows. A metric boils them down to figures; the others share
-//! them out among buckets, and give each bucket's rows to their sub-aggregations. A row with
-//! several values joins each of their buckets once.
+//! An aggregation is given a set of rows. A metric computes statistics over them. The other kinds
+//! divide them among buckets, and give each bucket's rows to their sub-aggregations. A row with
+//! several values is in each of their buckets once.
 
 use super::{Nulls, Query, Range, Scalar, ValuesSource};
 use crate::format::java_double;
@@ -15,16 +15,16 @@ pub struct Aggregation {
     pub name: String,
     /// An object that the response repeats as `meta`.
     pub meta: Option<serde_json::Value>,
-    /// What it works out.
+    /// What it computes.
     pub kind: AggregationKind,
-    /// What is worked out in each bucket. A metric has none.
+    /// The sub-aggregations, which are computed in each bucket. A metric has none.
     pub subs: Vec<Aggregation>,
 }
 
 /// The kinds of [`Aggregation`].
 #[derive(Clone, Debug)]
 pub enum AggregationKind {
-    /// Figures about a field's values.
+    /// Statistics of a field's values.
     Metric(Metric),
     /// One bucket, printed in place, of the rows that match.
     Filter(Query),
@@ -40,14 +40,14 @@ pub enum AggregationKind {
     Composite(Composite),
 }
 
-/// Figures about a field's values.
+/// Statistics of a field's values.
 #[derive(Clone, Debug)]
 pub struct Metric {
-    /// Which figures.
+    /// Which statistics.
     pub kind: MetricKind,
     /// A `keyword` only for `ValueCount` and `Cardinality`.
     pub values: ValuesSource,
-    /// If set, figures other than counts are printed `_as_string` too.
+    /// If set, statistics other than counts are printed `_as_string` too.
     pub format: Option<Format>,
 }
 
@@ -113,9 +113,9 @@ pub enum OrderBy {
     Key,
     /// Its `doc_count`.
     Count,
-    /// A figure of a sub-aggregation. One that is `null` sorts last, whatever the direction.
+    /// A value of a sub-aggregation. A `null` sorts last, whatever the direction.
     Sub {
-        /// Places in `subs`, level by level. All but the last are `Filter`s.
+        /// Indexes in `subs`, level by level. All but the last are `Filter`s.
         path: Vec<usize>,
         /// The metric's own kind or, for `Stats`, one of its five. `None` if the path ends at a
         /// `Filter`, whose `doc_count` is meant.

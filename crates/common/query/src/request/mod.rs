@@ -60,9 +60,9 @@ impl SortKey {
     /// The string that stands for a field's sort value, if it is not to be printed as a number.
     ///
     /// Most clients read a number with decimals as a double. One that rounded a date, and sent it
-    /// back in `search_after`, would get the same page for ever.
+    /// back in `search_after`, would get the same page forever.
     pub fn as_string(&self, number: &str, field: FieldType) -> Option<String> {
-        // From here on, doubles of milliseconds are over a microsecond apart.
+        // From here on, consecutive doubles of milliseconds are more than a microsecond apart.
         const FAR_MILLIS: u64 = 1 << 43;
         if let Some(format) = &self.format {
             return Some(format.print(number));
@@ -88,7 +88,7 @@ pub enum SortBy {
     },
 }
 
-/// Where the lack of a value sorts.
+/// Where a missing value sorts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Nulls {
     /// Before every value.

@@ -61,11 +61,12 @@ pub enum Query {
     },
     /// A boolean combination.
     Bool(Bool),
-    /// Rows that match any of the queries, scored by the best and a share of the others.
+    /// Rows that match any of the queries. The score is the best score plus a fraction of the
+    /// others.
     DisMax {
         /// The alternatives.
         queries: Vec<Query>,
-        /// The share, from 0 to 1.
+        /// That fraction, from 0 to 1.
         tie_breaker: f32,
     },
 }

@@ -15,7 +15,7 @@ pub enum Scalar {
     Text(String),
 }
 
-/// The values from one up to, but without, another. Every kind of bound is brought to this form.
+/// A half-open range of values. Every kind of bound is converted to this form.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Range {
     /// The least value inside, if there is a lower bound.

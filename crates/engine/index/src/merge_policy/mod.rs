@@ -1,15 +1,17 @@
-//! When to seal, and what to rewrite. Nothing here can change an answer.
+//! Decides when to seal, and which segments to rewrite. Nothing here can change an answer.
 //!
-//! There are three reasons to rewrite segments, and the most pressing goes first:
+//! There are three reasons to rewrite segments, in order of priority:
 //!
-//! 1. Nobody reads one, so it can go without a byte being written.
-//! 2. There are too many of one kind: see [`tiered_merge`].
-//! 3. Too much of one is *waste*, which its readers step over.
+//! 1. No search reads a segment, so it can be deleted without writing anything.
+//! 2. There are too many segments of one kind: see [`tiered_merge`].
+//! 3. Too much of a segment is *waste*: versions that its readers have to skip.
 //!
-//! Rewriting at a waste of one in n copies n versions for each that it clears. So a busy replica
-//! puts up with much more than one at rest, where the work is done once and the gain lasts. Once
-//! writes have stopped altogether it removes everything that it can, the sooner the smaller it is.
-//! There is no clock here: the node's regular calls for a checkpoint are the ticks.
+//! Rewriting a segment in which one version in n is waste copies n versions for each that it
+//! removes. So a busy replica tolerates much more waste than an idle one, where the work is done
+//! once and the gain lasts. Once writes have stopped completely, a replica removes everything that
+//! it can, and a smaller replica does so sooner.
+//!
+//! There is no clock here. Each of the node's regular calls for a checkpoint is one *tick*.
 
 mod tiered_merge;
 mod version_counts;
@@ -21,13 +23,13 @@ use crate::folder::FileId;
 /// The most waste in a segment while the replica is busy.
 const MAX_WASTE_WHEN_BUSY: f64 = 0.2;
 
-/// The most waste in a segment while the replica is at rest.
+/// The most waste in a segment while the replica is idle.
 const MAX_WASTE_WHEN_IDLE: f64 = 0.03;
 
-/// A replica is at rest while a tick brings less than one change for this many current versions.
+/// A replica is idle while a tick brings less than one change for this many current versions.
 const IDLE_VERSIONS_PER_CHANGE: u64 = 10_000;
 
-/// Each tick without any change pays for copying this many versions, however little that clears.
+/// Each tick without any change allows this many versions to be copied, however few that removes.
 const VERSIONS_PER_SILENT_TICK: u64 = 100_000;
 
 /// The sizes at which a replica acts. They change speed and memory, never an answer.
@@ -39,7 +41,7 @@ pub struct ReplicaLimits {
     pub unsealed_bytes: usize,
     /// No merge makes a segment with more versions than this.
     pub segment_docs: u32,
-    /// A part's latest history stays in the manifest until it names more docs than this.
+    /// A part's latest undo records stay in the manifest until they name more docs than this.
     pub manifest_docs: usize,
     /// A snapshot's views are cached if making them undoes or applies more changes than this.
     pub undone_versions: u64,
@@ -87,7 +89,7 @@ pub enum CleanupMode {
 /// A part's id, and what it holds.
 pub type PartVersionCounts = (FileId, VersionCounts);
 
-/// What a replica has been told and has seen, as far as it bears on rewrites.
+/// The settings and the recent write traffic by which a replica chooses its rewrites.
 #[derive(Default)]
 pub struct MergePolicy {
     pub cleanup: CleanupMode,
@@ -98,10 +100,11 @@ pub struct MergePolicy {
     silent_ticks: u64,
 }
 
-/// An operator's wish that nothing removable be left.
+/// An operator's request to remove every removable version.
 ///
-/// Under steady writes that never comes true, and chasing it would rewrite the shard over and over.
-/// So it covers the parts that there were, and goes on to later ones only when writes pause.
+/// Under steady writes that can never be completed, and trying would rewrite the shard over and
+/// over. So a request covers the parts that existed when it was made, and extends to later parts
+/// only when writes pause.
 struct CleanupRequest {
     /// The last id that it covers.
     through: FileId,
@@ -110,7 +113,7 @@ struct CleanupRequest {
 }
 
 impl MergePolicy {
-    /// A build's changes say nothing of the traffic that will follow it.
+    /// Records new changes. Those of a build say nothing about the traffic that will follow it.
     pub fn note_changes(&mut self, changes: usize, is_building: bool) {
         if changes > 0 {
             self.changes = if is_building {
@@ -131,12 +134,12 @@ impl MergePolicy {
         self.changes = [0, self.changes[0]];
     }
 
-    /// Asks for every part up to `through` to be rid of its removable versions.
+    /// Asks forevery part up to `through` to be rid of its removable versions.
     pub fn request(&mut self, through: FileId) {
         self.request = Some(CleanupRequest { through, has_newer_changes: false });
     }
 
-    /// Ends a request that has come true, or extends it up to `last` if writes have paused.
+    /// Ends a request that is complete, or extends it up to `last` if writes have paused.
     pub fn review_request(&mut self, parts: &[PartVersionCounts], last: FileId) {
         match &mut self.request {
             _ if parts.iter().all(|(_, version_counts)| version_counts.removable == 0) => {
@@ -160,8 +163,8 @@ impl MergePolicy {
         }
     }
 
-    /// The places of the segments to rewrite next. What there is no room for holds up nothing else,
-    /// or a disk that is nearly full would never be cleaned.
+    /// The indexes of the segments to rewrite next. A rewrite that does not fit on the disk blocks
+    /// no other, or else a nearly full disk would never be cleaned.
     pub fn choose(
         &self,
         segments: &[PartVersionCounts],
@@ -222,7 +225,7 @@ impl MergePolicy {
     }
 }
 
-/// Neighbours among the segments of one kind that are worth merging, going by what would be left.
+/// Adjacent segments of one kind that are worth merging, judged by the versions that would remain.
 fn merge(
     segments: &[PartVersionCounts],
     kind: VersionKind,
@@ -234,8 +237,9 @@ fn merge(
     Some(places[tiered_merge::choose_merge(&sizes, segment_docs, thresholds)?].to_vec())
 }
 
-/// A segment that is to be rewritten. If writes have worn it, the small ones of its kind that follow
-/// it go too: they add little to the work, and would otherwise soon have it rewritten again.
+/// The segments to rewrite together with the one at `place`. If writes have left much waste in it,
+/// the small segments of its kind that follow it are included. They add little work, and would
+/// otherwise soon cause it to be rewritten again.
 fn with_smaller_neighbours(
     segments: &[PartVersionCounts],
     place: usize,

@@ -1,22 +1,26 @@
-//! Which segments of one kind to merge, going by their sizes alone.
+//! Chooses which segments of one kind to merge, by their sizes alone. It scores merges by skew, as
+//! Lucene's `TieredMergePolicy` does.
 //!
-//! Every part costs each search a little, and every merge costs a rewrite of its versions. A merge
-//! is good value when its inputs are of like size, because each version then lands in a much larger
-//! segment and will not move again for long. So the policy goes by a run's *skew*, which is the
-//! largest one's share of the whole. It merges the longest run of neighbours that is even enough,
-//! which spares the small ones a merge of their own first. Failing that it merges the most even run,
-//! but only when there are too many segments.
+//! Every part adds a little to the cost of each search, and every merge rewrites its versions. A
+//! merge is efficient when its inputs have similar sizes, because each version then lands in a much
+//! larger segment and will not move again for a long time.
+//!
+//! The *skew* of a run of adjacent segments is the largest segment's fraction of their total size.
+//! The policy merges the longest run whose skew is low enough, which saves the small segments a
+//! merge of their own. If there is none, and there are too many segments, it merges the run with
+//! the lowest skew.
 
 use std::ops::Range;
 
-/// What to put up with before merging.
+/// The limits that decide when segments are merged.
 #[derive(Clone, Copy)]
 pub struct MergeThresholds {
-    /// The most skew in an even run.
+    /// The highest skew at which a run is merged.
     even_skew: f64,
     /// The same for a run of more than [`LARGE_DOCS`].
     large_skew: f64,
-    /// The most segments, apart from those that are too large to merge with their like.
+    /// The most segments, not counting those that are too large to merge with another of their
+    /// size.
     segments: usize,
 }
 
@@ -28,10 +32,12 @@ pub const BUILDING: MergeThresholds =
 pub const HISTORY: MergeThresholds =
     MergeThresholds { even_skew: 0.3, large_skew: 0.3, segments: 8 };
 
-/// Every search reads the live ones: a segment takes in others that come to a third of it.
+/// Every search reads the live segments, so a segment is merged with others that total a third of
+/// its size.
 pub const IDLE: MergeThresholds = MergeThresholds { even_skew: 0.75, large_skew: 0.75, ..HISTORY };
 
-/// Beside traffic, a large one waits for its like: a part is not worth half a minute of a core.
+/// Under traffic, a large segment waits for one of similar size. Saving one part is not worth half
+/// a minute of a core.
 pub const BUSY: MergeThresholds = MergeThresholds { large_skew: 0.55, ..IDLE };
 
 const LARGE_DOCS: u64 = 1 << 20;
@@ -71,7 +77,7 @@ mod tests {
     const CAP: u32 = 10_000_000;
 
     /// Seals segments of these sizes, merging after each. Returns the most segments that there were
-    /// at rest, and how often the average version was rewritten.
+    /// idle, and how often the average version was rewritten.
     fn simulate(seals: impl Iterator<Item = u32>, thresholds: MergeThresholds) -> (usize, f64) {
         let mut sizes = Vec::new();
         let mut most = 0;

@@ -1,30 +1,31 @@
-//! What a part holds, and so what kind of segment it is and what a rewrite should make of it.
+//! Counts of a part's versions by kind. They decide the kind of a segment, and the outputs of a
+//! rewrite.
 //!
-//! A segment carries no label. Its kind follows from what its ledger says now, so a live segment
-//! whose last version ends becomes a history segment without being written again, and one whose
-//! last pin goes is simply deleted.
+//! A segment's kind is not stored, but follows from its current counts. So a live segment whose
+//! last version ends becomes a history segment without being rewritten, and a history segment whose
+//! last pin is released is simply deleted.
 
 use std::iter::Sum;
 
-/// Versions of a later kind stay with an output that has this many times as many, since a segment
-/// of their own would cost another pass over the inputs.
+/// Versions of a later kind stay in an output that has this many times as many versions, because a
+/// separate segment would cost another pass over the inputs.
 const SEPARATE_SEGMENT_RATIO: u64 = 128;
 
-/// Versions that are about to go stay with this many times as many live ones.
+/// Versions that will soon be removable stay with live versions that outnumber them by this factor.
 const SOON_REMOVABLE_RATIO: u64 = 8;
 
-/// Who reads a segment, or the versions that belong in one.
+/// The kind of a version or of a segment, by which searches read it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VersionKind {
-    /// Fresh searches do.
+    /// Read by fresh searches.
     Live,
-    /// Only searches at old snapshots: it is a history segment.
+    /// Read only by searches at old snapshots. Such a segment is a history segment.
     Pinned,
-    /// Nobody.
+    /// Read by no search.
     Removable,
 }
 
-/// The kinds of version that one new segment takes. The first is its own.
+/// The kinds of version that one new segment takes. The first is the kind of the segment.
 pub type OutputVersionKinds = Vec<VersionKind>;
 
 /// The versions of some parts, by kind.
@@ -56,7 +57,7 @@ impl VersionCounts {
         }
     }
 
-    /// The share of its versions that its readers step over.
+    /// The fraction of its versions that its readers have to skip.
     pub fn waste(&self) -> f64 {
         let all = self.current + self.pinned + self.removable;
         (all - self.count(self.kind())) as f64 / all.max(1) as f64
@@ -69,8 +70,8 @@ impl VersionCounts {
         (!kinds.is_empty()).then_some(kinds)
     }
 
-    /// A segment for each of the `kept` kinds of which there is enough, not counting those of the
-    /// pinned that are only `soon_removable`, if they are few.
+    /// One segment for each of the `kept` kinds that has enough versions. Pinned versions that are
+    /// `soon_removable` are not counted, if there are few of them.
     pub fn apart(&self, kept: &[VersionKind], soon_removable: u64) -> Vec<OutputVersionKinds> {
         let soon_removable =
             if soon_removable * SOON_REMOVABLE_RATIO < self.current { soon_removable } else { 0 };

@@ -47,7 +47,7 @@ pub fn open(dir: &Path, start: Position) -> Result<Replica, IndexError> {
     Ok(Replica::open(dir, SHARD, mapping(), start)?.with_limits(limits()))
 }
 
-/// Does every job that the replica asks for, and lets ticks pass until it is at rest.
+/// Does every job that the replica asks for, and lets ticks pass until it is idle.
 pub fn settle(replica: &mut Replica) {
     for _tick in 0..3 {
         while let Some(job) = replica.start_checkpoint().or_else(|| replica.start_merge()) {

@@ -1,6 +1,6 @@
 //! A toy database with one table, which knows the right answer at every snapshot.
 //!
-//! It keeps every version for ever, and a side record goes straight onto the version that it ends.
+//! It keeps every version forever, and a side record goes straight onto the version that it ends.
 //! So its answers come from [`Snapshot::sees`] alone, and owe nothing to keys, order or bitmaps.
 //!
 //! Like PostgreSQL, it logs a commit first and makes it visible later, and reuses ids after a
@@ -43,8 +43,8 @@ pub struct Database {
 pub enum Workload {
     /// Transactions make a few changes each.
     Short,
-    /// Some go on for hundreds of changes, so that their cached views meet commits, seals and merges.
-    /// They also have triggers and cursors, whose commands are out of order.
+    /// Some go on for hundreds of changes, so that their cached views meet commits, seals and
+    /// merges. They also have triggers and cursors, whose commands are out of order.
     Long,
 }
 
@@ -177,7 +177,7 @@ impl Database {
     /// How many ended versions a replica that has heard everything must keep, and no more.
     pub fn pinned_versions(&self) -> u64 {
         let Build::Complete { base, .. } = &self.build else { return 0 };
-        // What is in the base happened at the beginning of time.
+        // What is in the backfill happened at the beginning of time.
         let position = |stamp: &Stamp| {
             let (position, rolled_back) = self.commits.get(&stamp.writer)?;
             let at = if base.includes(stamp.writer, *position) { Position(0) } else { *position };

@@ -106,7 +106,7 @@ impl Node {
         assert!(self.replica.received() >= promised.position);
     }
 
-    /// Notes which steps of a cleanup a crash now would cut short.
+    /// Records which steps of a cleanup a crash now would cut short.
     fn count_crash(&self, tally: &mut Tally) {
         let is_started = |work| self.started.iter().any(|(started, _)| *started == work);
         let is_done = |work| self.done.iter().any(|(done, _)| *done == work);

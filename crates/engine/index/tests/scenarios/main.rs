@@ -2,7 +2,8 @@
 //!
 //! A script plays the database, and one real replica listens. Writers are named `t1`, `t2` and so
 //! on, each write is one command, and rows are written `key=label`. Commits and horizons take the
-//! positions 1, 2, 3. Everything reaches the replica at once, unless the stream or the feed is held.
+//! positions 1, 2, 3. Everything reaches the replica at once, unless the stream or the feed is
+//! held.
 //!
 //! `UPDATE_GOLDENFILES=1` rewrites the expected output.
 
@@ -15,11 +16,11 @@ use std::fs;
 /// What a script can say.
 #[derive(goldenscript::Command)]
 enum Step {
-    /// Sends base rows, and completes the base at position 0.
+    /// Sends backfill rows, and completes the backfill at position 0.
     Build(#[arg(optional)] Vec<(i64, String)>),
-    /// Sends base rows.
+    /// Sends backfill rows.
     Base(Vec<(i64, String)>),
-    /// Completes the base, as a named snapshot saw it.
+    /// Completes the backfill, as a named snapshot saw it.
     Complete(String),
 
     Insert(Vec<(i64, String)>),
@@ -70,7 +71,7 @@ enum Step {
     Finish,
     /// Opens the replica again. What it has lost is delivered again, unless that is held.
     Crash,
-    /// Does every job that the replica asks for, until it is at rest.
+    /// Does every job that the replica asks for, until it is idle.
     Settle,
     Stats,
     /// Prints what cleanup has left.

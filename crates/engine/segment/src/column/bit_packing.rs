@@ -1,8 +1,9 @@
-//! Choosing how few bits a lane needs, and writing them.
+//! Chooses the narrowest bit width for an array of integers, and packs them.
 
 use serde::{Deserialize, Serialize};
 
-/// How a [`PackedInts`](super::PackedInts)'s integers are coded, and where in each record they lie.
+/// How the integers of a [`PackedInts`](super::PackedInts) are encoded, and where they are in each
+/// record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct IntEncoding {
     /// Over 57 this must be 64, at the start of a byte, or a code could span nine bytes.
@@ -19,8 +20,9 @@ impl IntEncoding {
         IntEncoding { width_bits, stride_bits: width_bits as u16, offset_bits: 0, base: 0, step: 1 }
     }
 
-    /// The narrowest coding for `values`. The step is what makes dates in whole seconds, and prices
-    /// in whole pounds, pay nothing for their unit.
+    /// The narrowest encoding for `values`: frame of reference, with their greatest common divisor
+    /// as the step, as in Lucene's doc values. The step saves bits for dates in whole seconds and
+    /// prices in whole pounds.
     pub fn fitting(mut values: impl Iterator<Item = i64>) -> Self {
         let first = values.next().unwrap_or(0);
         let mut least = first;

@@ -1,14 +1,14 @@
-//! Reading a lane at many places at once.
+//! Reads a [`PackedInts`] at many indexes at once.
 //!
-//! No load depends on another, so their cache misses overlap. Where the processor has AVX-512,
-//! sixteen places are read together, in one of two ways:
+//! No load depends on another, so their cache misses overlap. With AVX-512, sixteen values are read
+//! together, in one of two ways:
 //!
 //! - If their codes lie within 128 bytes, those are loaded into two registers, and a permutation
 //!   picks each code out. This is how a column is unpacked when most of its docs are wanted.
 //! - Otherwise one gather instruction makes the loads, which takes several times as long.
 //!
-//! Both need all the loads to be inside the lane's bytes, which is checked once for the batch. A
-//! batch that fails the check is read the plain way.
+//! Both need all the loads to be inside the array's bytes, which is checked once for the batch. A
+//! batch that fails the check is read with scalar code.
 
 use std::ops::RangeInclusive;
 
@@ -24,7 +24,7 @@ impl PackedInts<'_> {
     pub fn gather(&self, places: &[u32], values: &mut [i64]) {
         let ints = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
             return;
         }
@@ -36,7 +36,7 @@ impl PackedInts<'_> {
     pub fn gather_low(&self, places: &[u32], values: &mut [u32]) {
         let ints = self.best_for(places);
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         if avx512::is_worthwhile(places.len()) && unsafe { avx512::gather(&ints, places, values) } {
             return;
         }
@@ -45,12 +45,12 @@ impl PackedInts<'_> {
         }
     }
 
-    /// Fills `codes` with the first codes of a [packed](Self::packed) lane of at most 32 bits.
+    /// Fills `codes` with the first codes of a [packed](Self::packed) array of at most 32 bits.
     #[inline]
     pub fn read_first(&self, codes: &mut [u32]) {
         #[cfg(target_arch = "x86_64")]
         if codes.len() > 3 && crate::simd::has_avx512()
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
  && unsafe { avx512::read_first(self, codes) }
         {
             return;
@@ -88,14 +88,14 @@ mod avx512 {
 
     const LANES: usize = 16;
     const LINE_BYTES: usize = 64;
-    /// How far ahead of the loads memory is asked for.
+    /// The prefetch distance.
     const AHEAD_BYTES: usize = 4096;
     /// A code may start seven bits into a load of 32.
     const GATHERED_MASK: u64 = (1 << 25) - 1;
     /// What two registers hold.
     const WINDOW_BYTES: usize = 128;
-    /// Windows are tried if the places for each span at most this on average. Places are not evenly
-    /// spread, and a window that turns out too small costs a mispredicted branch.
+    /// Windows are tried if the indexes for each span at most this on average. Places are not
+    /// evenly spread, and a window that turns out too small costs a mispredicted branch.
     const MAX_MEAN_WINDOW_BITS: usize = 6 * WINDOW_BYTES;
 
     #[inline]
@@ -103,23 +103,23 @@ mod avx512 {
         places >= LANES && crate::simd::has_avx512()
     }
 
-    /// A lane, and the promise that it can be loaded from at each of some places.
+    /// An array for which it has been checked that loads at a given set of indexes are in bounds.
     struct BoundsCheckedGather<'a, T> {
-        /// Its bytes and its offset are moved on, so that its first place is `first`.
+        /// The array, with its bytes and offset advanced so that it starts at the index `first`.
         ints: PackedInts<'a>,
         first: u32,
-        /// How many places are expected to share a window: 16, 8 or none.
+        /// How many indexes are expected to share a window: 16, 8 or none.
         places_per_window: usize,
-        /// How many cache lines to prefetch for each sixteen places. None, unless they lie so close
-        /// together that the lane is being read from end to end.
+        /// How many cache lines to prefetch for each sixteen indexes. None, unless they lie so
+        /// close together that the array is being read from end to end.
         lines_ahead: usize,
         /// Each type gets its own copy of the methods, which then have one caller and are inlined.
         read_as: PhantomData<T>,
     }
 
     impl<'a, T> BoundsCheckedGather<'a, T> {
-        /// It must be that 31 bits can number the bits from the first place to the last, and that
-        /// eight bytes can be loaded there.
+        /// Returns `None` unless the bit offset of the last index from the first fits in 31 bits,
+        /// and eight bytes can be loaded there.
         #[target_feature(enable = "avx512f")]
         #[inline]
         fn new(ints: &PackedInts<'a>, places: &[u32]) -> Option<Self> {
@@ -169,13 +169,13 @@ mod avx512 {
             }
         }
 
-        /// The bit at which a place starts.
+        /// The bit at which an index starts.
         #[inline(always)]
         fn bit(&self, place: u32) -> usize {
             (place - self.first) as usize * self.ints.stride_bits + self.ints.offset_bits
         }
 
-        /// The same for sixteen places. It also prefetches what lies ahead of them, since the
+        /// The same for sixteen indexes. It also prefetches what lies ahead of them, since the
         /// processor's own prefetching stops at the end of each page.
         #[target_feature(enable = "avx512f")]
         #[inline]
@@ -193,34 +193,35 @@ mod avx512 {
             _mm512_add_epi32(strides, splat(self.ints.offset_bits as u64))
         }
 
-        /// The window that begins with the byte in which a place starts, and that byte's first bit.
+        /// The window that begins with the byte in which an index starts, and that byte's first
+        /// bit.
         ///
         /// # Safety
         ///
-        /// The place is among those that were given to [`new`](Self::new), which chose windows.
+        /// The index is among those that were given to [`new`](Self::new), which chose windows.
         #[target_feature(enable = "avx512f")]
         #[inline]
         unsafe fn window(&self, place: u32) -> ([__m512i; 2], u64) {
             let byte = self.bit(place) / 8;
-            // SAFETY: windows are chosen only if one can be loaded at the last place.
+            // SAFETY: windows are chosen only if one can be loaded at the last index.
             let window = unsafe {
                 self.ints.bytes.as_ptr().add(byte).cast::<[__m512i; 2]>().read_unaligned()
             };
             (window, 8 * byte as u64)
         }
 
-        /// The codes of a lane that [`is_narrow`](Self::is_narrow).
+        /// The codes of an array that [`is_narrow`](Self::is_narrow).
         ///
         /// # Safety
         ///
-        /// The places are among those that were given to [`new`](Self::new).
+        /// The indexes are among those that were given to [`new`](Self::new).
         #[target_feature(enable = "avx512f,avx512dq")]
         #[inline]
         unsafe fn narrow_codes(&self, places: [u32; LANES]) -> __m512i {
             let bits = self.bits(places);
             let mask = splat(self.ints.mask);
             if self.places_per_window > 0 {
-                // SAFETY: the caller's promise.
+                // SAFETY: the caller meets this function's requirements.
                 let ([front, back], first_bit) = unsafe { self.window(places[0]) };
                 let offsets = _mm512_sub_epi32(bits, splat(first_bit));
                 if _mm512_cmpge_epu32_mask(offsets, splat(8 * WINDOW_BYTES as u64 - 32)) == 0 {
@@ -238,35 +239,36 @@ mod avx512 {
                 }
                 if self.ints.mask > GATHERED_MASK {
                     let [low, high] = halves(bits);
-                    // SAFETY: the caller's promise.
+                    // SAFETY: the caller meets this function's requirements.
                     let [low, high] = unsafe { [self.gathered(low), self.gathered(high)] };
                     return cast([_mm512_cvtepi64_epi32(low), _mm512_cvtepi64_epi32(high)]);
                 }
             }
             let bytes = _mm512_srli_epi32::<3>(bits);
-            // SAFETY: the caller's promise.
+            // SAFETY: the caller meets this function's requirements.
             let words =
                 unsafe { _mm512_i32gather_epi32::<1>(bytes, self.ints.bytes.as_ptr().cast()) };
             _mm512_and_si512(_mm512_srlv_epi32(words, _mm512_and_si512(bits, splat(7))), mask)
         }
 
-        /// The codes of any lane that start at eight bits.
+        /// The codes of any array that start at eight bits.
         ///
         /// # Safety
         ///
-        /// The bits are those of places that were given to [`new`](Self::new).
+        /// The bits are those of indexes that were given to [`new`](Self::new).
         #[target_feature(enable = "avx512f,avx512dq")]
         #[inline]
         unsafe fn gathered(&self, bits: __m256i) -> __m512i {
             let bytes = _mm256_srli_epi32::<3>(bits);
             let shifts = _mm512_and_si512(_mm512_cvtepu32_epi64(bits), splat_wide(7));
-            // SAFETY: the caller's promise.
+            // SAFETY: the caller meets this function's requirements.
             let words =
                 unsafe { _mm512_i32gather_epi64::<1>(bytes, self.ints.bytes.as_ptr().cast()) };
             _mm512_and_si512(_mm512_srlv_epi64(words, shifts), splat_wide(self.ints.mask))
         }
 
-        /// The same, from the window at the `first` of their places if that has them all.
+        /// Like the previous function, from the window at the `first` of their indexes if that has
+        /// them all.
         ///
         /// # Safety
         ///
@@ -275,7 +277,7 @@ mod avx512 {
         #[inline]
         unsafe fn wide_codes(&self, first: u32, bits: __m256i) -> __m512i {
             if self.places_per_window > 0 {
-                // SAFETY: the caller's promise.
+                // SAFETY: the caller meets this function's requirements.
                 let ([front, back], first_bit) = unsafe { self.window(first) };
                 let offsets = _mm512_sub_epi64(_mm512_cvtepu32_epi64(bits), splat_wide(first_bit));
                 if _mm512_cmpge_epu64_mask(offsets, splat_wide(8 * WINDOW_BYTES as u64 - 64)) == 0 {
@@ -292,7 +294,7 @@ mod avx512 {
                     return _mm512_and_si512(codes, splat_wide(self.ints.mask));
                 }
             }
-            // SAFETY: the caller's promise.
+            // SAFETY: the caller meets this function's requirements.
             unsafe { self.gathered(bits) }
         }
     }
@@ -346,7 +348,7 @@ mod avx512 {
     impl GatherOutput for i64 {}
     impl GatherOutput for u32 {}
 
-    /// Says whether it could do it.
+    /// Returns false if the batch must be read with scalar code instead.
     #[target_feature(enable = "avx512f,avx512dq")]
     pub fn gather<T: GatherOutput>(ints: &PackedInts, places: &[u32], values: &mut [T]) -> bool {
         let Some(reach) = BoundsCheckedGather::<T>::new(ints, places) else { return false };
@@ -368,7 +370,7 @@ mod avx512 {
         };
         if reach.is_narrow() {
             in_chunks(places, values, |places| {
-                // SAFETY: the places are those of `reach`.
+                // SAFETY: the indexes are those of `reach`.
                 let codes = unsafe { reach.narrow_codes(places) };
                 if size_of::<T>() == 4 {
                     let steps = _mm512_mullo_epi32(codes, splat(step as u64));
@@ -380,7 +382,7 @@ mod avx512 {
         } else {
             in_chunks(places, values, |places| {
                 let [low, high] = halves(reach.bits(places));
-                // SAFETY: the same.
+                // SAFETY: as above.
                 finish(unsafe {
                     [reach.wide_codes(places[0], low), reach.wide_codes(places[8], high)]
                 })

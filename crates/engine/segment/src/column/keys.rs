@@ -1,4 +1,4 @@
-//! Each doc's primary key, which breaks every tie.
+//! The column of primary keys, which break all ties in a sort.
 
 use snapdex_schema::Key;
 

@@ -1,10 +1,12 @@
-//! A keyword field's values as ordinals, and how many terms a doc has.
+//! Keyword columns, which store ordinals, and length columns, which store each doc's number of
+//! terms.
 //!
-//! An array is kept once, as it was written, because `_source` needs its order, repeats and NULLs.
-//! Counting wants none of those, so each element says whether it is to be counted.
+//! An array is stored once, as it was written, because `_source` needs its order, duplicates and
+//! NULLs. Aggregations need none of those, so each element has a flag that says whether to count
+//! it.
 //!
-//! In the field that a segment is sorted by, neighbours have the same ordinal or the next. There a
-//! doc has only its distance from the base of its block, which takes a bit or two.
+//! In the field that a segment is sorted by, adjacent docs have the same ordinal or the next. There
+//! a doc stores only its difference from the base of its block, which takes one or two bits.
 
 use std::ops::Range;
 
@@ -15,10 +17,11 @@ use super::strings::OffsetTable;
 use crate::ids::{Doc, Ordinal};
 use crate::simd::vectorised;
 
-/// One keyword field of one part. [`TermDictionary`](crate::TermDictionary) turns its ordinals into text.
+/// One keyword field of one part. [`TermDictionary`](crate::TermDictionary) turns its ordinals into
+/// text.
 #[derive(Clone, Copy, Debug)]
 pub struct KeywordColumn<'a> {
-    /// Each doc's run of `codes`, if the field is an array.
+    /// Each doc's range of `codes`, if the field is an array.
     pub(crate) spans: Option<OffsetTable<'a>>,
     /// An [`ArrayElement`] for each of an array's elements, or else an ordinal for each doc.
     pub(crate) codes: PackedInts<'a>,
@@ -86,7 +89,8 @@ impl KeywordColumn<'_> {
     }
 
     /// Replaces `ordinals` with the distinct values of each doc in turn, among which there may be
-    /// any number of [`Ordinal::NULL`]s, and any `owners` with the place in `docs` that each came from.
+    /// any number of [`Ordinal::NULL`]s, and any `owners` with the index in `docs` that each came
+    /// from.
     pub fn gather_all(
         &self,
         docs: &[Doc],
@@ -139,7 +143,7 @@ impl KeywordColumn<'_> {
         self.span(doc).map(|at| ArrayElement::from_code(self.codes.get(at)))
     }
 
-    /// The places of an array's codes.
+    /// The indexes of an array's codes.
     #[inline]
     pub(crate) fn span(&self, doc: Doc) -> Range<usize> {
         self.spans.as_ref().map_or(0..0, |spans| spans.get(doc.index()))

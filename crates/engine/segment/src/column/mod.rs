@@ -1,8 +1,8 @@
-//! A field's values, found by doc.
+//! Columns (Lucene's doc values): a field's values, looked up by doc.
 //!
-//! Each kind of column is a few [`PackedInts`]s and a way to read them. The tail's lanes are arrays of
-//! whole bytes and a segment's are packed to the bit, but that is only a matter of their strides,
-//! so nothing that reads a column asks where it came from.
+//! Each kind of column is a few [`PackedInts`] and the code to read them. The tail stores whole
+//! bytes and a segment packs to the bit, but that only changes the stride. So the same code reads
+//! the columns of both.
 
 mod bit_packing;
 mod gather;

@@ -8,7 +8,7 @@
 //! | `scaled_float` | units of its last digit |
 //! | `double` | [`double_to_number`] |
 //!
-//! Only a decimal can outgrow 64 bits, and few do. What is left over goes in a second lane, which
+//! Only a decimal can outgrow 64 bits, and few do. What is left over goes in a second array, which
 //! usually takes no room and is never read.
 
 use std::ops::RangeInclusive;
@@ -30,7 +30,7 @@ pub struct NumericColumn<'a> {
     pub(crate) bounds: PackedInts<'a>,
     /// The same for the coarse zones of a segment.
     pub(crate) coarse_bounds: Option<PackedInts<'a>>,
-    /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
+    /// A tail's last zone and its bounds, which are not in that array until the zone is full.
     pub(crate) open_zone: Option<(u32, MinMax)>,
     /// The least and the greatest number of the whole part.
     pub(crate) extremes: (i64, i64),
@@ -86,8 +86,8 @@ impl<'a> NumericColumn<'a> {
         self.present.gather_low(cast_slice(docs), flags);
     }
 
-    /// Replaces `highs` with what each doc's number has beyond [`narrow`](Self::narrow), in units of
-    /// 2^64. It is 0 for any number that fits 64 bits.
+    /// Replaces `highs` with what each doc's number has beyond [`narrow`](Self::narrow), in units
+    /// of 2^64. It is 0 for any number that fits 64 bits.
     pub fn gather_highs(&self, docs: &[Doc], highs: &mut Vec<i64>) {
         highs.resize(docs.len(), 0);
         self.high.gather(cast_slice(docs), highs);
@@ -160,7 +160,7 @@ impl MinMax {
     }
 }
 
-/// The bounds of a column's zones, gathered as its numbers go by.
+/// Collects the bounds of a column's zones while the column is written.
 pub(crate) struct ZoneMapBuilder {
     /// Each zone's least and greatest number in turn.
     pub blocks: Vec<i64>,
@@ -173,8 +173,8 @@ impl ZoneMapBuilder {
         ZoneMapBuilder { blocks: Vec::new(), extremes: (least, most) }
     }
 
-    /// Pushes the `numbers` of each item, which stands for one doc. Only whole zones may have come
-    /// before.
+    /// Adds one doc for each item, with the item's `numbers`. All earlier calls must have added
+    /// whole zones.
     pub fn extend<T, I>(&mut self, items: &[T], numbers: impl Fn(&T) -> I)
     where
         I: IntoIterator<Item = i128>,
@@ -192,7 +192,8 @@ pub(super) fn clamp(number: i128) -> i64 {
     number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
-/// A number's low and high lanes. The high one is 0 for any number that fits 64 bits.
+/// Splits a number into its low and high 64 bits. The high part is 0 for any number that fits 64
+/// bits.
 pub(crate) fn split(number: i128) -> (i64, i64) {
     let low = number as i64;
     (low, (number.wrapping_sub(low.into()) >> 64) as i64)

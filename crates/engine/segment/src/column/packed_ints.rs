@@ -1,24 +1,26 @@
-//! An array of integers, any of which is read with one load.
+//! A bit-packed array of integers, like Lucene's `DirectReader`. Any value is read with one load.
 //!
-//! The n-th integer is `base + step × code`, where the code is the `width` bits that start
-//! `offset + n × stride` bits in. When the stride is more than the width, other lanes fill the gaps:
+//! The n-th integer is `base + step × code`, where the code is the `width` bits that start at bit
+//! `offset + n × stride`. When the stride is larger than the width, other arrays are interleaved
+//! with this one, and the values of one doc form a *record*:
 //!
 //! ```text
 //!   │ category │ brand │ price │ category │ brand │ price │ …
 //!   └───────── doc 0 ──────────┴───────── doc 1 ──────────┘
 //! ```
 //!
-//! so that counting five fields of a match misses the cache once or twice, and not five times.
+//! Aggregating five fields of a match then misses the cache once or twice, and not five times.
 //!
-//! But a scan of one narrow field would then read all the others too. So a lane that is a small part
-//! of its records also has a packed copy, which is read when many neighbouring docs are wanted.
+//! But a scan of one narrow field would read all the others too. So an array that is a small part
+//! of its records also has a contiguous copy, which is read when many nearby docs are wanted.
 
 use std::ops::Range;
 
 use super::bit_packing::IntEncoding;
 use crate::simd::prefetch;
 
-/// A lane does not know its length. Reading past its end gives some integer, and never panics.
+/// A bit-packed array. It does not store its length: reading past its end returns an arbitrary
+/// integer, and never panics.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PackedInts<'a> {
     pub(super) bytes: &'a [u8],
@@ -41,13 +43,13 @@ impl<'a> PackedInts<'a> {
         PackedInts { bytes, stride_bits, offset_bits, mask, base, step, copy_start: 0 }
     }
 
-    /// The same lane, with a packed copy at this offset in its bytes unless that is 0.
+    /// The same array, with a packed copy at this offset in its bytes unless that is 0.
     #[inline]
     pub fn with_copy(self, copy_start: usize) -> Self {
         PackedInts { copy_start, ..self }
     }
 
-    /// The packed copy, or the lane itself if it has none.
+    /// The packed copy, or the array itself if it has none.
     #[inline]
     pub(super) fn packed_copy(&self) -> Self {
         let Some(bytes) = self.bytes.get(self.copy_start..).filter(|_| self.copy_start > 0) else {
@@ -62,10 +64,10 @@ impl<'a> PackedInts<'a> {
         }
     }
 
-    /// The better of the lane and its copy for reading some places, which are usually in order.
+    /// Chooses between the array and its copy for reading `places`, which are usually in order.
     ///
-    /// Several fields of a record are often read, and all but the first are then in the cache. So the
-    /// copy is chosen only if it has several of the places in each cache line.
+    /// Several fields of a record are often read, and all but the first are then in the cache. So
+    /// the copy is chosen only if each of its cache lines holds several of the wanted values.
     #[inline]
     pub(super) fn best_for(&self, places: &[u32]) -> Self {
         const MAX_BITS_PER_PLACE: usize = 128;
@@ -86,13 +88,13 @@ impl<'a> PackedInts<'a> {
         PackedInts { bytes: &[0; 8], base: value, ..PackedInts::default() }
     }
 
-    /// The value, if the lane has room for only one.
+    /// The only value, if the width is zero bits.
     #[inline]
     pub fn as_constant(&self) -> Option<i64> {
         (self.mask == 0).then_some(self.base)
     }
 
-    /// Asks for an integer to be brought into the cache, without waiting for it.
+    /// Prefetches an integer into the cache.
     #[inline]
     pub fn prefetch(&self, index: usize) {
         let bit = index * self.stride_bits + self.offset_bits;
@@ -110,7 +112,7 @@ impl<'a> PackedInts<'a> {
         self.base.wrapping_add(self.step.wrapping_mul(code as i64))
     }
 
-    /// The lane from `index` on, which is a multiple of eight.
+    /// The array from `index` on, which is a multiple of eight.
     #[inline]
     pub fn skip(&self, index: usize) -> Self {
         debug_assert!(index.is_multiple_of(8));

@@ -1,8 +1,8 @@
-//! Testing many docs against a range of numbers, while reading few of their numbers.
+//! Tests many docs against a numeric range, while reading few of their values.
 //!
-//! The [zone map](super::ZoneMap) is all that a clustered column needs, such as the timestamps of a
-//! log: nearly every zone lies wholly inside the range or wholly outside it. The other columns have
-//! [bands](crate::RangePostings), which a search uses instead when it has many docs to test.
+//! The [zone map](super::ZoneMap) is enough for a clustered column, such as the timestamps of a
+//! log: nearly every zone lies entirely inside or outside the range. Other columns have [range
+//! postings](crate::RangePostings), which a search uses instead when it has many docs to test.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -75,7 +75,7 @@ impl<'a> RangeFilter<'a> {
         if self.column.low.is_bitmap()
             && let Some(range) = self.narrow_range()
         {
-            // Its values are read sooner than its zones.
+            // Reading the values is faster than reading the zone map.
             return self.column.low.mask(first_word, words, range);
         }
         for (word, words) in aligned_chunks(first_word, words, COARSE_ZONE_WORDS) {

@@ -1,6 +1,6 @@
-//! Testing a lane's values for docs that lie side by side, a word of a bitmap at a time.
+//! Tests the values of consecutive docs against a range, one 64-bit word of a bitmap at a time.
 //!
-//! Eight records are a whole number of bytes, so for every eight docs the loads have the same
+//! Eight records are a whole number of bytes, so forevery eight docs the loads have the same
 //! offsets and shifts. Values are compared as codes, and no list of docs is ever made.
 
 use std::ops::RangeInclusive;
@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 use super::packed_ints::PackedInts;
 
 impl PackedInts<'_> {
-    /// Whether it has one bit for each place, and nothing between them.
+    /// Whether it has one bit for each index, and nothing between them.
     pub(super) fn is_bitmap(&self) -> bool {
         (self.stride_bits, self.offset_bits, self.mask) == (1, 0, 1)
     }
 
-    /// Clears the bits whose values are outside `range`. The first is for the place `64 × first`.
+    /// Clears the bits whose values are outside `range`. The first is for the index `64 × first`.
     pub fn mask(&self, first: usize, words: &mut [u64], range: RangeInclusive<i64>) {
         if let Some(value) = self.as_constant() {
             if !range.contains(&value) {
@@ -24,7 +24,7 @@ impl PackedInts<'_> {
         if self.copy_start > 0 && self.copy_start <= self.bytes.len() {
             return self.packed_copy().mask(first, words, range);
         }
-        // A tail's lane ends with its last doc, so the loops below could not load its last word.
+        // A tail's array ends with its last doc, so the loops below could not load its last word.
         let loadable = self.bytes.len().saturating_sub(16) / (8 * self.stride_bits).max(1);
         let loadable = loadable.saturating_sub(first);
         if (1..words.len()).contains(&loadable) {
@@ -35,7 +35,7 @@ impl PackedInts<'_> {
         if self.is_bitmap()
             && let Some(bytes) = self.bytes.get(8 * first..8 * (first + words.len()))
         {
-            // The lane is a bitmap itself.
+            // The array is a bitmap itself.
             let values = [self.base, self.base.wrapping_add(self.step)];
             let [if_zero, if_one] = values.map(|it| u64::from(range.contains(&it)).wrapping_neg());
             for (word, &own) in words.iter_mut().zip(bytes.as_chunks().0) {
@@ -45,7 +45,7 @@ impl PackedInts<'_> {
             return;
         }
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: the processor has what the function needs.
+        // SAFETY: the required CPU features were detected above.
         if crate::simd::has_avx512() && unsafe { avx2::mask_packed(self, first, words, &range) } {
             return;
         }
@@ -85,7 +85,7 @@ mod avx2 {
 
     /// A code may start seven bits into a load of 32.
     const WIDEST_MASK: u64 = (1 << 25) - 1;
-    /// How far ahead of the loads memory is asked for.
+    /// The prefetch distance.
     const AHEAD_BYTES: usize = 1024;
 
     /// The codes just below and just above those in `range`, if codes order as their values do.
@@ -102,7 +102,7 @@ mod avx2 {
         Some(fences.map(|code| code.clamp(-1, i128::from(most) + 1) as i64))
     }
 
-    /// Says whether it could do it.
+    /// Returns false, and changes nothing, if it cannot handle this array.
     #[target_feature(enable = "avx2")]
     pub fn mask(
         ints: &PackedInts,
@@ -139,8 +139,8 @@ mod avx2 {
         true
     }
 
-    /// The same for records of less than a byte, such as the lengths of arrays. Each is spread out to
-    /// a byte, which needs no gather. Only a processor with AVX-512 is sure to do that quickly.
+    /// The same for records of less than a byte, such as the lengths of arrays. Each is spread out
+    /// to a byte, which needs no gather. Only a processor with AVX-512 is sure to do that quickly.
     #[target_feature(enable = "avx512f,avx512bw,bmi2")]
     pub fn mask_packed(
         ints: &PackedInts,
@@ -169,7 +169,8 @@ mod avx2 {
         true
     }
 
-    /// The least and the greatest code in `range`, if codes are signed and order as their values do.
+    /// The least and the greatest code in `range`, if codes are signed and order as their values
+    /// do.
     fn wide_codes(ints: &PackedInts, range: &RangeInclusive<i64>) -> Option<[i64; 2]> {
         let is_whole_bytes = (ints.stride_bits | ints.offset_bits).is_multiple_of(8);
         if (ints.mask, ints.base, ints.step) == (u64::MAX, 0, 1) && is_whole_bytes {

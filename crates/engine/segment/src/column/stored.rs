@@ -1,8 +1,8 @@
-//! Text as it was written, for `_source`.
+//! The original text of a field, for `_source`.
 //!
-//! A large segment compresses it with FSST, which replaces common runs of up to eight bytes with
-//! one-byte codes. Unlike with a block compressor, each text decodes by itself, so fetching a hit
-//! costs no more than the hit's own bytes.
+//! A large segment compresses it with FSST (Boncz, Neumann and Leis, VLDB 2020), which replaces
+//! common sequences of up to eight bytes with one-byte codes. Unlike with a block compressor, each
+//! text can be decoded by itself, so fetching a hit reads only that hit's bytes.
 
 use fsst::{Compressor, ESCAPE_CODE};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ impl FsstSymbol {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StoredText<'a> {
     pub texts: StringArray<'a>,
-    /// None if the texts are plain.
+    /// The FSST symbol table. It is empty if the texts are not compressed.
     pub symbols: &'a [FsstSymbol],
 }
 
@@ -48,7 +48,8 @@ impl StoredText<'_> {
             if code == ESCAPE_CODE {
                 text.extend(codes.next());
             } else if let Some(symbol) = self.symbols.get(usize::from(code)) {
-                // Copying all eight bytes and taking some back is quicker than a copy of any length.
+                // Copying all eight bytes and taking some back is quicker than a copy of any
+                // length.
                 let end = text.len() + usize::from(symbol.len);
                 text.extend_from_slice(&symbol.bytes);
                 text.truncate(end);

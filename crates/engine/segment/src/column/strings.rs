@@ -1,4 +1,4 @@
-//! Things of varying length, laid end to end and found by number.
+//! Arrays of variable-length items, stored contiguously and looked up by index.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -7,7 +7,8 @@ use super::packed_ints::PackedInts;
 use crate::simd::vectorised;
 use crate::simd_kernels::bounds_of;
 
-/// Where each thing ends, as a distance from the base of its block, which keeps the number small.
+/// The end offset of each item, stored relative to the base of its block to keep it small. An
+/// item's range of offsets is its *span*.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct OffsetTable<'a> {
     pub bases: PackedInts<'a>,
@@ -29,7 +30,7 @@ impl<'a> OffsetTable<'a> {
         index.checked_sub(1).map_or(0, |before| self.end(before))..self.end(index)
     }
 
-    /// Asks for what [`get`](Self::get) will read.
+    /// Prefetches what [`get`](Self::get) will read.
     #[inline]
     pub fn prefetch(&self, index: usize) {
         self.bases.prefetch(index / Self::BLOCK);
@@ -42,11 +43,11 @@ impl<'a> OffsetTable<'a> {
         self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
     }
 
-    /// All that lies in some spans, one after another, unless 32 bits cannot number it. Any `owners`
-    /// are replaced with the place in `spans` that each came from.
+    /// Every offset in the given spans, in order, or `None` if they do not fit 32 bits. If `owners`
+    /// is given, it is filled with the index in `spans` that each offset came from.
     pub fn places(&self, spans: &[u32], mut owners: Option<&mut Vec<u32>>) -> Option<Vec<u32>> {
-        // Most spans are no longer than this. Writing so many places for each, and stepping back
-        // over those too many, saves a branch that cannot be predicted.
+        // Most spans are no longer than this. Always writing this many offsets, and then
+        // overwriting the excess, avoids an unpredictable branch.
         const SHORT: usize = 16;
         u32::try_from(self.end(bounds_of(spans)?.1 as usize)).ok()?;
         let (starts, lengths) = self.low_starts_and_lengths(spans);
@@ -117,7 +118,7 @@ impl<'a> OffsetTable<'a> {
     }
 }
 
-/// Byte strings.
+/// An array of byte strings.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StringArray<'a> {
     pub spans: OffsetTable<'a>,
@@ -130,7 +131,7 @@ impl<'a> StringArray<'a> {
         self.bytes.get(self.spans.get(index)).unwrap_or_default()
     }
 
-    /// A string and whatever follows it, which lets a lane inside it load whole words.
+    /// A string and all the bytes after it, so that packed integers inside it can load whole words.
     #[inline(always)]
     pub fn onwards(&self, index: usize) -> &'a [u8] {
         let start = index.checked_sub(1).map_or(0, |before| self.spans.end(before));
@@ -142,7 +143,8 @@ impl<'a> StringArray<'a> {
 #[inline]
 pub(crate) fn text_of(bytes: &[u8]) -> Cow<'_, str> {
     if bytes.is_ascii() {
-        // SAFETY: ASCII is UTF-8. For a short text this check is several times quicker than the full one.
+        // SAFETY: ASCII is UTF-8. For a short text this check is several times quicker than the
+        // full one.
         return Cow::Borrowed(unsafe { str::from_utf8_unchecked(bytes) });
     }
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)

@@ -1,10 +1,10 @@
 //! Zone maps: the least and the greatest value in each block of 128 docs.
 //!
-//! A segment has a second level, with one *coarse* zone for every 32 of those, so that a search
-//! need not read the bounds of them all.
+//! A segment has a second level, with one *coarse* zone forevery 32 of those, so that a search need
+//! not read the bounds of them all.
 //!
-//! Every kind of column is summed up as integers. Numbers stand for themselves, keywords are their
-//! ordinals, and a text primary key is [abbreviated](abbreviate).
+//! The bounds are integers forevery kind of column. Numbers stand for themselves, keywords are
+//! their ordinals, and a text primary key is [abbreviated](abbreviate).
 
 use super::numbers::MinMax;
 use super::packed_ints::PackedInts;
@@ -16,7 +16,7 @@ pub struct ZoneMap<'a> {
     pub(crate) bounds: PackedInts<'a>,
     /// The same for the coarse zones of a segment.
     pub(crate) coarse_bounds: Option<PackedInts<'a>>,
-    /// A tail's last zone and its bounds, which are not in that lane until the zone is full.
+    /// A tail's last zone and its bounds, which are not in that array until the zone is full.
     pub(crate) open_zone: Option<(u32, MinMax)>,
     pub(crate) has_nulls: bool,
 }

@@ -1,12 +1,12 @@
-//! Knowing that a mapped file has not been written to since its checksum was verified.
+//! Detects writes to a mapped file after its checksum was verified.
 //!
-//! A mapping shows at once whatever another program does to the file, and a checksum for each
-//! block would not help: the block could change just after its check. So the kernel is asked to
-//! report writes to the file, and whoever has read a mapping looks for reports *afterwards*, before
-//! using what it read. All files share one queue, so a look costs one system call however many
-//! segments were read.
+//! A mapping shows at once whatever another program writes to the file. A checksum for each block
+//! would not help, because the block could change just after its check. So we watch the file with
+//! inotify, and a reader checks for events *after* reading the mapping and before using what it
+//! read. All files share one event queue, so a check costs one system call however many segments
+//! were read.
 //!
-//! Where the kernel has no watches to spare, the file's size and time are compared instead.
+//! If the kernel has no watches left, the file's size and modification time are compared instead.
 
 use std::fs::File;
 use std::io;
@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 static INOTIFY: LazyLock<Option<InotifyQueue>> = LazyLock::new(InotifyQueue::open);
 
-/// Trips when its file is written to, and stays so.
+/// Detects that a file has been modified. Once it has, it reports so forever.
 pub(crate) struct FileWatch {
     modified: Arc<AtomicBool>,
     method: WatchMethod,
@@ -34,7 +34,7 @@ enum WatchMethod {
     Stamp(File, (u64, SystemTime)),
 }
 
-/// Shows that the reports which had come by some moment have tripped their wires.
+/// Proof that all the inotify events up to some instant have been processed.
 #[derive(Clone, Copy)]
 pub(crate) struct EventsDrained(());
 
@@ -42,7 +42,7 @@ struct InotifyQueue {
     queue: Inotify,
     /// A file that is open twice has one watch.
     flags: Mutex<HashMap<WatchDescriptor, Vec<Arc<AtomicBool>>>>,
-    /// Set while there are reports that have left the queue, and have yet to trip their wires.
+    /// Set while events have been read from the queue, but their flags have not been set yet.
     is_draining: AtomicBool,
 }
 
@@ -65,7 +65,7 @@ impl FileWatch {
         self.modified.store(true, SeqCst);
     }
 
-    /// Whether nothing had written to the file before the look.
+    /// Whether the file was unmodified when the events were drained.
     pub fn is_unmodified(&self, _: EventsDrained) -> bool {
         if let WatchMethod::Stamp(file, first) = &self.method
             && stamp(file).ok() != Some(*first)
@@ -104,7 +104,8 @@ impl InotifyQueue {
         Some(watch)
     }
 
-    /// The kernel reports the end of a watch too, and such reports must not fill the queue.
+    /// Removes a watch. The kernel reports that as an event too, so the queue is drained to keep it
+    /// from filling.
     fn unwatch(&self, watch: WatchDescriptor, flag: &Arc<AtomicBool>) {
         let mut flags = self.flags.lock();
         let sharing = flags.entry(watch).or_default();

@@ -1,8 +1,9 @@
-//! From a key to its docs.
+//! A hash table from a primary key to its docs.
 //!
-//! Every update asks every part for its key, and all but one or two do not have it. So docs are
-//! grouped into buckets by a hash of their key, and a bucket's head is one word that holds both
-//! where its docs start and a tiny Bloom filter of their keys. Most misses end at that word.
+//! Every update looks up its key in every part, and all but one or two parts do not have it. So
+//! docs are grouped into buckets by a hash of their key. Each bucket has a one-word head that holds
+//! the start of its docs and a tiny Bloom filter of their keys. Most lookups of an absent key read
+//! only that word.
 
 use std::hint::black_box;
 
@@ -24,7 +25,7 @@ pub(super) struct KeyTable<'a> {
 }
 
 impl KeyTable<'_> {
-    /// Brings the head of the key's bucket into the cache.
+    /// Prefetches the head of the key's bucket.
     pub fn prefetch(&self, key: KeyRef<'_>) {
         black_box(self.heads.get(locate(hash(key), self.buckets).0));
     }

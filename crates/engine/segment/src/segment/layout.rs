@@ -21,14 +21,16 @@ pub(crate) struct SegmentLayout {
 }
 
 impl SegmentLayout {
-    /// Where the columns begin, unless there are none. They are written last, after the table of keys.
+    /// Where the columns begin, unless there are none. They are written last, after the table of
+    /// keys.
     pub fn columns_start(&self) -> Option<usize> {
         let key_table = self.int_arrays.get(self.key_table.docs.0 as usize)?.start;
         self.int_arrays.iter().map(|ints| ints.start).filter(|&start| start > key_table).min()
     }
 }
 
-/// A place in [`SegmentLayout::int_arrays`]. A lane is named before it is known which others it will lie among.
+/// An index in [`SegmentLayout::int_arrays`]. An array gets its id before its position in the file
+/// is known.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct PackedIntsId(pub u32);
 

@@ -1,16 +1,16 @@
 //! A sealed part: one file, mapped into memory and read in place.
 //!
 //! ```text
-//!   │ magic │ format │ postings, terms, text, lanes … │ layout │ its start │ CRC-32 │
+//!   │ magic │ format │ postings, terms, text, columns … │ layout │ its start │ CRC-32 │
 //! ```
 //!
-//! The heap holds only the [`SegmentLayout`], which grows with the fields, and tables of the terms.
-//! Nothing is compressed in blocks larger than 128 postings, so any value or row is a few loads
-//! away. There is no store of documents: `_source` is put together from the columns, and only text,
-//! which its words cannot give back, is kept a second time.
+//! The heap holds only the [`SegmentLayout`], which grows with the number of fields, and the hash
+//! tables of the terms. Nothing is compressed in blocks larger than 128 postings, so any value or
+//! row is read with a few loads. There is no document store. `_source` is reconstructed from the
+//! columns, and only text, which cannot be recovered from its terms, is stored a second time.
 //!
-//! The checksum covers the whole file and is verified on opening, so reads after that need not
-//! return errors. Whoever reads a segment asks afterwards whether it [is still sound](are_intact).
+//! The checksum covers the whole file and is verified on opening, so later reads need not return
+//! errors. After reading a segment, the caller must check that it [is still intact](are_intact).
 
 mod file_watch;
 pub(crate) mod key_table;
@@ -59,8 +59,8 @@ impl Segment {
         // it, what was read meanwhile is thrown away.
         let map = || unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path));
         let bytes = map()?;
-        // The checksum is read through a mapping of its own, which brings the file in as huge pages.
-        // Matches are scattered, so with small pages most of them would miss the TLB.
+        // The checksum is read through a mapping of its own, which brings the file in as huge
+        // pages. Matches are scattered, so with small pages most of them would miss the TLB.
         let scanned = map()?;
         let _ = scanned.advise(memmap2::Advice::HugePage);
         // This tells the kernel not to take the reading as a sign that the pages are needed.
@@ -81,8 +81,8 @@ impl Segment {
         })
     }
 
-    /// Makes the tables by which searches find terms soonest, unless it has them. They take time and
-    /// heap, and a segment that is seldom searched does well enough without.
+    /// Builds the hash tables that speed up term lookups, unless they exist. They take time and
+    /// heap, and a segment that is seldom searched does not need them.
     pub fn make_tables(&self) {
         self.tables
             .get_or_init(|| self.mapping.iter().map(|(field, _)| self.table(field)).collect());
@@ -97,7 +97,7 @@ impl Segment {
         is_worthwhile.then(|| TermTable::of(self.strings(texts), len))
     }
 
-    /// Verifies the checksum again, unless the segment is already known not to be sound.
+    /// Verifies the checksum again, unless the segment is already known to be damaged.
     pub fn verify(&self) -> Result<(), SegmentError> {
         if !are_intact([self]) {
             return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
@@ -105,7 +105,7 @@ impl Segment {
         checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.mark_damaged())
     }
 
-    /// Notes that the file has been found damaged, so that nothing read from it is used.
+    /// Records that the file is damaged, so that nothing read from it is used.
     pub fn mark_damaged(&self) {
         self.file_watch.mark_modified();
     }
@@ -140,7 +140,7 @@ impl Segment {
         }
     }
 
-    /// Starts on the cache miss that finding `key` will begin with.
+    /// Prefetches the first cache line that finding `key` will read.
     pub fn prefetch(&self, key: &Key) {
         self.key_table().prefetch(key.into());
     }
@@ -268,22 +268,22 @@ impl Segment {
         StringArray { spans: self.spans(layout.spans), bytes: self.bytes_from(layout.start) }
     }
 
-    /// Sections have no ends, so that a lane can always load a whole word.
+    /// The slice runs to the end of the file, so that packed integers can always load a whole word.
     #[inline]
     fn bytes_from(&self, start: usize) -> &[u8] {
         self.bytes.get(start..).unwrap_or_default()
     }
 }
 
-/// Whether none of the segments has been written to or condemned, so that what has been read from
-/// them so far may be used. It costs about one system call.
+/// Whether none of the segments has been modified or marked as damaged, so that what has been read
+/// from them so far may be used. It costs about one system call.
 pub fn are_intact<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
     let drained = EventsDrained::now();
     segments.into_iter().all(|segment| segment.file_watch.is_unmodified(drained))
 }
 
-/// All that the checksum covers, if it is right. It `reads_ahead` for a mapping on which the kernel
-/// does not.
+/// Verifies the checksum, and returns the bytes that it covers. Set `reads_ahead` for a mapping on
+/// which the kernel does not read ahead.
 fn checked<'a>(path: &Path, bytes: &'a Mmap, reads_ahead: bool) -> Result<&'a [u8], SegmentError> {
     const CHUNK_BYTES: usize = 4 << 20;
     let failed = || SegmentError::damaged(path, "fails its checksum");
@@ -295,7 +295,8 @@ fn checked<'a>(path: &Path, bytes: &'a Mmap, reads_ahead: bool) -> Result<&'a [u
         if reads_ahead {
             paging::prefetch_pages(&bytes[start..end]);
         }
-        // To touch a page that the disk cannot deliver would raise a signal.
+        // Touching a page that the disk cannot read would raise SIGBUS. This returns an error
+        // instead.
         let paged_in = bytes.advise_range(memmap2::Advice::PopulateRead, start, end - start);
         if paged_in.is_err_and(|error| error.raw_os_error() == Some(nix::libc::EFAULT)) {
             return Err(SegmentError::damaged(path, "cannot be read"));

@@ -3,9 +3,10 @@
 //! Elements are written once, beyond the published length, and the length is raised afterwards. A
 //! reader therefore only ever sees elements that are complete and will not change.
 //!
-//! A full array is copied to a larger buffer. Readers may still be in the old one, so it is freed by
-//! *epoch-based reclamation*. Each state of a tail holds the [`Epoch`] in which it was published. An
-//! epoch owns the buffers that were outgrown while it lasted, and it holds the next epoch:
+//! A full array is copied to a larger buffer. Readers may still be in the old one, so it is freed
+//! by *epoch-based reclamation*. Each state of a tail holds the [`Epoch`] in which it was
+//! published. An epoch owns the buffers that were outgrown while it lasted, and it holds the next
+//! epoch:
 //!
 //! ```text
 //!   an old state ──► epoch 1 ──► epoch 2 ──► epoch 3 ◄── the newest state
@@ -13,14 +14,14 @@
 //! ```
 //!
 //! So whatever a reader can reach lives for as long as its state does, and is freed with the last
-//! state that could reach it. Buffers double, so the oldest state can keep no more outgrown memory than
-//! the tail has in use.
+//! state that could reach it. Buffers double, so the oldest state can keep no more outgrown memory
+//! than the tail has in use.
 //!
 //! # Safety
 //!
-//! All of the tail's `unsafe` code is here. It relies on one rule, which the parent module keeps, and
-//! which is why nothing here is visible outside that: **an array is only used with the epochs and the
-//! appenders of the tail that owns it.**
+//! All of the tail's `unsafe` code is here. It relies on one rule, which the parent module
+//! enforces, and which is why nothing here is visible outside that module: **an array is only used
+//! with the epochs and the appenders of the tail that owns it.**
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::marker::PhantomData;
@@ -66,12 +67,12 @@ impl<T: Send + Sync> AppendVec<T> {
     /// The elements so far.
     #[inline]
     pub fn read<'a>(&'a self, _: &'a Epoch) -> &'a [T] {
-        // The length is loaded first. The buffer is then the one that it was published in, or a later
-        // one, to which those elements were copied before it was published.
+        // The length is loaded first. The buffer is then the one that it was published in, or a
+        // later one, to which those elements were copied before it was published.
         let len = self.len.load(Acquire);
         let buffer = self.buffer.load(Acquire);
-        // SAFETY: so the first `len` elements are initialised, and they are never written again except
-        // through their own atomics. If the buffer is outgrown, the epoch keeps it.
+        // SAFETY: so the first `len` elements are initialised, and they are never written again
+        // except through their own atomics. If the buffer is outgrown, the epoch keeps it.
         unsafe { slice::from_raw_parts(buffer, len) }
     }
 
@@ -94,7 +95,8 @@ impl<T: Send + Sync> AppendVec<T> {
     {
         let len = self.len.load(Relaxed);
         let buffer = self.reserve(len, elements.len(), appender);
-        // SAFETY: as in `push`. No slice can exist of the places beyond `len`, so nothing overlaps.
+        // SAFETY: as in `push`. No slice can exist of the indexes beyond `len`, so nothing
+        // overlaps.
         unsafe { ptr::copy_nonoverlapping(elements.as_ptr(), buffer.add(len), elements.len()) };
         self.len.store(len + elements.len(), Release);
     }
@@ -115,7 +117,8 @@ impl<T: Send + Sync> AppendVec<T> {
         // Nothing may panic between here and the new length, from which the buffer's size is known.
         appender.outgrown.reserve(1);
         appender.added_bytes += layout.size() - Self::layout(len).size();
-        // SAFETY: `new_len` is above 0 and so is the size of an element, as `capacity` divides by it.
+        // SAFETY: `new_len` is above 0 and so is the size of an element, as `capacity` divides by
+        // it.
         let new = unsafe { alloc(layout) }.cast::<T>();
         if new.is_null() {
             handle_alloc_error(layout);

@@ -1,9 +1,9 @@
-//! The tail's arrays, in the form that a segment's columns have.
+//! The tail's growing arrays, which are read as a segment's columns are.
 
 use super::append_vec::{AppendVec, Appender, Epoch};
 use crate::column::{OffsetTable, PackedInts, StringArray};
 
-/// A lane of `BYTES` for each value. Unless that is 8, values are read back unsigned.
+/// An array with `BYTES` bytes per value. Unless that is 8, values are read back unsigned.
 #[derive(Default)]
 pub(super) struct GrowingInts<const BYTES: usize>(AppendVec<[u8; BYTES]>);
 

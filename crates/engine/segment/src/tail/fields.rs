@@ -1,7 +1,8 @@
 //! What the tail keeps for each field.
 //!
-//! The arrays of a [`GrowingField`] are shared by all states of the tail. Whatever a later row could
-//! change, such as the column's width or its bounds, is in a [`FieldState`], of which each has its own.
+//! The arrays of a [`GrowingField`] are shared by all states of the tail. Whatever a later row
+//! could change, such as the column's width or its bounds, is in a [`FieldState`], of which each
+//! has its own.
 
 use snapdex_schema::{FieldType, Value, analysis};
 
@@ -68,7 +69,7 @@ impl GrowingField {
         }
     }
 
-    /// The field as it was in a state that has so many docs.
+    /// The field as it was in a state with `docs` docs.
     #[inline]
     pub fn at<'a>(&'a self, state: &'a FieldState, docs: u32, epoch: &'a Epoch) -> TailField<'a> {
         TailField { arrays: self, state, docs: docs as usize, epoch }
@@ -236,7 +237,7 @@ impl<'a> TailField<'a> {
         StoredText { texts: texts.unwrap_or_default(), symbols: &[] }
     }
 
-    /// Adds a probe for each term that pushing `value` would add.
+    /// Adds a prefetch request for each term that pushing `value` would add.
     pub(super) fn probe(&self, value: &Value, probes: &mut impl Extend<TermPrefetch<'a>>) {
         let mut add =
             |term: &str| probes.extend([TermPrefetch::new(self.tail_terms(), term.as_bytes())]);

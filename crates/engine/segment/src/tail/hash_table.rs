@@ -1,10 +1,10 @@
 //! A hash table that one thread adds to while others read it, without locks.
 //!
 //! It uses linear probing, and nothing is ever removed. A slot is one atomic word, which holds a
-//! number and half of its key's hash. The keys themselves are the caller's to keep and compare.
+//! number and half of its key's hash. The caller stores and compares the keys.
 //!
-//! A table that fills up is replaced by a larger copy. States of the tail that were published earlier
-//! keep the old one, which has all that they can see.
+//! A table that fills up is replaced by a larger copy. States of the tail that were published
+//! earlier keep the old one, which has all that they can see.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -22,14 +22,15 @@ pub(super) struct AtomicHashTable {
 }
 
 impl AtomicHashTable {
-    /// The number with this hash that `is_it` accepts, which may have been added after this clone was made.
+    /// The number with this hash that `is_it` accepts, which may have been added after this clone
+    /// was made.
     #[inline]
     pub fn find(&self, hash: u32, is_it: impl FnMut(u32) -> bool) -> Option<u32> {
         probe(self.slots.as_deref()?, hash, is_it).1
     }
 
-    /// Adds a number, in the place of the one that `is_it` accepts if there is one. Readers see it at
-    /// once, so everything that they may look up by it must have been written already.
+    /// Adds a number, in the place of the one that `is_it` accepts if there is one. Readers see it
+    /// at once, so everything that they may look up by it must have been written already.
     pub fn insert(&mut self, hash: u32, number: u32, is_it: impl FnMut(u32) -> bool) {
         if 2 * self.len >= self.slots().len() {
             self.grow();
@@ -39,7 +40,7 @@ impl AtomicHashTable {
         self.len += usize::from(replaced.is_none());
     }
 
-    /// Brings the first slot for a hash into the cache.
+    /// Prefetches the first slot for a hash.
     #[inline]
     pub fn prefetch(&self, hash: u32) {
         let slots = self.slots();

@@ -1,11 +1,13 @@
-//! The newest versions, in memory, searchable from the moment that they are pushed.
+//! The tail: an in-memory part with the newest versions, which are searchable as soon as they are
+//! pushed.
 //!
-//! The tail is a real index, with postings and columns, so searching it costs by the match and not
-//! by the row. It only grows, and a doc or an ordinal never changes its meaning.
+//! The tail is a real index, with postings and columns, so the cost of a search depends on its
+//! matches and not on the number of rows. The tail only grows, and a doc or an ordinal never
+//! changes its meaning.
 //!
 //! A [`Tail`] value is one *state* of it, and never changes unless its owner appends through it.
-//! Its length, its columns' widths and bounds, its terms and their postings are all fixed, so a search
-//! that asks twice gets the same answer twice. Yet states share nearly all of their memory:
+//! Its length, its columns' widths and bounds, its terms and their postings are all fixed, so a
+//! search that asks twice gets the same answer twice. Yet states share nearly all of their memory:
 //!
 //! ```text
 //!   an older state ─────────────┐         ┌── the newest state
@@ -13,10 +15,10 @@
 //!   arrays, shared by all    ▪▪▪▪▪▪▪▪▪▪▪▪▪▪░░░░ ◄── the appender writes only here
 //! ```
 //!
-//! This is the single-writer design of Twitter's Earlybird (Busch et al., ICDE 2012). The arrays are
-//! [append-only](append), and each state has its own copy of the few things that a later row could
-//! change. Readers take no lock and write nothing, so an append never waits for a search, nor a search
-//! for an append.
+//! This is the single-writer design of Twitter's Earlybird (Busch et al., ICDE 2012). The arrays
+//! are [append-only](append_vec), and each state has its own copy of the few values that a later
+//! row could change. Readers take no lock and write nothing, so appends and searches never wait for
+//! each other.
 
 mod append_vec;
 mod columns;
@@ -56,7 +58,8 @@ pub(crate) struct SharedTailArrays {
     mapping: Arc<Mapping>,
     keys: GrowingKeys,
     fields: Vec<GrowingField>,
-    /// The newest state. Only appenders take this lock, and it makes sure that there is one at a time.
+    /// The newest state. Only appenders take this lock, and it makes sure that there is one at a
+    /// time.
     newest: Mutex<(TailContents, Arc<Epoch>)>,
 }
 
@@ -87,7 +90,8 @@ impl Tail {
         Tail { shared: Arc::new(shared), contents, epoch }
     }
 
-    /// Appends a version. A row that the mapping does not [fit](Mapping::fits) is garbled, but harmless.
+    /// Appends a version. A row that the mapping does not [fit](Mapping::fits) is garbled, but
+    /// harmless.
     pub fn push(&mut self, row: &Row) -> Doc {
         self.extend([row])
     }
@@ -173,7 +177,7 @@ impl Tail {
 }
 
 impl SharedTailArrays {
-    /// Takes side by side the cache misses that pushing `rows` would take one by one.
+    /// Prefetches what pushing `rows` will read, so that the cache misses overlap.
     fn prefetch(&self, contents: &TailContents, rows: &[&Row], epoch: &Epoch) {
         let mut probes = SmallVec::<[_; 64]>::new();
         for row in rows {

@@ -1,13 +1,14 @@
 //! The tail's terms: a hash table, and a list of occurrences for each term.
 //!
-//! Adding a word is one lookup and one push. Frequencies are not kept, since a reader can count a
-//! doc's run of occurrences.
+//! Adding an occurrence is one lookup and one push. Frequencies are not stored, since a reader can
+//! count a doc's occurrences.
 //!
-//! What a word costs is its cache misses. So a short term lies beside its list, and is found without
-//! reading any text, and a list knows its last doc without reading its occurrences.
+//! The main cost of adding a term is its cache misses. So a short term is stored inline beside its
+//! list, and is found without reading any text. A list also stores its last doc, so that its
+//! occurrences need not be read.
 //!
-//! A state of the tail cannot record the length of every list. It does not need to: lists are in the
-//! order of their docs, so a reader cuts each at the first doc that its state does not have.
+//! A state of the tail cannot record the length of every list, and does not need to. Lists are in
+//! doc order, so a reader cuts each at the first doc that its state does not have.
 
 use std::hash::BuildHasher;
 use std::hint::black_box;
@@ -65,11 +66,11 @@ struct DocCount {
     end: Doc,
 }
 
-/// A term's length and bytes if they fit, and otherwise a mark and its hash.
+/// A term's length and bytes if they fit, and otherwise a marker and its hash.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct InlineTermKey(u32, u32, u32);
 
-/// A term that is about to be added to a field, by its hash.
+/// A term that is about to be added to a field, identified by its hash for prefetching.
 pub(super) struct TermPrefetch<'a>(TailTerms<'a>, u32);
 
 impl GrowingTerms {
@@ -210,8 +211,9 @@ impl<'a> TermPrefetch<'a> {
         TermPrefetch(terms, terms.terms.hash(InlineTermKey::of(term, &terms.terms.hasher)))
     }
 
-    /// Brings into the cache what adding some terms will touch. That is a chain of three misses for
-    /// each, so all take each step together, in loops short enough for loads to overlap.
+    /// Prefetches what adding some terms will touch. Each term needs a chain of three cache misses,
+    /// so all the terms take each step together, in loops that are short enough for the loads to
+    /// overlap.
     pub fn prefetch(probes: &[TermPrefetch]) {
         probes.iter().for_each(|TermPrefetch(terms, hash)| terms.state.table.prefetch(*hash));
         let mut lists = SmallVec::<[_; 64]>::new();
@@ -259,7 +261,7 @@ impl InlineTermKey {
 
     #[inline]
     fn of(term: &[u8], hasher: &RandomState) -> InlineTermKey {
-        // Loads that overlap cover every byte, and spare a copy of unknown length.
+        // Overlapping loads cover every byte, and avoid a copy of variable length.
         let four = |at: usize| term[at..].first_chunk().copied().map_or(0, u32::from_le_bytes);
         let len = term.len();
         match len {

@@ -1,10 +1,11 @@
 //! Finding the docs of a wide range of numbers, without reading a posting for each.
 //!
-//! A column sketch (Hentschel, Kester and Idreos, SIGMOD 2018) groups the [bands](super::RangePostings) into
-//! at most 32 bins of about equal size, and gives each doc the number of its bin. Those numbers are
-//! bit-sliced (O'Neil and Quass, SIGMOD 1997): there is one bitmap for each of their bits, so a few
-//! logical operations compare 512 docs at once. The bands between each end of a range and the
-//! nearest edge of a bin then correct the result, so no doc in a bin has its number read.
+//! A column sketch (Hentschel, Kester and Idreos, SIGMOD 2018) groups the
+//! [bands](super::RangePostings) into at most 32 bins of about equal size, and gives each doc the
+//! number of its bin. Those numbers are bit-sliced (O'Neil and Quass, SIGMOD 1997): there is one
+//! bitmap for each of their bits, so a few logical operations compare 512 docs at once. The bands
+//! between each end of a range and the nearest edge of a bin then correct the result, so no doc in
+//! a bin has its number read.
 
 use std::ops::Range;
 
@@ -14,7 +15,7 @@ use crate::simd::{prefetch, vectorised};
 
 /// How many words of each slice are compared together: the width of the widest registers.
 const GROUP_WORDS: usize = 8;
-/// How far ahead in each slice memory is asked for.
+/// The prefetch distance in each slice.
 const PREFETCH_BYTES: usize = 1024;
 
 /// The sketch of one numeric column of one segment.
@@ -33,7 +34,7 @@ pub struct ColumnSketch<'a> {
 impl ColumnSketch<'_> {
     pub(crate) const MAX_BINS: usize = 32;
 
-    /// How many slices it takes to number so many bins.
+    /// How many slices it takes to number this many bins.
     pub(crate) fn slice_count(bins: usize) -> usize {
         bins.next_power_of_two().trailing_zeros() as usize
     }
@@ -53,8 +54,8 @@ impl ColumnSketch<'_> {
         self.first_bands.get(bin) as usize
     }
 
-    /// Clears the bits of the docs that are not in some bins, in words of a bitmap whose first bit is
-    /// `first`, a multiple of 64.
+    /// Clears the bits of the docs that are not in some bins, in words of a bitmap whose first bit
+    /// is `first`, a multiple of 64.
     pub fn mask(&self, bins: Range<usize>, first: Doc, words: &mut [u64]) {
         let first_word = first.index() / 64;
         vectorised(
@@ -82,7 +83,7 @@ impl ColumnSketch<'_> {
         let mut at_least = [[u64::MAX; GROUP_WORDS]; 2];
         for bit in 0..slice_count {
             let bytes = self.slices.get(bit * slice_bytes + 8 * word..).unwrap_or_default();
-            // The processor does not follow so many streams by itself.
+            // The hardware prefetcher does not follow this many streams.
             prefetch::<1>(bytes.get(PREFETCH_BYTES..).unwrap_or(bytes));
             let slice: [u64; GROUP_WORDS] =
                 bytemuck::cast(*bytes.first_chunk().unwrap_or(&[0; 8 * GROUP_WORDS]));

@@ -1,9 +1,11 @@
-//! The terms of one field, by text and by ordinal.
+//! The term dictionary of one field: lookups by text and by ordinal.
 //!
-//! A segment keeps them sorted and whole, so an ordinal's text is a slice of the file: facets and
-//! `_source` ask for that far more often than anything asks for an ordinal. A term is found by a
-//! [`TermTable`]. For a range of terms, or where there is no table, a binary search starts in a
-//! *guide* of the first eight bytes of every 16th, which is small enough to stay in the cache.
+//! A segment stores its terms sorted and without prefix compression, so an ordinal's text is a
+//! slice of the file. Facets and `_source` look up text by ordinal far more often than the reverse.
+//!
+//! A term is found through a [`TermTable`]. For a range of terms, or if there is no table, a binary
+//! search starts in a sparse index. That holds the first eight bytes of every 16th term, and is
+//! small enough to stay in the cache.
 
 use std::borrow::Cow;
 use std::hint::black_box;
@@ -33,16 +35,16 @@ enum TermIndex<'a> {
 }
 
 impl<'a> TermDictionary<'a> {
-    /// How many terms there are for each entry of the guide.
+    /// How many terms there are for each entry of the sparse index.
     pub(crate) const SPARSE_INDEX_STEP: usize = 16;
 
-    /// A term's entry in the guide. It orders as the term does, but for ties.
+    /// A term's entry in the sparse index. It sorts as the term does, except for ties.
     pub(crate) fn sparse_index_entry(term: &[u8]) -> i64 {
         let padded = || std::array::from_fn(|at| term.get(at).copied().unwrap_or(0));
         i64::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded)) ^ i64::MIN
     }
 
-    /// The first four bytes of a term. They order as the term does, but for ties.
+    /// The first four bytes of a term. They sort as the term does, except for ties.
     pub(crate) fn head(term: &[u8]) -> u32 {
         ((Self::sparse_index_entry(term) ^ i64::MIN) >> 32) as u32
     }
@@ -75,7 +77,8 @@ impl<'a> TermDictionary<'a> {
         self.len == 0
     }
 
-    /// Whether ordinals are in the byte order of their terms. A segment's are, and a tail's are not.
+    /// Whether ordinals are in the byte order of their terms. A segment's are, and a tail's are
+    /// not.
     pub fn is_sorted(&self) -> bool {
         matches!(self.index, TermIndex::Sealed { .. })
     }
@@ -105,10 +108,10 @@ impl<'a> TermDictionary<'a> {
         }
     }
 
-    /// [Finds](Self::find) several terms, each among its own.
+    /// [Finds](Self::find) several terms, each in its own dictionary.
     ///
-    /// Finding one is a chain of cache misses. So all the searches first take each step together,
-    /// only to bring into the cache what they will need.
+    /// Finding one is a chain of cache misses. So all the lookups first take each step together,
+    /// only to prefetch what they will need.
     pub fn find_all(sought: &[(TermDictionary, &str)]) -> Vec<Option<Ordinal>> {
         let guess = |(terms, term): &(TermDictionary, &str)| match terms.index {
             TermIndex::Sealed { table: Some(table), .. } => table.guess(term.as_bytes()),
@@ -236,8 +239,9 @@ impl<'a> TermDictionary<'a> {
         }
     }
 
-    /// Visits the docs of each of some terms in turn. Unlike opening their [postings](Self::postings),
-    /// this costs little more than the docs, however rare the terms are.
+    /// Visits the docs of each of some terms in turn. Unlike opening their
+    /// [postings](Self::postings), this costs little more than the docs, however rare the terms
+    /// are.
     pub fn each_chunk<E>(
         &self,
         ordinals: impl Iterator<Item = Ordinal>,
@@ -259,7 +263,7 @@ impl<'a> TermDictionary<'a> {
         Ok(())
     }
 
-    /// Brings some of a tail's terms, and the start of their occurrences, into the cache.
+    /// Prefetches some of a tail's terms, and the start of their occurrences,.
     pub(crate) fn prefetch_terms(&self, ordinals: &[Ordinal]) {
         let TermIndex::Growing(terms) = self.index else { return };
         ordinals.iter().for_each(|&ordinal| _ = black_box(self.bytes(ordinal).first().copied()));

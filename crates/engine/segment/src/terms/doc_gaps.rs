@@ -1,16 +1,17 @@
-//! How the docs of one block of postings are written: as the gaps between them.
+//! Encodes the docs of one block of postings as the gaps between them.
 //!
-//! Usually all gaps take the width of the largest. But in a sorted segment a word comes in bursts,
-//! and the few long gaps between those would make every short one dear. Such a block is *patched*:
+//! Usually all gaps are packed to the width of the largest. But in a sorted segment a term comes in
+//! bursts, and the few long gaps between bursts would widen every short one. Such a block is
+//! *patched*, a variant of PFOR (Zukowski et al., ICDE 2006):
 //!
 //! ```text
-//!   │ low bits of every gap │ width of the rest │ a bit a gap: has it more? │ the rest of those │
+//!   │ low bits of every gap │ width of the high bits │ which gaps have high bits │ their high bits │
 //! ```
 //!
-//! That is several times slower to read, so it is done only where it saves two bits a doc.
+//! That is several times slower to read, so it is used only where it saves two bits per doc.
 //!
-//! A block whose docs are close together is a piece of a bitmap instead, even if that is a little
-//! larger. A word that comes in bursts is then counted against a view, or united, 64 docs at a time.
+//! A block whose docs are close together is stored as a bitmap instead, even if that is a little
+//! larger. It can then be counted against a view, or added to a union, 64 docs at a time.
 
 use std::ops::Range;
 
@@ -49,7 +50,7 @@ impl DocGapEncoding {
     const FIRST_PATCHED: u8 = 33;
     const BITMAP: u8 = 63;
 
-    /// The best coding for some ascending docs, of which the one before was `after`.
+    /// The best encoding for some ascending docs, of which the one before was `after`.
     pub fn choose(docs: &[u32], after: Option<u32>) -> DocGapEncoding {
         if docs.len() < MIN_PATCHED_DOCS {
             return DocGapEncoding::Even { bits: widest(gaps(docs, after)) };
@@ -76,7 +77,7 @@ impl DocGapEncoding {
         })
     }
 
-    /// The coding as six bits.
+    /// The encoding as six bits.
     pub fn code(self) -> u8 {
         match self {
             DocGapEncoding::Even { bits } => bits,
@@ -151,7 +152,7 @@ impl DocGapEncoding {
     }
 }
 
-/// The places of the words that some docs would take as a bitmap.
+/// The indexes of the words that some docs would take as a bitmap.
 fn words_of(docs: &[u32], after: Option<u32>) -> Range<usize> {
     first_word(after).index() / 64..docs.last().map_or(0, |&last| last as usize / 64 + 1)
 }

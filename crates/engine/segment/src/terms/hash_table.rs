@@ -1,8 +1,9 @@
-//! A hash table of a segment's terms, made once it is to be searched.
+//! A hash table of a segment's terms, built when the segment is ready to be searched.
 //!
-//! A search looks each word up in every part, and with many shards that is hundreds of lookups. A
-//! segment's sorted terms answer one in a dozen cache misses, and this table in three, or one if the part lacks
-//! the word. It is kept on the heap, where it takes about seven bytes a term, and not in the file.
+//! A search looks up each term in every part, and with many shards that is hundreds of lookups. A
+//! binary search of the sorted terms takes a dozen cache misses. This table takes three, or one if
+//! the part lacks the term. It is on the heap and not in the file, and takes about seven bytes per
+//! term.
 
 use std::hash::BuildHasher;
 

@@ -1,11 +1,13 @@
-//! What the docs of a block of postings could score at best, whatever the snapshot.
+//! Impacts: upper bounds on the scores in a block of postings, valid at any snapshot. They are used
+//! for block-max pruning (Ding and Suel, SIGIR 2011), as Lucene's impacts are.
 //!
-//! A score depends on statistics that change with every commit, so no score can be written down.
-//! But it always rises with a word's frequency and falls with the doc's length, so bounds on those
-//! bound it. Most docs have a word once, and those that have it more often are bounded apart.
+//! A score depends on statistics that change with every commit, so no score can be stored. But a
+//! score always rises with a term's frequency and falls with the doc's length, so bounds on those
+//! two bound the score. Most docs contain a term once, and those that contain it more often have a
+//! separate bound.
 //!
-//! In long texts those bounds are loose, because the shortest doc is seldom the one that has the
-//! word most often. So a block also has a [`BlockMax`], which considers the two together.
+//! In long texts those bounds are loose, because the shortest doc is seldom the one with the
+//! highest frequency. So a block also has a [`BlockMax`], which considers the two together.
 
 /// Bounds on the docs of one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,11 +22,11 @@ pub struct Impact {
     pub best: BlockMax,
 }
 
-/// The best score among some postings, in a form that holds for any statistics.
+/// The best score among some postings, in a form that is valid for any statistics.
 ///
-/// A word's BM25 score is `weight / (1 + k1 × penalty)`, where the penalty is
-/// `(1 - b + b × length / mean length) / frequency`. The writer works out the least penalty at its
-/// segment's mean length. At another mean length, no penalty changes by more than the two differ.
+/// A term's BM25 score is `weight / (1 + k1 × penalty)`, where the penalty is `(1 - b + b × length
+/// / mean length) / frequency`. The segment writer computes the least penalty at its segment's mean
+/// length. At another mean length, no penalty changes by more than the ratio of the two means.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BlockMax {
     least_penalty: f32,
@@ -35,7 +37,7 @@ impl BlockMax {
     /// BM25's `b`: how much a doc's length matters.
     pub const B: f32 = 0.75;
 
-    /// What is true of any docs.
+    /// A bound that holds for any docs.
     pub(super) const UNKNOWN: BlockMax = BlockMax { least_penalty: 0.0, mean_length: 1.0 };
 
     /// No doc's penalty at this mean length is less, except by ten roundings of an `f32`.
@@ -55,7 +57,7 @@ impl BlockMax {
 impl Impact {
     pub(super) const BYTES: usize = 5;
 
-    /// What is true of any docs.
+    /// Bounds that hold for any docs.
     pub(super) const UNKNOWN: Impact = Impact {
         shortest: 1,
         shortest_repeating: 2,

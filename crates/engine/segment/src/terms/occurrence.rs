@@ -9,8 +9,8 @@ pub(crate) struct Occurrence {
     pub position: u32,
 }
 
-/// Splits ascending occurrences into one run for each doc. The end of a run is found by galloping, so
-/// a doc that has the term a million times takes forty steps.
+/// Splits ascending occurrences into one run for each doc. The end of a run is found by galloping,
+/// so a doc that has the term a million times takes forty steps.
 #[inline]
 pub(crate) fn by_doc(mut rest: &[Occurrence]) -> impl Iterator<Item = &[Occurrence]> {
     std::iter::from_fn(move || {

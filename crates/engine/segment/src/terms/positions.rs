@@ -1,7 +1,8 @@
-//! Where a term stands in the docs of one block.
+//! The positions of a term in the docs of one block.
 //!
-//! A block's positions lie end to end, so a doc's begin at the sum of the frequencies before it.
-//! Those sums are taken once for the block, and then any stretch of its positions can be decoded.
+//! A block's positions are contiguous, so a doc's positions begin at the sum of the frequencies
+//! before it. Those sums are computed once for the block, and then any range of its positions can
+//! be decoded.
 
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use crate::column::PackedInts;
 
 /// The positions of one block of [`Postings`](super::Postings).
 pub struct Positions<'a> {
-    /// How many positions come before each place's. Every place after the last doc has none.
+    /// How many positions come before each index's. Every index after the last doc has none.
     starts: [u32; BLOCK_DOCS + 2],
     kept: PositionSource<'a>,
 }
@@ -22,7 +23,7 @@ pub(super) enum PositionSource<'a> {
 }
 
 impl<'a> Positions<'a> {
-    /// [`decode`](Self::decode) leaves room to load so many positions from any that it decodes.
+    /// [`decode`](Self::decode) leaves room to load this many positions from any that it decodes.
     pub const PADDING: usize = 16;
 
     #[inline]

@@ -1,7 +1,7 @@
-//! The docs that have a term, a block at a time.
+//! Postings: the docs that have a term, read a block at a time.
 //!
-//! A block is a plain slice, so the loops that filter, score and count it are the caller's, and know
-//! nothing of how it was kept. Frequencies and positions cost nothing until they are asked for.
+//! A block is a plain slice, so the caller's loops that filter, score and count it do not depend on
+//! how it was stored. Frequencies and positions are decoded only on request.
 
 use std::convert::Infallible;
 use std::hint::select_unpredictable;
@@ -30,7 +30,7 @@ pub struct Postings<'a> {
     has_frequencies: bool,
 }
 
-/// Some docs of a list.
+/// Some docs of a list of postings, in the form in which they are stored.
 pub enum PostingsChunk<'a> {
     /// In ascending order.
     Docs(&'a [Doc]),
@@ -66,7 +66,7 @@ enum PostingsSource<'a> {
 impl<'a> Postings<'a> {
     /// The most docs that a block can have.
     pub const BLOCK_DOCS: usize = BLOCK_DOCS;
-    /// The place of a doc that a block lacks.
+    /// The index of a doc that a block lacks.
     pub const ABSENT: u8 = BLOCK_DOCS as u8;
 
     pub(super) fn growing(docs: u32, all: &'a [Occurrence]) -> Self {
@@ -134,19 +134,20 @@ impl<'a> Postings<'a> {
     }
 
     /// Moves to the first block, from the present one on, that has a doc at or after `target`, and
-    /// returns that doc's place in [`docs`](Self::docs). Blocks in between are not decoded.
+    /// returns that doc's index in [`docs`](Self::docs). Blocks in between are not decoded.
     #[inline]
     pub fn seek(&mut self, target: Doc) -> Option<usize> {
         self.reach(target).then(|| self.docs().partition_point(|&doc| doc < target))
     }
 
-    /// As [`seek`](Self::seek), but it says only whether there is such a block.
+    /// Like [`seek`](Self::seek), but it says only whether there is such a block.
     #[inline]
     pub fn reach(&mut self, target: Doc) -> bool {
         self.reach_with(target, |_| true)
     }
 
-    /// The same, but if it has to move, it may go on past blocks whose impacts are not wanted.
+    /// Like the previous function, but if it has to move, it may go on past blocks whose impacts
+    /// are not wanted.
     #[inline]
     pub fn reach_with(&mut self, target: Doc, is_wanted: impl Fn(Impact) -> bool) -> bool {
         if let (false, PostingsSource::Sealed(list)) = (self.has_docs, &self.source) {
@@ -170,12 +171,12 @@ impl<'a> Postings<'a> {
         true
     }
 
-    /// For a list with a [`bitmap`](Self::bitmap), moves to the block that the first of some ascending
-    /// docs would be in. It appends to `places` the place of each doc that the block covers, or
-    /// [`ABSENT`](Self::ABSENT), and so appends nothing at the end of the list.
+    /// For a list with a [`bitmap`](Self::bitmap), moves to the block that the first of some
+    /// ascending docs would be in. It appends to `places` the index of each doc that the block
+    /// covers, or [`ABSENT`](Self::ABSENT), and so appends nothing at the end of the list.
     ///
-    /// A doc's place is the number of bits before it, so the block's [`docs`](Self::docs) are not decoded,
-    /// and must not be asked for until the next [`reach`](Self::reach).
+    /// A doc's index is the number of bits before it, so the block's [`docs`](Self::docs) are not
+    /// decoded, and must not be asked for until the next [`reach`](Self::reach).
     #[inline(always)]
     pub fn locate_by_bitmap(&mut self, docs: &[Doc], places: &mut Vec<u8>) {
         const WORDS_AT_ONCE: usize = 64;
@@ -221,7 +222,7 @@ impl<'a> Postings<'a> {
         }));
     }
 
-    /// Asks for what looking up some ascending docs will read, so that the cache misses overlap.
+    /// Prefetches what looking up some ascending docs will read, so that the cache misses overlap.
     #[inline]
     pub fn prefetch(&self, docs: &[Doc]) {
         if let PostingsSource::Sealed(list) = &self.source {
@@ -229,7 +230,7 @@ impl<'a> Postings<'a> {
         }
     }
 
-    /// The docs of the present block.
+    /// The docs of the current block.
     #[inline]
     pub fn docs(&self) -> &[Doc] {
         debug_assert!(self.has_docs);
@@ -259,7 +260,7 @@ impl<'a> Postings<'a> {
         self.has_frequencies = true;
     }
 
-    /// Bounds on the frequencies and lengths in the present block.
+    /// Bounds on the frequencies and lengths in the current block.
     #[inline]
     pub fn impact(&self) -> Impact {
         if let PostingsSource::Sealed(list) = &self.source {
@@ -286,7 +287,8 @@ impl<'a> Postings<'a> {
         Some(list.bitmap).filter(|words| !words.is_empty())
     }
 
-    /// As [`next_block`](Self::next_block), but it may pass over blocks whose impacts are not wanted.
+    /// Like [`next_block`](Self::next_block), but it may pass over blocks whose impacts are not
+    /// wanted.
     #[inline]
     pub fn next_block_with(&mut self, is_wanted: impl FnMut(Impact) -> bool) -> bool {
         if let PostingsSource::Sealed(list) = &mut self.source {
@@ -300,7 +302,7 @@ impl<'a> Postings<'a> {
         if let PostingsSource::Sealed(list) = &self.source { list.last() } else { None }
     }
 
-    /// Where the term stands in the docs of the present block.
+    /// The positions of the term in the docs of the current block.
     #[inline]
     pub fn positions(&mut self) -> Positions<'_> {
         self.frequencies();
@@ -326,7 +328,7 @@ impl<'a> Postings<'a> {
         Ok(())
     }
 
-    /// The same, with a visitor that cannot fail.
+    /// Like the previous function, with a visitor that cannot fail.
     #[inline]
     pub fn each_chunk(mut self, mut each: impl FnMut(PostingsChunk)) {
         let Ok(()) = self.try_each_chunk(|chunk| {
@@ -336,8 +338,8 @@ impl<'a> Postings<'a> {
     }
 }
 
-/// How many of some ascending docs are not beyond `last`. It gallops, because that may be one or all
-/// of them.
+/// How many of some ascending docs are not beyond `last`. It gallops, because that may be one or
+/// all of them.
 #[inline]
 pub fn count_through(docs: &[Doc], last: Doc) -> usize {
     let mut end = 1;

@@ -1,4 +1,4 @@
-//! How a segment writes down one term's postings.
+//! The format of one term's postings in a segment.
 //!
 //! ```text
 //!   list    │ number of docs │ flags │ best score │ bitmap │ table │ block │ block │ …
@@ -6,13 +6,14 @@
 //!   block   │ three widths │ docs, as gaps │ frequencies − 1 │ positions │
 //! ```
 //!
-//! Each run of numbers is packed to the width of its largest, which is often 0: for the gaps in the
-//! field that the segment is sorted by, and for all that a keyword does not have. Positions are not
-//! gaps, so a phrase reads those of one doc without decoding the rest. A list of one block has no
-//! table, since most terms are that rare. Only text has a best score and [impacts](Impact).
+//! Each sequence of numbers is bit-packed to the width of its largest. That width is often 0: for
+//! the gaps in the field that the segment is sorted by, and for a keyword's frequencies and
+//! positions. Positions are not delta-encoded, so a phrase query reads those of one doc without
+//! decoding the rest. The table is a skip list. A list of one block, which is what most terms have,
+//! has no table. Only text has a best score and [impacts](Impact).
 //!
-//! A dense list has all its docs in one bitmap, and none in its blocks. It can then be intersected,
-//! united and counted at the speed of memory, and any doc is looked up with one load.
+//! A dense list stores all its docs in one bitmap, and none in its blocks. It can then be
+//! intersected, united and counted at the speed of memory, and any doc is looked up with one load.
 
 use std::ops::RangeInclusive;
 
@@ -34,11 +35,12 @@ const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
 /// The flags of a list that has a table.
 const HAS_IMPACTS: u8 = 1;
 const HAS_BITMAP: u8 = 2;
-/// A list gets a bitmap if that takes at most this many times the bytes that its docs take in blocks.
+/// A list gets a bitmap if that takes at most this many times the bytes that its docs take in
+/// blocks.
 const MAX_BITMAP_GROWTH: usize = 2;
 /// A list's bitmap is visited this many words at a time.
 const WORDS_PER_CHUNK: usize = 512;
-/// How far ahead of a reader a block is asked for.
+/// The prefetch distance, in blocks.
 const BLOCKS_AHEAD: usize = 6;
 
 /// Encodes lists, and keeps its buffers from one to the next.
@@ -73,7 +75,8 @@ impl PostingsWriter {
         occurrences.drain(..occurrences.len() - rest.len());
     }
 
-    /// Ends the list with these occurrences, of which there is at least one, and gives it in pieces.
+    /// Ends the list with these occurrences, of which there is at least one, and gives it in
+    /// pieces.
     pub fn finish(&mut self, mut rest: &[Occurrence]) -> [&[u8]; 3] {
         while !rest.is_empty() {
             rest = self.push_next(rest);
@@ -237,7 +240,7 @@ pub(super) struct PostingsReader<'a> {
     least_penalty: [u8; 2],
     mean_length: f32,
     next: usize,
-    /// Of the block that was read last, with their width.
+    /// The encoded frequencies (minus one) of the block that was read last, and their width.
     repeats: (&'a [u8], u8),
     pub positions: PackedInts<'a>,
 }
@@ -379,7 +382,8 @@ impl<'a> PostingsReader<'a> {
         let start = before.map_or(0, |block| self.end(block));
         let (header, bytes) = skip(self.blocks, start).split_first_chunk()?;
         let widths = BlockBitWidths::from_header(u16::from_le_bytes(*header));
-        // Positions lie between the blocks' docs, and the processor does not guess its way past them.
+        // Positions lie between the blocks' docs, so the hardware prefetcher does not find the next
+        // blocks.
         if self.next + BLOCKS_AHEAD < self.entries() {
             prefetch::<3>(skip(self.blocks, self.end(self.next + BLOCKS_AHEAD - 1)));
         }
@@ -438,8 +442,8 @@ impl<'a> PostingsReader<'a> {
         Ok(())
     }
 
-    /// Moves to the next block, and returns how many docs it has: 0 at the end. It decodes them, unless
-    /// they are in the [`bitmap`](Self::bitmap).
+    /// Moves to the next block, and returns how many docs it has: 0 at the end. It decodes them,
+    /// unless they are in the [`bitmap`](Self::bitmap).
     #[inline]
     pub fn enter_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let Some((widths, bytes, after)) = self.next_block() else { return 0 };
@@ -456,7 +460,7 @@ impl<'a> PostingsReader<'a> {
         len
     }
 
-    /// The same, but it decodes the docs wherever they are.
+    /// Like the previous function, but it decodes the docs wherever they are.
     pub fn read_block(&mut self, docs: &mut [u32; BLOCK_DOCS]) -> usize {
         let len = self.enter_block(docs);
         if len == 0 || self.bitmap.is_empty() {
@@ -466,21 +470,21 @@ impl<'a> PostingsReader<'a> {
         }
     }
 
-    /// Decodes the docs of the present block from the bitmap, and returns how many they are.
+    /// Decodes the docs of the current block from the bitmap, and returns how many they are.
     pub fn decode_bitmap_block(&self, docs: &mut [u32]) -> usize {
         let is_whole =
             decode_bitmap_range(bytemuck::cast_slice_mut(docs), self.bitmap, self.block_range());
         if is_whole { docs.len() } else { 0 }
     }
 
-    /// The docs that the present block of a list with a table covers.
+    /// The docs that the current block of a list with a table covers.
     #[inline]
     pub fn block_range(&self) -> RangeInclusive<u32> {
         let first = self.next.checked_sub(2).map_or(0, |it| self.last_doc(it).wrapping_add(1));
         first..=self.last_doc(self.next.saturating_sub(1))
     }
 
-    /// Asks for the blocks that some ascending docs would be in, if few of them share a block.
+    /// Prefetches the blocks that some ascending docs would be in, if few of them share a block.
     #[inline]
     pub fn prefetch_blocks(&self, docs: &[Doc]) {
         let (&[first, .., last], Some(end)) = (docs, self.last()) else { return };
@@ -509,7 +513,7 @@ impl<'a> PostingsReader<'a> {
     }
 }
 
-/// A list as a writer reads it: every occurrence, from the first to the last.
+/// Reads every occurrence of a term, from first to last, for the segment writer.
 pub(crate) struct OccurrenceReader<'a>(RemainingOccurrences<'a>);
 
 enum RemainingOccurrences<'a> {
@@ -517,7 +521,7 @@ enum RemainingOccurrences<'a> {
     Sealed(PostingsReader<'a>),
 }
 
-/// Room for a block. Most lists have a doc or two, so it is kept from one to the next.
+/// Buffers for one block. Most lists have one or two docs, so the buffers are reused.
 pub(crate) struct DecodeBuffers {
     docs: [u32; BLOCK_DOCS],
     frequencies: [u32; BLOCK_DOCS],
@@ -538,7 +542,7 @@ impl<'a> OccurrenceReader<'a> {
         OccurrenceReader(RemainingOccurrences::Sealed(list))
     }
 
-    /// At least as many as it has docs.
+    /// An upper bound on the number of its docs.
     pub fn len(&self) -> usize {
         match &self.0 {
             RemainingOccurrences::Growing(occurrences) => occurrences.len(),

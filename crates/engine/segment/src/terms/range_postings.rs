@@ -1,9 +1,11 @@
-//! Finding the docs that have some numbers, without reading every doc's.
+//! Postings for ranges of a numeric field: a binned index, with the same purpose as Lucene's
+//! points.
 //!
-//! Finding one seller's rows, or counting the prices in a range, must not mean a scan. So a segment
-//! cuts the field's values into *bands* of up to some hundreds of docs, and keeps postings for each
-//! band as for a term. A common value is a band by itself. Otherwise a band's docs are only
-//! candidates, to be checked on the column, which costs less than the bytes that finer bands would take.
+//! Finding one seller's rows, or counting the prices in a range, must not need a scan. So a segment
+//! divides the field's values into *bands*, which are ranges of up to some hundreds of docs, and
+//! stores postings for each band as for a term. A common value has a band to itself. Otherwise a
+//! band's docs are only candidates, which are checked against the column. That costs less than the
+//! space that finer bands would take.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -34,7 +36,7 @@ impl<'a> RangePostings<'a> {
     /// The numbers at which bands begin, after the first. The `sample` is in order, and each of its
     /// numbers stands for `weight` docs.
     pub(crate) fn cuts(sample: &[i64], weight: usize, segment_docs: usize) -> Vec<i64> {
-        // A band ends with the value that brings it to so many docs.
+        // A band ends with the value that brings it to this many docs.
         let band_docs = (segment_docs / Self::TARGET_BANDS).clamp(Self::MIN_DOCS, Self::MAX_DOCS);
         let mut cuts = Vec::new();
         let mut docs = 0;
@@ -63,7 +65,7 @@ impl<'a> RangePostings<'a> {
         self.len == 0
     }
 
-    /// The sketch, which only a column that is not clustered has.
+    /// The column sketch, which exists only if the column is not clustered.
     pub fn sketch(&self) -> Option<&ColumnSketch<'a>> {
         self.sketch.as_ref()
     }
@@ -73,7 +75,8 @@ impl<'a> RangePostings<'a> {
         self.meeting_from(0, range)
     }
 
-    /// The same, given that none of those is before `first`. It is quickest if they are close to it.
+    /// Like the previous function, given that none of those is before `first`. It is quickest if
+    /// they are close to it.
     pub fn meeting_from(&self, first: usize, range: &RangeInclusive<i128>) -> Range<usize> {
         let least = |band| i128::from(self.bounds.get(2 * band));
         let greatest = |band| i128::from(self.bounds.get(2 * band + 1));

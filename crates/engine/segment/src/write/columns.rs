@@ -1,4 +1,4 @@
-//! Copying whatever has a value for each doc: keys, numbers, and keywords' ordinals.
+//! Writes the columns, which have a value for each doc: keys, numbers, and keywords' ordinals.
 
 use std::io;
 use std::ops::Range;
@@ -95,7 +95,8 @@ impl<'a> MergeContext<'a> {
         }
         let bands = self.bands(out, field, &columns, &zones)?;
 
-        // A NULL takes a number that is there anyway, so as not to widen the lanes.
+        // A NULL is stored as a number that the column has anyway, so that it does not widen the
+        // encoding.
         let half = |half: fn((i64, i64)) -> i64| {
             let columns = columns.clone();
             let read =

@@ -1,8 +1,8 @@
-//! Merging a field's terms and their postings.
+//! Merges a field's term dictionaries and postings.
 //!
-//! A short list is read whole from each input, renumbered and sorted. A common word's could take
-//! more memory than all else together, so a long list is done so for one *stretch* of the new docs
-//! at a time. A term that no kept doc has is dropped.
+//! A short list is read whole from each input, renumbered and sorted. A common term's list could
+//! take more memory than everything else together, so a long list is processed for one range (a
+//! *stretch*) of the new docs at a time. A term that no kept doc has is dropped.
 
 use std::io;
 
@@ -21,13 +21,13 @@ use crate::terms::{
 const LONG_LIST_DOCS: usize = 1 << 14;
 const STRETCH_DOCS: usize = 1 << 16;
 
-/// From this many occurrences on, sorting by digits beats comparing.
+/// From this many occurrences on, a radix sort is faster than a comparison sort.
 const RADIX_OCCURRENCES: usize = 256;
 
 /// For each input, the new ordinal of each old one. Text has no use for it, and gets an empty one.
 pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
 
-/// What making lists needs. The buffers are kept from one to the next, since most are tiny.
+/// Merges the postings of one term at a time. The buffers are reused, since most lists are tiny.
 struct PostingsMerger<'a> {
     plan: MergeContext<'a>,
     sources: Vec<(usize, OccurrenceReader<'a>)>,
@@ -118,7 +118,7 @@ impl<'a> MergeContext<'a> {
 }
 
 impl<'a> PostingsMerger<'a> {
-    /// The list of the term that `input_terms` have, unless it is empty.
+    /// The merged postings of the term that `input_terms` refer to, unless they are empty.
     fn make(
         &mut self,
         terms: &[TermDictionary<'a>],

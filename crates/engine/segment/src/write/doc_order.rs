@@ -1,8 +1,8 @@
-//! Which docs go into a new segment, and in what order.
+//! Decides which docs go into a new segment, and in what order.
 //!
-//! A segment's docs are in order already and a tail's are sorted, and then all are merged. To
-//! compare two docs takes several columns, so each is first summed up in a *prefix*: one number
-//! that orders as the doc does, but for ties.
+//! A segment's docs are in order already, a tail's are sorted, and then a k-way merge combines
+//! them. Comparing two docs reads several columns, so each doc first gets a *prefix*: one number
+//! that sorts as the doc does, except for ties.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -26,12 +26,12 @@ pub(super) const DROPPED: Doc = Doc(u32::MAX);
 pub(super) struct DocOrder {
     pub docs: usize,
     pub map: DocMap,
-    /// For each input whose own order is another, its kept docs in the new one.
+    /// For each input that is not sorted already, its kept docs in the new order.
     pub sorted: Vec<Option<Vec<Doc>>>,
 }
 
 impl DocMap {
-    /// The new place of a doc of the `input`-th part, if it was kept.
+    /// The new index of a doc of the `input`-th part, if it was kept.
     #[inline]
     pub fn get(&self, input: usize, doc: Doc) -> Option<Doc> {
         self.0.get(input)?.get(doc.index()).copied().filter(|&doc| doc != DROPPED)
@@ -131,7 +131,8 @@ impl IndexSortComparator<'_> {
                 KeyRef::Text(key) => TermDictionary::sparse_index_entry(key),
             },
         };
-        // Several values share each extreme, so what comes after one of those decides nothing.
+        // Clamping maps several values to each extreme, so the second key must not break such a
+        // tie.
         let first = word(0);
         let second = if first == i64::MIN || first == i64::MAX { 0 } else { word(1) };
         SortableDoc {

@@ -1,15 +1,17 @@
-//! A stretch of the new segment's docs, and where they come from.
+//! A window: a range of the new segment's docs, and the input docs that they come from.
 //!
 //! A list of every new doc's origin would take twice the memory of the map, and reading a column
-//! through it would go to another input for each value. But each input's docs keep their order, so
-//! a stretch of the new segment is a stretch of each input, and can be found by walking the map:
+//! through it would switch inputs for each value. But each input's docs keep their order. So a
+//! range of the new segment corresponds to a range of each input, which is found by walking the
+//! map:
 //!
 //! ```text
 //!   input 0   ····│a b ✗ c│·····
 //!   input 1     ··│d e│········           ──►     ·····│a d b c e│·······
 //! ```
 //!
-//! A column is then read a stretch at a time, in a tight loop over each input, and dealt into place.
+//! A column is then read a window at a time, in a tight loop over each input, and the values are
+//! scattered into the new order.
 
 use bytemuck::cast_slice;
 
@@ -26,7 +28,7 @@ pub(super) struct DocWindow {
     pub first: usize,
     /// Their old numbers, input by input.
     docs: Vec<Doc>,
-    /// The place of each of those in the window.
+    /// The index of each of those in the window.
     places: Vec<u16>,
     /// Where each input's docs end.
     ends: Vec<usize>,
@@ -59,7 +61,8 @@ impl DocOrder {
 }
 
 impl DocWindow {
-    /// Takes one input's docs, given as old and new, up to the window's end. Returns how many it passed.
+    /// Takes one input's docs, given as old and new, up to the window's end. Returns how many it
+    /// passed.
     fn take(&mut self, docs: impl Iterator<Item = (Doc, Doc)>) -> usize {
         let mut passed = 0;
         for (old, new) in docs {
@@ -96,7 +99,7 @@ impl DocWindow {
         ordered
     }
 
-    /// The same, a doc at a time, from one of `columns` for each input.
+    /// Like the previous function, a doc at a time, from one of `columns` for each input.
     pub fn read<C, T: Copy>(&self, blank: T, columns: &[C], read: impl Fn(&C, Doc) -> T) -> Vec<T> {
         self.read_in_new_order(blank, |input, docs, values| {
             values
@@ -106,7 +109,7 @@ impl DocWindow {
         })
     }
 
-    /// Each doc's value, given a lane for each input.
+    /// Each doc's value, given an array for each input.
     pub fn values(&self, int_arrays: &[PackedInts]) -> Vec<i64> {
         self.read_in_new_order(0, |input, docs, values| {
             int_arrays[input].gather(cast_slice(docs), values)

@@ -1,4 +1,4 @@
-//! A segment's file while it is being written, from front to back.
+//! Writes a segment's file sequentially, and lays out its packed arrays.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -18,17 +18,17 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Commits wait for the log's fsyncs, which queue behind ours. So ours are kept short.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
 
-/// How wide the lanes that lie among each other may be together. Wider records bring fields that
-/// nobody counts into the cache, and slow the scanning of any one lane: see `journal/segment-format.md`.
+/// The maximum total width of interleaved arrays. Wider records bring unused fields into the cache,
+/// and slow down the scan of any one field: see `journal/segment-format.md`.
 const RECORD_BITS: u16 = 96;
 
-/// Lanes wider than this lie alone. They are ids and measurements, and seldom what is counted.
+/// Wider arrays are not interleaved. They are ids and measurements, which are seldom facets.
 const MAX_INTERLEAVED_BITS: u8 = 32;
 
-/// A lane also gets a packed copy if its records are at least this many times as wide as it is.
+/// An array also gets a packed copy if its records are at least this many times as wide as it is.
 const MIN_COPY_RATIO: u16 = 6;
 
-/// A lane's value for each doc of a window.
+/// Computes a column's value for each doc of a window.
 type WindowValuesFn<'a> = Box<dyn Fn(&DocWindow) -> Vec<i64> + 'a>;
 
 pub(super) struct SegmentFileWriter<'a> {
@@ -38,9 +38,9 @@ pub(super) struct SegmentFileWriter<'a> {
     checksum: crc32fast::Hasher,
     int_arrays: Vec<PackedIntsLayout>,
     order: &'a DocOrder,
-    /// Lanes with a value for each doc, which wait until all are known.
+    /// The columns, which are written only once all their widths are known.
     columns: Vec<(PackedIntsId, WindowValuesFn<'a>)>,
-    /// Those of them that are to lie alone.
+    /// The columns that must not be interleaved.
     apart: Vec<u32>,
 }
 
@@ -60,12 +60,12 @@ impl<'a> SegmentFileWriter<'a> {
         }
     }
 
-    /// Writes a lane now.
+    /// Writes an array now.
     pub fn ints(&mut self, values: impl Iterator<Item = i64> + Clone) -> io::Result<PackedIntsId> {
         self.coded(IntEncoding::fitting(values.clone()), values)
     }
 
-    /// The same, with a coding that is known to fit.
+    /// Like the previous function, with a encoding that is known to fit.
     pub fn coded(
         &mut self,
         encoding: IntEncoding,
@@ -86,7 +86,8 @@ impl<'a> SegmentFileWriter<'a> {
         self.write(bits.finish()).map(|()| id)
     }
 
-    /// Promises a lane with a value for each doc.
+    /// Registers a column with a value for each doc. It is written by
+    /// [`finish_columns`](Self::finish_columns).
     pub fn column(&mut self, values: impl Fn(&DocWindow) -> Vec<i64> + 'a) -> PackedIntsId {
         let id =
             self.allocate_id(IntEncoding::fitting(self.order.windows().flat_map(|it| values(&it))));
@@ -96,7 +97,7 @@ impl<'a> SegmentFileWriter<'a> {
         id
     }
 
-    /// Promises a lane with the values that each input has in one of `int_arrays`.
+    /// Registers a column whose values come from one array for each input.
     pub fn copy(&mut self, int_arrays: Vec<PackedInts<'a>>) -> PackedIntsId {
         let constant = int_arrays.first().and_then(PackedInts::as_constant);
         match constant.filter(|_| int_arrays.iter().all(|ints| ints.as_constant() == constant)) {
@@ -105,7 +106,7 @@ impl<'a> SegmentFileWriter<'a> {
         }
     }
 
-    /// Keeps a promised lane from lying among others, because it is read without them.
+    /// Keeps a registered column from being interleaved, because it is read by itself.
     pub fn keep_apart(&mut self, id: PackedIntsId) -> PackedIntsId {
         self.apart.push(id.0);
         id
@@ -128,11 +129,12 @@ impl<'a> SegmentFileWriter<'a> {
         StringArrayWriter { start: self.position(), ends: DeltaVarintList::default(), out: self }
     }
 
-    /// Writes the promised lanes, and returns where every lane lies. The narrowest are put together
-    /// first, because few values are what makes a field a facet.
+    /// Writes the registered columns, and returns the layout of every array. The narrowest columns
+    /// are interleaved first, because a field with few values is likely to be a facet.
     pub fn finish_columns(&mut self) -> io::Result<Vec<PackedIntsLayout>> {
         let promised = std::mem::take(&mut self.columns);
-        // A lane of one bit that lies alone is a bitmap, which a filter reads 64 docs at a time.
+        // A one-bit column that is not interleaved is a bitmap, which a filter reads 64 docs at a
+        // time.
         let is_apart =
             |id: PackedIntsId| self.apart.contains(&id.0) || self.encoding(id).width_bits == 1;
         let (apart, mut columns): (Vec<_>, Vec<_>) =
@@ -165,7 +167,7 @@ impl<'a> SegmentFileWriter<'a> {
         self.file.sync_all()
     }
 
-    /// Writes a record for each doc, with its value of each lane.
+    /// Writes a record for each doc, with its value of each array.
     fn records(&mut self, int_arrays: &[(PackedIntsId, WindowValuesFn<'_>)]) -> io::Result<()> {
         let encodings: Vec<IntEncoding> =
             int_arrays.iter().map(|&(id, _)| self.encoding(id)).collect();

@@ -1,13 +1,14 @@
-//! Sealing and merging, which are the same thing: some docs of some parts become one segment.
+//! Writes a segment. Sealing and merging are the same operation: some docs of some parts become one
+//! segment.
 //!
 //! First the docs are put in order, which gives the [`DocMap`]. Then each field is copied through
-//! that map: postings a term at a time, so that no text is analysed twice, and columns a
-//! [window] at a time, straight from the inputs' columns.
+//! that map. Postings are copied a term at a time, so no text is analysed twice. Columns are copied
+//! a [window](doc_window) at a time, straight from the inputs' columns.
 //!
-//! Nothing else lasts for long. Beside the map's four bytes a doc, the most that is held at once is
-//! four for the table of keys or for the bands, or about ten bytes for each term of one field.
+//! The map takes four bytes per doc. Besides that, the peak memory is four bytes per doc for the
+//! table of keys or for the bands, or about ten bytes for each term of one field.
 //!
-//! The writer reads its inputs as a search does, so it cannot tell a tail from a segment either.
+//! The writer reads its inputs as a search does, so it treats tails and segments alike.
 
 mod columns;
 mod delta_varint_list;
@@ -37,13 +38,13 @@ use crate::reader::PartReader;
 use crate::segment::Segment;
 use crate::segment::layout::{FieldLayout, SegmentLayout};
 
-/// Writes the segments of one shard, and keeps what it learns from one for the next.
+/// Writes the segments of one shard, and reuses its FSST symbol tables from one to the next.
 pub struct SegmentWriter {
     mapping: Arc<Mapping>,
     codecs: FsstCompressors,
 }
 
-/// The inputs, and what becomes of their docs.
+/// The inputs of the segment that is being written, and the new order of their docs.
 #[derive(Clone, Copy)]
 struct MergeContext<'a> {
     mapping: &'a Mapping,
@@ -52,7 +53,8 @@ struct MergeContext<'a> {
     order: &'a DocOrder,
 }
 
-/// [Writes](SegmentWriter::write) a segment by itself, and [makes its tables](Segment::make_tables).
+/// [Writes](SegmentWriter::write) a segment by itself, and [makes its
+/// tables](Segment::make_tables).
 pub fn write(
     path: &Path,
     mapping: &Arc<Mapping>,
@@ -64,7 +66,7 @@ pub fn write(
 }
 
 impl SegmentWriter {
-    /// One that has learnt nothing yet.
+    /// A writer with no symbol tables yet.
     pub fn new(mapping: Arc<Mapping>) -> Self {
         SegmentWriter { mapping, codecs: FsstCompressors::default() }
     }
@@ -87,7 +89,7 @@ impl SegmentWriter {
         verify_inputs()?;
         let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
         let order = DocOrder::new(mapping, &inputs, keep);
-        // Truncating an older file would pull it from under whoever has it mapped.
+        // Unlink an older file, because truncating it would break any mapping of it.
         let _ = fs::remove_file(path);
         let segment = (MergeContext { mapping, codecs, inputs: &inputs, order: &order }
             .write(path))

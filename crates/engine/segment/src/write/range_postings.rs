@@ -1,7 +1,7 @@
-//! Cutting a numeric field into [bands](RangePostings), without sorting its docs.
+//! Writes the [`RangePostings`] of a numeric field, without sorting its docs.
 //!
-//! It is enough to sort a sample, to see where the cuts should be. Then the docs go by in order,
-//! and each is added to its band's list.
+//! Sorting a sample is enough to choose the boundaries of the bands. The docs are then visited in
+//! order, and each is added to its band's list.
 
 use std::hint::select_unpredictable;
 use std::io;
@@ -21,17 +21,18 @@ use crate::terms::{ColumnSketch, Occurrence, PostingsWriter, RangePostings};
 const UNSAMPLED_DOCS: usize = 2048;
 const DOCS_PER_SAMPLE: usize = 8;
 
-/// How many docs are on their way through the search for their bands together.
+/// How many binary searches for a doc's band are interleaved.
 const PARALLEL_SEARCHES: usize = 16;
 
-/// Integers that span less than this are each so common that a scan finds them about as soon.
+/// If a column's integers span less than this, each is so common that a scan finds it about as
+/// fast.
 const MIN_LOOKUP_SPREAD: i64 = 64;
 
-/// About so many docs are sampled to tell whether a column is clustered.
+/// About this many docs are sampled to tell whether a column is clustered.
 const CLUSTERING_SAMPLE_DOCS: usize = 1024;
-/// It is clustered if the bounds of at most so many zones hold its typical number.
+/// A column is clustered if the bounds of at most this many zones contain its typical number.
 const MAX_ZONES_PER_NUMBER: usize = 96;
-/// A segment with fewer docs is scanned about as soon as its bands are read.
+/// A segment with fewer docs is scanned about as fast as its bands are read.
 const MIN_DOCS_FOR_SKETCH: usize = 1024;
 
 #[derive(Clone)]
@@ -115,7 +116,7 @@ impl<'a> MergeContext<'a> {
         numbers_held.sum::<usize>() <= sample.len() * MAX_ZONES_PER_NUMBER.min(zones.len() / 2)
     }
 
-    /// Deals the bands into bins of about equal size, and writes each doc's bin as bit slices.
+    /// Groups the bands into bins of about equal size, and writes each doc's bin as bit slices.
     fn sketch(
         self,
         out: &mut SegmentFileWriter,

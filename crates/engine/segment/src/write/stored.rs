@@ -1,8 +1,8 @@
-//! Copying text for `_source`, compressed.
+//! Writes the text for `_source`, compressed with FSST.
 //!
-//! To learn a table of symbols takes as long as the rest of a small seal, and to compress is the
-//! dearest step of any. So a shard's segments share one table for as long as it does about as well
-//! as a new one would. A merge then copies the codes as they are.
+//! Training a symbol table takes as long as the rest of a small seal, and compression is the most
+//! expensive step of any write. So a shard's segments share one table for as long as it does about
+//! as well as a new one would. A merge then copies the codes without recompressing them.
 
 use std::io;
 use std::sync::Arc;
@@ -18,14 +18,14 @@ use crate::column::{FsstSymbol, StoredText};
 use crate::ids::Doc;
 use crate::segment::layout::StoredLayout;
 
-/// A table is learnt from the beginnings of half of this many texts, and tried on the other half.
+/// A table is trained on the beginnings of half of this many texts, and tested on the other half.
 const SAMPLE_DOCS: usize = 4096;
 const SAMPLE_TEXT_BYTES: usize = 1024;
 
-/// With less of a sample than this, learning is not worth its time.
+/// With a smaller sample than this, training is not worth its time.
 const MIN_SAMPLE_BYTES: usize = 32 << 10;
 
-/// A segment with fewer docs takes the table in use on trust.
+/// A segment with fewer docs uses the current table without testing it.
 const TRIAL_DOCS: usize = 1 << 15;
 
 /// A new table must save one part in this many to replace it.

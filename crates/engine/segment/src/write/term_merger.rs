@@ -1,4 +1,4 @@
-//! The terms of one field of several parts, in byte order and once each.
+//! A k-way merge of the terms of one field of several parts, in byte order and without duplicates.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -21,7 +21,8 @@ impl InputTerm {
     }
 }
 
-/// A term as its first eight bytes, their number, and any others, which seldom need to be compared.
+/// A term's first eight bytes, how many of those it has, and its other bytes, which seldom need
+/// comparing.
 type TermSortKey<'a> = (i64, u8, Option<&'a [u8]>);
 
 /// An input's next term.
@@ -94,7 +95,7 @@ fn in_byte_order<'a>(&terms: &TermDictionary<'a>) -> Box<dyn Iterator<Item = Ord
     sorted.sort_unstable_by(|a, b| {
         a.0.cmp(&b.0).then_with(|| terms.bytes(a.1).cmp(terms.bytes(b.1)))
     });
-    // In this order the terms lie all over the tail, so each few are fetched together.
+    // In this order the terms are scattered over the tail, so they are prefetched in groups.
     const AHEAD: usize = 32;
     let sorted: Vec<_> = sorted.into_iter().map(|(_, ordinal)| ordinal).collect();
     Box::new((0..sorted.len()).map(move |at| {

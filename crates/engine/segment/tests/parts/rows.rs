@@ -103,7 +103,7 @@ fn keyword() -> impl Strategy<Value = String> {
     prop_oneof![
         100 => select(&["", "common"][..]).prop_map(String::from),
         100 => short(),
-        // These tie in the guide.
+        // These tie in the sparse index.
         100 => short().prop_map(|end| format!("same first bytes {end}")),
         1 => Just("long".repeat(20_000)),
     ]
