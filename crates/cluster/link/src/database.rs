@@ -19,7 +19,7 @@ use snapdex_protocol::to_node::LONG_POLL;
 use crate::{Feed, FeedTrim};
 
 /// One process of a database, leader or not. A process that is not the leader answers
-/// [`Refusal::NotLeading`].
+/// [`DatabaseError::NotLeading`].
 ///
 /// Before answering any request about snapshots, the process must confirm that it is still the
 /// leader, with a round that begins after the call (Raft's ReadIndex). Otherwise a deposed leader

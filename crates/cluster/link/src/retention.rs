@@ -301,7 +301,7 @@ mod tests {
         let feed = feed(head);
         let mut after = |heard: &[_]| unneeded(&mut retention, &feed, heard);
         assert_eq!(after(&[(1, Some(head)), (2, Some(500)), (3, Some(100))]), Position(100));
-        assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is spared");
+        assert_eq!(after(&[(3, Some(99))]), Position(99), "a majority is down, so all is retained");
         assert_eq!(after(&[(1, Some(head)), (2, Some(500))]), Position(500));
         assert_eq!(after(&[(2, Some(20)), (3, Some(30))]), Position(20));
         assert_eq!(retention.unneeded(&map(), &feed).through, feed.head(), "it holds up no other");

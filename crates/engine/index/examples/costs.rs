@@ -20,7 +20,7 @@ const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
 /// The last rows are left to long transactions.
 const RESERVED: i64 = 20_000;
 
-struct Bench {
+struct ReplicaBenchmark {
     replica: Replica,
     /// Held as a node holds it, so that every change pays for its copies.
     published: ReplicaState,
@@ -37,10 +37,10 @@ fn main() {
     let dir = tempfile::tempdir().unwrap();
     let open =
         || Replica::open(dir.path(), SHARD, Arc::new(table::mapping()), Position(0)).unwrap();
-    let mut bench = Bench::new(open(), Catalogue::new(1, rows));
+    let mut bench = ReplicaBenchmark::new(open(), Catalogue::new(1, rows));
 
     bench.build();
-    bench.report("a base row", rows as u32);
+    bench.report("a backfill row", rows as u32);
     let pinned = bench.now();
     for _ in 0..20 {
         bench.commit_short(5000);
@@ -74,12 +74,12 @@ fn main() {
     println!("opening again: {:.1?}\n{stats:?}", started.elapsed());
 }
 
-impl Bench {
+impl ReplicaBenchmark {
     fn new(replica: Replica, catalogue: Catalogue) -> Self {
         let published = replica.state();
         let random = Random::new(1);
         let zero = Duration::ZERO;
-        Bench {
+        ReplicaBenchmark {
             replica,
             published,
             catalogue,
@@ -115,7 +115,7 @@ impl Bench {
         let seller = self.begin();
         let mut seller = self.edit(seller, ids.clone(), true);
         self.checkpoint();
-        let search = |bench: &Bench, what: &str, own: &OwnChanges| {
+        let search = |bench: &ReplicaBenchmark, what: &str, own: &OwnChanges| {
             let snapshot = Snapshot { own: Some(own.clone()), ..bench.now() };
             println!("a seller's views, {what}: {:.1?}", bench.time_views(&snapshot));
         };

@@ -28,7 +28,7 @@ const TICKS: u64 = 150;
 const COMMIT_ROWS: u64 = 100;
 
 #[derive(Clone, Copy)]
-struct Case {
+struct DeadVersionsCase {
     name: &'static str,
     cleanup: CleanupMode,
     /// How many updates there are forevery hundred rows.
@@ -40,7 +40,7 @@ struct Case {
     pin_ticks: Option<u64>,
 }
 
-const PLAIN: Case = Case {
+const PLAIN: DeadVersionsCase = DeadVersionsCase {
     name: "cleaned",
     cleanup: CleanupMode::Automatic,
     update_percent: 150,
@@ -48,20 +48,20 @@ const PLAIN: Case = Case {
     pin_ticks: None,
 };
 
-const CASES: [Case; 8] = [
-    Case { name: "clean", update_percent: 0, ..PLAIN },
+const CASES: [DeadVersionsCase; 8] = [
+    DeadVersionsCase { name: "clean", update_percent: 0, ..PLAIN },
     PLAIN,
-    Case { name: "off", cleanup: CleanupMode::Off, ..PLAIN },
+    DeadVersionsCase { name: "off", cleanup: CleanupMode::Off, ..PLAIN },
     // Nearly as many dead as a shard idle leaves in its live segments.
-    Case { name: "sprinkled", cleanup: CleanupMode::Off, update_percent: 3, ..PLAIN },
-    Case { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
-    Case { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },
-    Case { name: "five-pins", round_percent: Some(30), pin_ticks: Some(30), ..PLAIN },
-    Case { name: "ten-pins", pin_ticks: Some(15), ..PLAIN },
+    DeadVersionsCase { name: "sprinkled", cleanup: CleanupMode::Off, update_percent: 3, ..PLAIN },
+    DeadVersionsCase { name: "one-pin", pin_ticks: Some(TICKS), ..PLAIN },
+    DeadVersionsCase { name: "two-pins", round_percent: Some(100), pin_ticks: Some(100), ..PLAIN },
+    DeadVersionsCase { name: "five-pins", round_percent: Some(30), pin_ticks: Some(30), ..PLAIN },
+    DeadVersionsCase { name: "ten-pins", pin_ticks: Some(15), ..PLAIN },
 ];
 
-struct Shard {
-    case: Case,
+struct TestShard {
+    case: DeadVersionsCase,
     replica: Replica,
     pins: Vec<Snapshot>,
     in_jobs: Duration,
@@ -72,10 +72,10 @@ struct Shard {
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let catalogue = &Catalogue::new(1, arguments[0].parse().unwrap());
-    let is_named = |case: &Case| arguments[2..].iter().any(|name| name == case.name);
+    let is_named = |case: &DeadVersionsCase| arguments[2..].iter().any(|name| name == case.name);
     let cases = CASES.iter().filter(|case| arguments.len() == 2 || is_named(case));
-    let mut shards: Vec<Shard> = thread::scope(|scope| {
-        let making = cases.map(|&case| scope.spawn(move || Shard::make(case, catalogue)));
+    let mut shards: Vec<TestShard> = thread::scope(|scope| {
+        let making = cases.map(|&case| scope.spawn(move || TestShard::make(case, catalogue)));
         Vec::from_iter(making).into_iter().map(|shard| shard.join().unwrap()).collect()
     });
 
@@ -102,7 +102,7 @@ fn main() {
 
 /// Prints the mean CPU that each shard takes at its snapshot, and how that compares with the first.
 /// Only the quickest of several `tries` counts, since other work on the machine only ever adds.
-fn compare(what: &str, askers: &[(&Shard, Snapshot)], bodies: &[String], tries: usize) {
+fn compare(what: &str, askers: &[(&TestShard, Snapshot)], bodies: &[String], tries: usize) {
     let mapping = table::mapping();
     let mut times = vec![Duration::ZERO; askers.len()];
     // Each takes many searches in a row, or none would find anything in the processor's caches.
@@ -141,11 +141,11 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-impl Shard {
-    fn make(case: Case, catalogue: &Catalogue) -> Shard {
+impl TestShard {
+    fn make(case: DeadVersionsCase, catalogue: &Catalogue) -> TestShard {
         let dir = TempDir::new().unwrap();
         let replica = Replica::open(dir.path(), SHARD, table::mapping().into(), Position(0));
-        let mut shard = Shard {
+        let mut shard = TestShard {
             case,
             replica: replica.unwrap(),
             pins: Vec::new(),

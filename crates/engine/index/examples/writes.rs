@@ -29,13 +29,13 @@ const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
 /// How often a second a busy link sends what has gathered.
 const STEPS: u64 = 250;
 const TICK_SECONDS: u64 = 10;
-const SEARCHES_A_SECOND: u64 = 20;
+const SEARCHES_PER_SECOND: u64 = 20;
 
 /// The places of some fields in a row.
 const TITLE: usize = 1;
 const PRICE: usize = 7;
 
-struct Shard {
+struct TestShard {
     replica: Replica,
     /// Held as a node holds it, so that every change pays for its copies.
     published: ReplicaState,
@@ -47,7 +47,7 @@ struct Shard {
 }
 
 #[derive(Default)]
-struct Costs {
+struct CpuCosts {
     intake: Duration,
     checkpoints: Duration,
     merges: Duration,
@@ -75,14 +75,14 @@ fn main() {
     let (keys, deleted) = Default::default();
     let mut table = Table { catalogue, shards, random, keys, deleted, writers: 0 };
 
-    let mut costs = Costs::default();
-    let build = |number| Shard::build(&table, number, &mut costs);
-    let mut shards: Vec<Shard> = (0..replicas).map(build).collect();
+    let mut costs = CpuCosts::default();
+    let build = |number| TestShard::build(&table, number, &mut costs);
+    let mut shards: Vec<TestShard> = (0..replicas).map(build).collect();
     costs.report("the build", &shards);
-    (0..SEARCHES_A_SECOND * 20).for_each(|_| table.search(&shards, &mut costs));
-    println!("a search at rest: {:.1?}", costs.searches / (SEARCHES_A_SECOND * 20) as u32);
+    (0..SEARCHES_PER_SECOND * 20).for_each(|_| table.search(&shards, &mut costs));
+    println!("a search at rest: {:.1?}", costs.searches / (SEARCHES_PER_SECOND * 20) as u32);
 
-    let mut costs = Costs::default();
+    let mut costs = CpuCosts::default();
     for step in 0..seconds * STEPS {
         (0..rate * (step + 1) / STEPS - rate * step / STEPS).for_each(|_| table.write(&mut shards));
         timed(&mut costs.intake, || shards.iter_mut().for_each(|it| it.send(&mut costs.versions)));
@@ -92,18 +92,18 @@ fn main() {
             shard.work(step % period == period * number / replicas, &mut costs);
         }
         if step % STEPS == STEPS / 2 {
-            (0..SEARCHES_A_SECOND).for_each(|_| table.search(&shards, &mut costs));
+            (0..SEARCHES_PER_SECOND).for_each(|_| table.search(&shards, &mut costs));
         }
     }
     costs.report("the writes", &shards);
-    let searches = (seconds * SEARCHES_A_SECOND).max(1);
+    let searches = (seconds * SEARCHES_PER_SECOND).max(1);
     let parts = costs.parts as f64 / (searches * replicas) as f64;
     println!("a search: {:.1?}, in {parts:.1} parts a replica", costs.searches / searches as u32);
 }
 
 impl Table {
     /// One transaction of the mix, of which `shards` get their share.
-    fn write(&mut self, shards: &mut [Shard]) {
+    fn write(&mut self, shards: &mut [TestShard]) {
         self.writers += 1;
         let writer = Writer { incarnation: Incarnation(1), id: self.writers };
         let kind = self.random.below(100);
@@ -150,7 +150,7 @@ impl Table {
         changes
     }
 
-    fn search(&mut self, shards: &[Shard], costs: &mut Costs) {
+    fn search(&mut self, shards: &[TestShard], costs: &mut CpuCosts) {
         let body = self.catalogue.fresh_search(&mut self.random).body;
         let mapping = table::mapping();
         let request = Request::parse(&Body::parse(&body).unwrap(), &mapping, 0).unwrap();
@@ -172,15 +172,15 @@ impl Table {
     }
 }
 
-impl Shard {
-    fn build(table: &Table, number: u64, costs: &mut Costs) -> Shard {
+impl TestShard {
+    fn build(table: &Table, number: u64, costs: &mut CpuCosts) -> TestShard {
         let dir = TempDir::new().unwrap();
         let replica =
             Replica::open(dir.path(), SHARD, table::mapping().into(), Position(0)).unwrap();
         let published = replica.state();
         let pin = Snapshot::at(Position(0));
         let mut shard =
-            Shard { replica, published, changes: vec![], commits: vec![], pin, _dir: dir };
+            TestShard { replica, published, changes: vec![], commits: vec![], pin, _dir: dir };
         let mut ids =
             table.catalogue.ids().filter(|&id| id as u64 % table.shards == number).peekable();
         while ids.peek().is_some() {
@@ -237,7 +237,7 @@ impl Shard {
         }
     }
 
-    fn work(&mut self, is_tick: bool, costs: &mut Costs) {
+    fn work(&mut self, is_tick: bool, costs: &mut CpuCosts) {
         if is_tick || self.replica.seal_is_due() {
             let checkpoint = self.replica.start_checkpoint();
             self.run(checkpoint, &mut costs.checkpoints);
@@ -259,8 +259,8 @@ impl Shard {
     }
 }
 
-impl Costs {
-    fn report(&self, what: &str, shards: &[Shard]) {
+impl CpuCosts {
+    fn report(&self, what: &str, shards: &[TestShard]) {
         let stats: Vec<_> = shards.iter().map(|shard| shard.published.stats()).collect();
         let held: u64 = stats.iter().map(|it| it.live_versions + it.dead_versions).sum();
         let disk_bytes: u64 = stats.iter().map(|it| it.disk_bytes).sum();
@@ -300,14 +300,14 @@ static HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK_HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// The node's allocator, and a count of what it has handed out. All the work is on one thread, so
-/// the count spares itself the price of being exact among several.
-struct Counting;
+/// the count does not pay for being exact across threads.
+struct CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 // SAFETY: every call goes on to the allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
+unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let bytes = HEAP_BYTES.load(Relaxed) + layout.size();
         HEAP_BYTES.store(bytes, Relaxed);

@@ -131,7 +131,7 @@ impl ReplicaState {
     fn expect_backfill(&self) -> Result<(), ApplyError> {
         match self.progress.phase {
             ReplicaPhase::Building => Ok(()),
-            _ => Err("its build went on after it was complete".into()),
+            _ => Err("its backfill continued after it was complete".into()),
         }
     }
 

@@ -122,7 +122,7 @@ impl SavedPartState {
         let segment = Segment::open(&path, mapping.clone())
             .map_err(|error| IndexError::from(error).or_missing())?;
         let docs = segment.len();
-        let mismatch = || IndexError::damaged(&path, "its ledger is that of another segment");
+        let mismatch = || IndexError::damaged(&path, "its saved state belongs to another segment");
         let checked = |records: Vec<Arc<UndoRecord>>| {
             let fit = records.iter().all(|record| record.delta.fits(docs));
             fit.then_some(records.into_iter()).ok_or_else(mismatch)

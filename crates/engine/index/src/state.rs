@@ -113,6 +113,7 @@ pub struct ReplicaStats {
 impl ReplicaState {
     /// Whether this state holds everything that `snapshot` includes.
     pub fn proves(&self, snapshot: &Snapshot) -> Result<(), CatchUpError> {
+        // Step 1: the backfill.
         match &self.progress.phase {
             ReplicaPhase::Building => return Err(CatchUpError::Behind),
             ReplicaPhase::Failed { reason } => return Err(CatchUpError::Failed(reason.clone())),
@@ -121,13 +122,17 @@ impl ReplicaState {
             }
             ReplicaPhase::Ready { .. } => {}
         }
+        // Step 2: the chain of incarnations.
         self.proves_history(snapshot.nonce)?;
+        // Step 3: the horizon.
         if !self.progress.horizon.keeps(snapshot) {
             return Err(CatchUpError::Closed);
         }
+        // Step 4: the caller's own changes.
         if let Some((own, mark)) = self.own(snapshot) {
             self.proves_own(own.writer, mark)?;
         }
+        // Step 5: the feed.
         if self.position < snapshot.position && !Bug::ProofSkipped.is_planted() {
             return Err(CatchUpError::Behind);
         }

@@ -21,15 +21,15 @@ use tempfile::TempDir;
 use crate::common::{marks, open, read, row, settle};
 
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 /// Counts the heap by thread. A test runs its replica, and the replica's jobs, on its own.
-struct Counting;
+struct CountingAllocator;
 
 thread_local!(static HEAP_BYTES: Cell<isize> = const { Cell::new(0) });
 
 // SAFETY: it only passes each call on to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
+unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HEAP_BYTES.set(HEAP_BYTES.get() + layout.size() as isize);
         // SAFETY: the caller meets this function's requirementss are the ones that this needs.
@@ -44,19 +44,19 @@ unsafe impl GlobalAlloc for Counting {
 }
 
 /// A replica, and the little of a database that these tests need.
-struct Shard {
+struct TestShard {
     replica: Replica,
     dir: TempDir,
     pins: Vec<Snapshot>,
     heap_bytes_before: isize,
 }
 
-impl Shard {
+impl TestShard {
     fn built(rows: i64) -> Self {
         let dir = TempDir::new().unwrap();
         let heap_bytes_before = HEAP_BYTES.get();
         let replica = open(dir.path(), Position(0)).unwrap().with_limits(ReplicaLimits::default());
-        let mut shard = Shard { replica, dir, pins: Vec::new(), heap_bytes_before };
+        let mut shard = TestShard { replica, dir, pins: Vec::new(), heap_bytes_before };
         shard.send((0..rows).map(|key| Change::Backfill(row(key, &label(key, 0)))));
         shard.send([Change::BackfillComplete(shard.now())]);
         settle(&mut shard.replica);
@@ -141,7 +141,7 @@ fn label(key: i64, round: u32) -> String {
 #[test]
 fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
     const ROWS: i64 = 20_000;
-    let mut shard = Shard::built(ROWS);
+    let mut shard = TestShard::built(ROWS);
     let fresh_disk = shard.disk_bytes();
     let fresh_heap = shard.heap_bytes();
     shard.pins.push(shard.now());
@@ -183,11 +183,11 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
 #[test]
 fn steady_updates_leave_live_segments_mostly_live() {
     const ROWS: i64 = 30_000;
-    let mut shard = Shard::built(ROWS);
+    let mut shard = TestShard::built(ROWS);
     let rng = &mut StdRng::seed_from_u64(1);
     let mut rounds = vec![0; ROWS as usize];
     let mut pinned = Vec::new();
-    let stepped_over = |shard: &Shard| {
+    let stepped_over = |shard: &TestShard| {
         let views = shard.replica.state().views(&shard.now()).unwrap();
         1.0 - ROWS as f64 / views.iter().map(|view| f64::from(view.part().len())).sum::<f64>()
     };
@@ -212,8 +212,8 @@ fn steady_updates_leave_live_segments_mostly_live() {
 
 #[test]
 fn a_request_under_steady_writes_rewrites_a_large_segment_once() {
-    let mut shard = Shard::built(10_000);
-    let largest = |shard: &Shard| {
+    let mut shard = TestShard::built(10_000);
+    let largest = |shard: &TestShard| {
         let views = shard.replica.state().views(&shard.now()).unwrap();
         views.iter().map(|view| view.part().len()).max().unwrap()
     };
@@ -235,7 +235,7 @@ fn a_request_under_steady_writes_rewrites_a_large_segment_once() {
 fn cleanup_goes_on_where_there_is_no_room_for_a_merge() {
     const ROWS: i64 = 10_000;
     for (updated, room_share) in [(7000, 0.5), (2200, 0.9)] {
-        let mut shard = Shard::built(ROWS);
+        let mut shard = TestShard::built(ROWS);
         shard.replica.set_room((room_share * shard.disk_bytes()) as u64);
         shard.update(0..updated, 1);
         shard.tick();
@@ -250,7 +250,7 @@ fn a_crash_at_any_step_of_a_cleanup_changes_no_answer() {
     const ROWS: i64 = 100;
     // Each job is started, run and taken in: the merge, the checkpoint, and then the discard.
     for steps in 0..=9 {
-        let mut shard = Shard::built(ROWS);
+        let mut shard = TestShard::built(ROWS);
         shard.update(0..30, 1);
         shard.pins.push(shard.now());
         shard.update(20..60, 2);

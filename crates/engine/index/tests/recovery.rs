@@ -20,7 +20,7 @@ use crate::common::{SHARD, mapping, marks, open, read, row};
 
 const ROWS: i64 = 100;
 
-/// A replica with a sealed base, and the folder that it is in.
+/// A replica with a sealed backfill, and the folder that it is in.
 fn built() -> (Replica, TempDir) {
     let dir = TempDir::new().unwrap();
     let mut replica = open(dir.path(), Position(0)).unwrap();
@@ -235,8 +235,9 @@ fn a_long_history_takes_few_files() {
         update(&mut replica, key..key + 1);
         checkpoint(&mut replica);
     }
-    let of_base = |path: &&PathBuf| is(path, "history") && path.file_prefix() == base.file_prefix();
-    assert_eq!(files(&replica).iter().filter(of_base).count(), 6);
+    let of_backfill =
+        |path: &&PathBuf| is(path, "history") && path.file_prefix() == base.file_prefix();
+    assert_eq!(files(&replica).iter().filter(of_backfill).count(), 6);
     assert_eq!(updated(&open(dir.path(), Position(0)).unwrap()), 63);
 }
 

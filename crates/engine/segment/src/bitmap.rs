@@ -327,7 +327,7 @@ mod tests {
         }
 
         #[test]
-        fn sifting_keeps_the_docs_whose_bits_are_set(
+        fn retain_set_keeps_the_docs_whose_bits_are_set(
             words in vec(word(), 2 * PAGE_WORDS),
             docs in btree_set((0..3 * PAGE_DOCS as u32).prop_map(Doc), 0..200),
         ) {

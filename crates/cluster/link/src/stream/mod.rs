@@ -194,10 +194,10 @@ impl ChangeStream {
                     StreamState::Durable(_) => {}
                     StreamState::Dropped => return Ok(()),
                     StreamState::Fenced => {
-                        break "no longer hears this database, which has a new leader";
+                        break "rejects this database process, because there is a new leader";
                     }
                     StreamState::Lost => {
-                        break "has lost step with the database; run `snapdex rebuild`";
+                        break "is out of step with the database; run `snapdex rebuild`";
                     }
                 }
                 // Remove waiters that have given up, so that they do not pile up on a stuck shard.

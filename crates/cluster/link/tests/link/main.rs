@@ -1,6 +1,6 @@
 //! The link's streams, against nodes that are slow, deposed, forgetful or ahead of it.
 
-mod stage;
+mod fake_cluster;
 
 use std::pin::pin;
 
@@ -11,27 +11,27 @@ use snapdex_protocol::to_node::{AppliedSerial, NotLeader};
 use snapdex_schema::Key;
 use tokio::task::coop::unconstrained;
 
-use self::stage::{INCARNATION, NODES, Stage, TITLE_BYTES};
+use self::fake_cluster::{FakeCluster, INCARNATION, NODES, TITLE_BYTES};
 
 /// The node here answers only when the writer can go no further, so no node could be slower.
 #[tokio::test]
 async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     const ROWS: i64 = 1_000_000;
     const MOST_ROWS_HELD: i64 = (5 << 20) / TITLE_BYTES as i64;
-    let mut stage = Stage::new(1).await;
-    let mut transaction = stage.link.transaction(1);
+    let mut cluster = FakeCluster::new(1).await;
+    let mut transaction = cluster.link.transaction(1);
     let mut written = 0;
     let mut taken = 0;
     while taken < ROWS {
         while written < ROWS
             && let Some(sent) =
-                unconstrained(stage.insert(&mut transaction, written)).now_or_never()
+                unconstrained(cluster.insert(&mut transaction, written)).now_or_never()
         {
             sent.unwrap();
             written += 1;
             assert!(written - taken <= MOST_ROWS_HELD, "the link holds {}", written - taken);
         }
-        let delivery = stage.delivery().await;
+        let delivery = cluster.delivery().await;
         // Batches can overtake each other, and come again if this thread was kept waiting for long.
         if delivery.batch.first == Serial(taken as u64 + 1) {
             for change in &delivery.batch.changes {
@@ -49,52 +49,52 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
 /// Followers are told when a stream falls quiet too, so this one is kept busy.
 #[tokio::test]
 async fn followers_are_told_at_once_of_changes_that_a_search_waits_for() {
-    let mut stage = Stage::new(1).await;
-    let mut transaction = stage.link.transaction(1);
+    let mut cluster = FakeCluster::new(1).await;
+    let mut transaction = cluster.link.transaction(1);
     for key in 0..200 {
-        stage.insert(&mut transaction, key).await.unwrap();
+        cluster.insert(&mut transaction, key).await.unwrap();
         transaction.own(Command(1)).unwrap();
-        stage.delivery().await.acknowledge();
+        cluster.delivery().await.acknowledge();
     }
-    assert!(*stage.tellings.borrow() > 20 * NODES.len());
+    assert!(*cluster.tellings.borrow() > 20 * NODES.len());
 }
 
 #[tokio::test]
 async fn a_batch_is_repeated_unchanged_until_a_leader_has_it() {
-    let mut stage = Stage::new(1).await;
-    let mut early = stage.link.transaction(1);
-    let mut late = stage.link.transaction(2);
-    stage.insert(&mut early, 1).await.unwrap();
-    let first = stage.delivery().await;
+    let mut cluster = FakeCluster::new(1).await;
+    let mut early = cluster.link.transaction(1);
+    let mut late = cluster.link.transaction(2);
+    cluster.insert(&mut early, 1).await.unwrap();
+    let first = cluster.delivery().await;
     let batch = first.batch.clone();
 
     first.answer(Err(NotLeader { hint: Some(MemberId::of("c")) }));
-    let hinted = stage.delivery().await;
+    let hinted = cluster.delivery().await;
     assert_eq!((hinted.node, &hinted.batch), ("c", &batch));
     drop(hinted);
-    let silent = stage.delivery().await;
+    let silent = cluster.delivery().await;
     assert_eq!((silent.node, &silent.batch), ("a", &batch));
-    let leader = stage.delivery().await;
+    let leader = cluster.delivery().await;
     assert_eq!((leader.node, &leader.batch), ("b", &batch));
     assert!(early.prepare().now_or_never().is_none());
     leader.acknowledge();
     early.prepare().await.unwrap();
 
-    stage.insert(&mut late, 2).await.unwrap();
-    let next = stage.delivery().await;
+    cluster.insert(&mut late, 2).await.unwrap();
+    let next = cluster.delivery().await;
     assert_eq!((next.node, next.batch.first), ("b", Serial(2)));
     assert!(late.prepare().now_or_never().is_none());
 }
 
 #[tokio::test]
 async fn a_batch_does_not_wait_for_the_answer_to_the_one_before() {
-    let mut stage = Stage::new(1).await;
-    let mut early = stage.link.transaction(1);
-    let mut late = stage.link.transaction(2);
-    stage.insert(&mut early, 1).await.unwrap();
-    let unanswered = stage.delivery().await;
-    stage.insert(&mut late, 2).await.unwrap();
-    let second = stage.delivery().await;
+    let mut cluster = FakeCluster::new(1).await;
+    let mut early = cluster.link.transaction(1);
+    let mut late = cluster.link.transaction(2);
+    cluster.insert(&mut early, 1).await.unwrap();
+    let unanswered = cluster.delivery().await;
+    cluster.insert(&mut late, 2).await.unwrap();
+    let second = cluster.delivery().await;
     assert_eq!((second.node, second.batch.first), (unanswered.node, Serial(2)));
     second.acknowledge();
     late.prepare().await.unwrap();
@@ -103,15 +103,15 @@ async fn a_batch_does_not_wait_for_the_answer_to_the_one_before() {
 
 #[tokio::test]
 async fn a_stuck_shard_fails_its_own_writers_and_holds_up_no_others() {
-    let mut stage = Stage::new(2).await;
+    let mut cluster = FakeCluster::new(2).await;
     let mut writers = Vec::new();
     for key in 0..20 {
-        writers.push(stage.link.transaction(key as u64));
-        stage.insert(&mut writers[key], key as i64).await.unwrap();
+        writers.push(cluster.link.transaction(key as u64));
+        cluster.insert(&mut writers[key], key as i64).await.unwrap();
     }
     tokio::spawn(async move {
         loop {
-            let delivery = stage.delivery().await;
+            let delivery = cluster.delivery().await;
             if delivery.shard == 0 {
                 delivery.acknowledge();
             }
@@ -129,18 +129,18 @@ async fn a_stuck_shard_fails_its_own_writers_and_holds_up_no_others() {
 #[tokio::test]
 async fn a_preparation_goes_on_when_every_shard_has_answered_and_never_if_one_fails() {
     for is_fenced in [false, true] {
-        let mut stage = Stage::new(2).await;
-        let mut transaction = stage.link.transaction(1);
+        let mut cluster = FakeCluster::new(2).await;
+        let mut transaction = cluster.link.transaction(1);
         for key in 0..20 {
-            stage.insert(&mut transaction, key).await.unwrap();
+            cluster.insert(&mut transaction, key).await.unwrap();
         }
         let (sender, mut prepared) = tokio::sync::oneshot::channel();
         transaction.preparation().start(|commit| _ = sender.send(commit));
-        let first = stage.delivery().await;
+        let first = cluster.delivery().await;
         let answered = first.shard;
         first.acknowledge();
         let second = loop {
-            let delivery = stage.delivery().await;
+            let delivery = cluster.delivery().await;
             if delivery.shard != answered {
                 break delivery;
             }
@@ -161,14 +161,14 @@ async fn a_preparation_goes_on_when_every_shard_has_answered_and_never_if_one_fa
 async fn nothing_commits_on_a_shard_that_has_moved_on_or_forgotten() {
     let later = Incarnation(INCARNATION.0 + 1);
     for (incarnation, serial, words) in [(later, 1, "new leader"), (INCARNATION, 0, "lost")] {
-        let mut stage = Stage::new(1).await;
-        let mut transaction = stage.link.transaction(1);
-        stage.insert(&mut transaction, 1).await.unwrap();
-        stage.delivery().await.answer(Ok(AppliedSerial { incarnation, serial: Serial(serial) }));
+        let mut cluster = FakeCluster::new(1).await;
+        let mut transaction = cluster.link.transaction(1);
+        cluster.insert(&mut transaction, 1).await.unwrap();
+        cluster.delivery().await.answer(Ok(AppliedSerial { incarnation, serial: Serial(serial) }));
         assert!(transaction.prepare().await.unwrap_err().reason.contains(words));
 
-        let mut next = stage.link.transaction(2);
-        stage.insert(&mut next, 2).await.unwrap();
+        let mut next = cluster.link.transaction(2);
+        cluster.insert(&mut next, 2).await.unwrap();
         assert!(next.prepare().await.unwrap_err().reason.contains(words));
     }
 }
@@ -176,14 +176,14 @@ async fn nothing_commits_on_a_shard_that_has_moved_on_or_forgotten() {
 #[tokio::test]
 async fn a_waiting_commit_fails_if_the_link_stops_and_goes_on_if_its_index_is_dropped() {
     for stops in [true, false] {
-        let stage = Stage::new(1).await;
-        let mut transaction = stage.link.transaction(1);
-        stage.insert(&mut transaction, 1).await.unwrap();
+        let cluster = FakeCluster::new(1).await;
+        let mut transaction = cluster.link.transaction(1);
+        cluster.insert(&mut transaction, 1).await.unwrap();
         let mut preparing = pin!(transaction.prepare());
         assert!(preparing.as_mut().now_or_never().is_none());
         match stops {
-            true => stage.link.stop(),
-            false => stage.link.drop_generation(stage.index.generation()),
+            true => cluster.link.stop(),
+            false => cluster.link.drop_generation(cluster.index.generation()),
         }
         assert_eq!(preparing.now_or_never().map(|outcome| outcome.is_err()), Some(stops));
     }
@@ -191,13 +191,13 @@ async fn a_waiting_commit_fails_if_the_link_stops_and_goes_on_if_its_index_is_dr
 
 #[tokio::test]
 async fn an_abort_follows_its_writers_changes_unless_the_commit_was_handed_over() {
-    let mut stage = Stage::new(1).await;
-    let mut committer = stage.link.transaction(1);
-    let mut aborter = stage.link.transaction(2);
-    stage.insert(&mut committer, 1).await.unwrap();
-    stage.insert(&mut aborter, 2).await.unwrap();
+    let mut cluster = FakeCluster::new(1).await;
+    let mut committer = cluster.link.transaction(1);
+    let mut aborter = cluster.link.transaction(2);
+    cluster.insert(&mut committer, 1).await.unwrap();
+    cluster.insert(&mut aborter, 2).await.unwrap();
     committer.disarm_abort();
     drop(aborter);
-    let changes = stage.delivery().await.batch.changes;
+    let changes = cluster.delivery().await.batch.changes;
     assert!(matches!(changes[..], [_, _, Change::Abort(writer)] if writer.id == 2));
 }

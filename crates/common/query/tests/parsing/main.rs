@@ -3,7 +3,7 @@
 mod bodies;
 mod dates;
 mod definitions;
-mod memo;
+mod parse_cache;
 mod queries;
 
 use snapdex_query::{AggregationParseCache, Body, Column, ColumnType, Request, parse_definition};
@@ -32,7 +32,7 @@ fn define(body: &str) -> Result<IndexDefinition> {
     )
 }
 
-/// Every body is read through a memo too, which must make no difference.
+/// Every body is read through the parse cache too, which must make no difference.
 fn request(body: &str) -> Result<Request> {
     let definition = define(
         r#"{"mappings": {"properties": {
@@ -43,11 +43,11 @@ fn request(body: &str) -> Result<Request> {
     let mapping = definition.unwrap().mapping;
     let read = |body: Result<Body>| Request::parse(&body?, &mapping, NOW_MICROS);
     let plain = read(Body::parse(body));
-    let memo = AggregationParseCache::default();
+    let cache = AggregationParseCache::default();
     // It first meets the body at another time.
-    let _ = memo.parse(body).and_then(|body| Request::parse(&body, &mapping, 0));
-    let passed_on = memo.parse(body).and_then(|body| memo.parse(&body.to_text()));
-    for other in [read(memo.parse(body)), read(passed_on)] {
+    let _ = cache.parse(body).and_then(|body| Request::parse(&body, &mapping, 0));
+    let passed_on = cache.parse(body).and_then(|body| cache.parse(&body.to_text()));
+    for other in [read(cache.parse(body)), read(passed_on)] {
         assert_eq!(format!("{other:?}"), format!("{plain:?}"));
     }
     plain

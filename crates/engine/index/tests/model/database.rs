@@ -19,13 +19,13 @@ use snapdex_mvcc::{
 use snapdex_schema::Key;
 
 use crate::common::{marks, row};
-use crate::log::Log;
+use crate::log::FaultyRaftLog;
 
 pub struct Database {
-    pub log: Log,
+    pub log: FaultyRaftLog,
     pub feed: Vec<Arc<FeedRecord>>,
     pub position: Position,
-    pub build: Build,
+    pub build: BuildPhase,
     /// The last that it put in the feed.
     horizon: Horizon,
     keys: i64,
@@ -36,7 +36,7 @@ pub struct Database {
     open: Vec<Transaction>,
     next_writer: Writer,
     /// The first writer to begin after the build took its snapshot.
-    first_after_base: Option<Writer>,
+    first_after_backfill: Option<Writer>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -48,7 +48,7 @@ pub enum Workload {
     Long,
 }
 
-pub enum Build {
+pub enum BuildPhase {
     NotBegun,
     /// Changes are captured, but some open transactions began before that.
     Capturing,
@@ -83,10 +83,10 @@ struct Transaction {
 impl Database {
     pub fn new(keys: i64, workload: Workload) -> Self {
         Database {
-            log: Log::new(),
+            log: FaultyRaftLog::new(),
             feed: Vec::new(),
             position: Position(0),
-            build: Build::NotBegun,
+            build: BuildPhase::NotBegun,
             horizon: Horizon::default(),
             keys,
             workload,
@@ -94,7 +94,7 @@ impl Database {
             commits: HashMap::new(),
             open: Vec::new(),
             next_writer: Writer { incarnation: Incarnation(1), id: 1 },
-            first_after_base: None,
+            first_after_backfill: None,
         }
     }
 
@@ -106,9 +106,9 @@ impl Database {
         rows
     }
 
-    /// Whether the whole base is in the shard's log.
+    /// Whether the whole backfill is in the shard's log.
     pub fn is_built(&self) -> bool {
-        matches!(self.build, Build::Complete { last, .. } if self.log.holds(Incarnation(1), last))
+        matches!(self.build, BuildPhase::Complete { last, .. } if self.log.holds(Incarnation(1), last))
     }
 
     /// Whether `writer` has yet to commit or abort.
@@ -128,12 +128,13 @@ impl Database {
     /// The snapshot of a statement, inside a transaction or not, and whether it was taken after
     /// the build's.
     pub fn statement(&self, rng: &mut StdRng) -> (Snapshot, bool) {
-        let scanned = matches!(self.build, Build::Scanning { .. } | Build::Complete { .. });
+        let scanned =
+            matches!(self.build, BuildPhase::Scanning { .. } | BuildPhase::Complete { .. });
         match self.open.get(rng.random_range(0..=self.open.len())) {
             Some(open) if open.captured && self.is_running(open.writer) => {
                 let snapshot = open.repeatable.clone().unwrap_or_else(|| self.fresh());
                 let scanned =
-                    scanned && (open.repeatable.is_none() || self.follows_base(open.writer));
+                    scanned && (open.repeatable.is_none() || self.follows_backfill(open.writer));
                 let mut snapshot = open.within(snapshot);
                 if let Some(own) =
                     snapshot.own.as_mut().filter(|_| self.is_long(open) && rng.random_bool(0.2))
@@ -176,7 +177,7 @@ impl Database {
 
     /// How many ended versions a replica that has heard everything must keep, and no more.
     pub fn pinned_versions(&self) -> u64 {
-        let Build::Complete { base, .. } = &self.build else { return 0 };
+        let BuildPhase::Complete { base, .. } = &self.build else { return 0 };
         // What is in the backfill happened at the beginning of time.
         let position = |stamp: &Stamp| {
             let (position, rolled_back) = self.commits.get(&stamp.writer)?;
@@ -198,7 +199,7 @@ impl Database {
                 false => drop(self.open.pop()),
             }
         }
-        while !matches!(self.build, Build::Complete { .. }) {
+        while !matches!(self.build, BuildPhase::Complete { .. }) {
             self.scan();
         }
         self.log.send_all();
@@ -222,8 +223,8 @@ impl Database {
         self.workload == Workload::Long && open.captured && open.writer.id.is_multiple_of(3)
     }
 
-    fn follows_base(&self, writer: Writer) -> bool {
-        self.first_after_base.is_some_and(|first| writer >= first)
+    fn follows_backfill(&self, writer: Writer) -> bool {
+        self.first_after_backfill.is_some_and(|first| writer >= first)
     }
 
     fn fresh(&self) -> Snapshot {
@@ -244,7 +245,7 @@ impl Database {
         self.open.push(Transaction {
             writer: self.next_writer,
             repeatable: rng.random_bool(0.4).then(|| self.fresh()),
-            captured: !matches!(self.build, Build::NotBegun),
+            captured: !matches!(self.build, BuildPhase::NotBegun),
             command: Command(0),
             savepoints: Vec::new(),
             rolled_back: RolledBackCommands::default(),
@@ -368,18 +369,18 @@ impl Database {
 
     fn scan(&mut self) {
         match &mut self.build {
-            Build::Capturing if self.open.iter().all(|open| open.captured) => {
+            BuildPhase::Capturing if self.open.iter().all(|open| open.captured) => {
                 let base = self.fresh();
-                self.build = Build::Scanning { left: self.visible(&base).collect(), base };
-                self.first_after_base = Some(self.next_writer);
+                self.build = BuildPhase::Scanning { left: self.visible(&base).collect(), base };
+                self.first_after_backfill = Some(self.next_writer);
             }
-            Build::Scanning { base, left } => match left.pop() {
+            BuildPhase::Scanning { base, left } => match left.pop() {
                 Some(id) => {
                     self.log.push(Change::Backfill(row(self.versions[id].key, &id.to_string())));
                 }
                 None => {
                     let last = self.log.push(Change::BackfillComplete(base.clone()));
-                    self.build = Build::Complete { base: base.clone(), last };
+                    self.build = BuildPhase::Complete { base: base.clone(), last };
                 }
             },
             _ => {}

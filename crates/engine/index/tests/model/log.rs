@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use snapdex_mvcc::{Change, ChangeBatch, Incarnation, Serial};
 
-pub struct Log {
+pub struct FaultyRaftLog {
     pub entries: Vec<Option<ChangeBatch>>,
     /// One for each incarnation.
     streams: Vec<Stream>,
@@ -20,9 +20,9 @@ struct Stream {
     durable: usize,
 }
 
-impl Log {
+impl FaultyRaftLog {
     pub fn new() -> Self {
-        Log { entries: Vec::new(), streams: vec![Stream::default()], fence: 0 }
+        FaultyRaftLog { entries: Vec::new(), streams: vec![Stream::default()], fence: 0 }
     }
 
     /// Queues a change of the current incarnation.

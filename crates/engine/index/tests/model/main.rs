@@ -30,7 +30,7 @@ use snapdex_mvcc::Snapshot;
 use snapdex_planted_bugs::Bug;
 
 use crate::common::{SHARD, read};
-use crate::database::{Build, Database, Workload};
+use crate::database::{BuildPhase, Database, Workload};
 use crate::node::Node;
 
 const SEEDS: u64 = 96;
@@ -71,12 +71,12 @@ const CRASHES: [&str; 4] = [
 ];
 
 #[derive(Debug, Default)]
-struct Tally(BTreeMap<&'static str, u64>);
+struct EventCounts(BTreeMap<&'static str, u64>);
 
-struct Question {
+struct ModelQuery {
     snapshot: Snapshot,
     /// Whether it was taken after the build's.
-    after_base: bool,
+    after_backfill: bool,
     /// Whether horizons must still keep it.
     is_open: bool,
 }
@@ -94,10 +94,10 @@ fn every_view_of_a_long_transaction_is_the_models() {
 fn check_seeds(workload: Workload, corners: &[&str]) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     if let Some(seed) = number("SEED") {
-        return run(seed, workload, &mut Tally::default());
+        return run(seed, workload, &mut EventCounts::default());
     }
     let seeds: Vec<u64> = (0..number("SEEDS").unwrap_or(SEEDS)).collect();
-    let mut total = Tally::default();
+    let mut total = EventCounts::default();
     for seeds in seeds.chunks(8) {
         let runs: Vec<_> = seeds.iter().map(|&seed| spawn_run(seed, workload, None)).collect();
         for (corner, count) in runs.into_iter().flat_map(|run| run.join().unwrap().0) {
@@ -143,26 +143,26 @@ fn assert_gives_a_wrong_answer(bug: Bug) {
 }
 
 /// The thread is named after the seed, so that any panic says how to replay it.
-fn spawn_run(seed: u64, workload: Workload, bug: Option<Bug>) -> thread::JoinHandle<Tally> {
+fn spawn_run(seed: u64, workload: Workload, bug: Option<Bug>) -> thread::JoinHandle<EventCounts> {
     let work = move || {
         bug.into_iter().for_each(Bug::plant_in_thread);
-        let mut tally = Tally::default();
+        let mut tally = EventCounts::default();
         run(seed, workload, &mut tally);
         tally
     };
     thread::Builder::new().name(format!("SEED={seed}")).spawn(work).unwrap()
 }
 
-fn run(seed: u64, workload: Workload, tally: &mut Tally) {
+fn run(seed: u64, workload: Workload, tally: &mut EventCounts) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let keys = rng.random_range(3..30) * if workload == Workload::Long { 3 } else { 1 };
     let mut database = Database::new(keys, workload);
     (0..rng.random_range(0..300)).for_each(|_| database.step(rng));
-    database.build = Build::Capturing;
+    database.build = BuildPhase::Capturing;
     let mut node = Node::new(database.position);
     let mut peer = Node::new(database.position);
 
-    let mut questions: Vec<Question> = Vec::new();
+    let mut questions: Vec<ModelQuery> = Vec::new();
     let closing = rng.random_range(0..6);
     let mut earlier = node.replica.state();
     for _ in 0..STEPS {
@@ -189,7 +189,7 @@ fn run(seed: u64, workload: Workload, tally: &mut Tally) {
     }
 
     database.wind_down();
-    questions.push(Question::new(&database, rng));
+    questions.push(ModelQuery::new(&database, rng));
     for node in [&mut node, &mut peer] {
         node.catch_up(&database);
         node.come_to_rest();
@@ -206,19 +206,19 @@ fn run(seed: u64, workload: Workload, tally: &mut Tally) {
         node.catch_up(&database);
         node.come_to_rest();
         let state = node.replica.state();
-        check(&database, &state, true, &Question::new(&database, rng), tally);
+        check(&database, &state, true, &ModelQuery::new(&database, rng), tally);
         assert_eq!((state.stats().dead_versions, state.stats().history_segments), (0, 0));
     }
 }
 
 /// Closes up to `closing` snapshots, opens one, and returns its place.
 fn ask(
-    questions: &mut Vec<Question>,
+    questions: &mut Vec<ModelQuery>,
     database: &Database,
     closing: usize,
     rng: &mut StdRng,
 ) -> usize {
-    let question = Question::new(database, rng);
+    let question = ModelQuery::new(database, rng);
     if questions.len() < SNAPSHOTS {
         questions.push(question);
         return questions.len() - 1;
@@ -245,10 +245,10 @@ fn check(
     database: &Database,
     state: &ReplicaState,
     caught_up: bool,
-    question: &Question,
-    tally: &mut Tally,
+    question: &ModelQuery,
+    tally: &mut EventCounts,
 ) {
-    let Question { snapshot, after_base, is_open } = question;
+    let ModelQuery { snapshot, after_backfill, is_open } = question;
     let own = snapshot.own.as_ref().and_then(|own| Some((own.writer, own.marks.get(SHARD)?)));
     match read(state, snapshot) {
         Ok(rows) => {
@@ -274,22 +274,22 @@ fn check(
         Err(CatchUpError::Closed) => {
             let own_has_ended = own.is_some_and(|(writer, _)| !database.is_running(writer));
             let is_let_go = !is_open && !database.keeps(snapshot);
-            assert!(own_has_ended || !after_base || is_let_go, "closed {snapshot:?}");
-            tally.count_if("refusals after closing", !own_has_ended && *after_base);
+            assert!(own_has_ended || !after_backfill || is_let_go, "closed {snapshot:?}");
+            tally.count_if("refusals after closing", !own_has_ended && *after_backfill);
             tally.count("refusals as closed");
         }
         Err(CatchUpError::Failed(reason)) => panic!("{reason}"),
     }
 }
 
-impl Question {
+impl ModelQuery {
     fn new(database: &Database, rng: &mut StdRng) -> Self {
-        let (snapshot, after_base) = database.statement(rng);
-        Question { snapshot, after_base, is_open: true }
+        let (snapshot, after_backfill) = database.statement(rng);
+        ModelQuery { snapshot, after_backfill, is_open: true }
     }
 }
 
-impl Tally {
+impl EventCounts {
     fn count(&mut self, corner: &'static str) {
         self.count_if(corner, true);
     }

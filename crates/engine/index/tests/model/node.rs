@@ -8,21 +8,21 @@ use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, Replica, ReplicaLim
 use snapdex_mvcc::{FeedBatch, Position};
 use tempfile::TempDir;
 
-use crate::Tally;
+use crate::EventCounts;
 use crate::common::{SHARD, limits, mapping, open, settle};
 use crate::database::Database;
 
 pub struct Node {
     pub replica: Replica,
     dir: TempDir,
-    started: Vec<(Work, BackgroundJob)>,
-    done: Vec<(Work, FinishedJob)>,
+    started: Vec<(RunningJob, BackgroundJob)>,
+    done: Vec<(RunningJob, FinishedJob)>,
     /// Whether a merge has removed versions since the last checkpoint began.
     has_unsaved_cleanup: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Work {
+enum RunningJob {
     Checkpoint,
     Merge,
 }
@@ -42,7 +42,13 @@ impl Node {
     }
 
     /// Does one thing at random.
-    pub fn step(&mut self, database: &Database, peer: &Node, rng: &mut StdRng, tally: &mut Tally) {
+    pub fn step(
+        &mut self,
+        database: &Database,
+        peer: &Node,
+        rng: &mut StdRng,
+        tally: &mut EventCounts,
+    ) {
         match rng.random_range(0..315) {
             0..2 => {
                 self.count_crash(tally);
@@ -56,7 +62,7 @@ impl Node {
             25..40 | 300..312 => {
                 let job =
                     self.replica.start_merge().inspect(|_| tally.count("merges and discards"));
-                self.started.extend(job.map(|job| (Work::Merge, job)));
+                self.started.extend(job.map(|job| (RunningJob::Merge, job)));
             }
             40..75 => self.done.extend(take_any(&mut self.started, rng).map(run)),
             75..110 => {
@@ -107,28 +113,28 @@ impl Node {
     }
 
     /// Records which steps of a cleanup a crash now would cut short.
-    fn count_crash(&self, tally: &mut Tally) {
+    fn count_crash(&self, tally: &mut EventCounts) {
         let is_started = |work| self.started.iter().any(|(started, _)| *started == work);
         let is_done = |work| self.done.iter().any(|(done, _)| *done == work);
         tally.count("crashes");
-        tally.count_if("crashes before a merge is written", is_started(Work::Merge));
-        tally.count_if("crashes before a merge is taken in", is_done(Work::Merge));
+        tally.count_if("crashes before a merge is written", is_started(RunningJob::Merge));
+        tally.count_if("crashes before a merge is taken in", is_done(RunningJob::Merge));
         tally.count_if("crashes before a cleanup is saved", self.has_unsaved_cleanup);
-        tally.count_if("crashes before a checkpoint is taken in", is_done(Work::Checkpoint));
+        tally.count_if("crashes before a checkpoint is taken in", is_done(RunningJob::Checkpoint));
     }
 
     fn start_checkpoint(&mut self) {
         if let Some(job) = self.replica.start_checkpoint() {
-            self.started.push((Work::Checkpoint, job));
+            self.started.push((RunningJob::Checkpoint, job));
             self.has_unsaved_cleanup = false;
         }
     }
 
-    fn finish(&mut self, work: Work, done: FinishedJob, tally: &mut Tally) {
+    fn finish(&mut self, work: RunningJob, done: FinishedJob, tally: &mut EventCounts) {
         let before = self.replica.state().stats();
         self.replica.finish(done).unwrap();
         let after = self.replica.state().stats();
-        let has_cleaned = work == Work::Merge && after.dead_versions < before.dead_versions;
+        let has_cleaned = work == RunningJob::Merge && after.dead_versions < before.dead_versions;
         self.has_unsaved_cleanup |= has_cleaned;
         tally.count_if("cleanups", has_cleaned);
         tally.count_if("new history segments", after.history_segments > before.history_segments);
@@ -161,7 +167,7 @@ impl Node {
     }
 }
 
-fn run((work, job): (Work, BackgroundJob)) -> (Work, FinishedJob) {
+fn run((work, job): (RunningJob, BackgroundJob)) -> (RunningJob, FinishedJob) {
     (work, job.run())
 }
 

@@ -9,13 +9,13 @@
 
 #[path = "../common/mod.rs"]
 mod common;
-mod stage;
+mod script_runner;
 
 use std::fs;
 
 /// What a script can say.
 #[derive(goldenscript::Command)]
-enum Step {
+enum ScriptCommand {
     /// Sends backfill rows, and completes the backfill at position 0.
     Build(#[arg(optional)] Vec<(i64, String)>),
     /// Sends backfill rows.
@@ -81,6 +81,6 @@ enum Step {
 #[test]
 fn scripts() {
     for entry in fs::read_dir("tests/scenarios/scripts").unwrap() {
-        goldenscript::run(&mut stage::Stage::new(), entry.unwrap().path()).unwrap();
+        goldenscript::run(&mut script_runner::ScriptRunner::new(), entry.unwrap().path()).unwrap();
     }
 }

@@ -310,7 +310,8 @@ fn read_layout(path: &Path, bytes: &Mmap) -> Result<SegmentLayout, SegmentError>
     let summed = checked(path, bytes, false)?;
     let damaged = |reason| SegmentError::damaged(path, reason);
     let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
-    let found = u32::from_le_bytes(*format.ok_or_else(|| damaged("does not begin as one does"))?);
+    let found =
+        u32::from_le_bytes(*format.ok_or_else(|| damaged("does not begin with a segment header"))?);
     if found != FORMAT {
         return Err(SegmentError::Format { path: path.to_owned(), found, supported: FORMAT });
     }

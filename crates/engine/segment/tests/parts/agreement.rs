@@ -13,15 +13,15 @@ use crate::model::{check, compare};
 use crate::rows::{many_rows, mapping, plain_mapping, rows, tail_of};
 
 /// A part, and the rows that it should hold.
-type Modelled = (Part, Vec<Row>);
+type PartWithRows = (Part, Vec<Row>);
 
-fn tail(mapping: &Arc<Mapping>, rows: Vec<Row>) -> Modelled {
+fn tail(mapping: &Arc<Mapping>, rows: Vec<Row>) -> PartWithRows {
     let part = tail_of(mapping, &rows);
     check(&part, &rows);
     (part, rows)
 }
 
-fn merge(inputs: &[Modelled], keep: impl Fn(usize, Doc) -> bool) -> Modelled {
+fn merge(inputs: &[PartWithRows], keep: impl Fn(usize, Doc) -> bool) -> PartWithRows {
     let mapping = inputs[0].0.mapping();
     let dir = tempfile::tempdir().unwrap();
     let parts: Vec<_> = inputs.iter().map(|(part, _)| part.clone()).collect();
@@ -102,7 +102,7 @@ fn lists_too_long_to_merge_at_once_agree_with_their_rows() {
 }
 
 #[test]
-fn a_scribe_keeps_its_table_of_symbols_until_the_text_changes() {
+fn a_writer_keeps_its_table_of_symbols_until_the_text_changes() {
     let mapping = plain_mapping();
     let mapping = Arc::new(Mapping { fields: mapping.fields[..1].to_vec(), ..mapping });
     let writer = SegmentWriter::new(mapping.clone());

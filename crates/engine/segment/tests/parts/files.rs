@@ -16,7 +16,7 @@ fn seal(path: &Path, docs: i64) -> Result<Segment, SegmentError> {
     write(path, &mapping, &[tail], |_, _| true).map(|(segment, _)| segment)
 }
 
-fn sound_bytes() -> Vec<u8> {
+fn intact_bytes() -> Vec<u8> {
     let dir = tempfile::tempdir().unwrap();
     seal(&dir.path().join("segment"), 10).unwrap();
     fs::read(dir.path().join("segment")).unwrap()
@@ -30,20 +30,20 @@ fn open(bytes: &[u8], mapping: Mapping) -> Result<Segment, SegmentError> {
 
 #[test]
 fn any_changed_byte_and_any_truncation_is_refused() {
-    let sound = sound_bytes();
-    assert_eq!(open(&sound, plain_mapping()).unwrap().len(), 10);
-    for at in 0..sound.len() {
-        let mut damaged = sound.clone();
+    let intact = intact_bytes();
+    assert_eq!(open(&intact, plain_mapping()).unwrap().len(), 10);
+    for at in 0..intact.len() {
+        let mut damaged = intact.clone();
         damaged[at] ^= 1 << (at % 8);
         assert!(open(&damaged, plain_mapping()).is_err(), "byte {at} changed");
-        assert!(open(&sound[..at], plain_mapping()).is_err(), "cut to {at} bytes");
+        assert!(open(&intact[..at], plain_mapping()).is_err(), "cut to {at} bytes");
     }
-    assert!(open(&[&sound[..], &[0]].concat(), plain_mapping()).is_err());
+    assert!(open(&[&intact[..], &[0]].concat(), plain_mapping()).is_err());
 }
 
 #[test]
 fn a_foreign_file_is_told_from_a_damaged_one() {
-    let mut bytes = sound_bytes();
+    let mut bytes = intact_bytes();
     let refusal = |bytes: &[u8], mapping| open(bytes, mapping).err().unwrap().to_string();
     let other = Mapping { source: false, ..plain_mapping() };
     assert!(refusal(&bytes, other).contains("another mapping"));

@@ -12,7 +12,7 @@ use snapdex_segment::{
 
 use crate::rows::edges;
 
-type List = BTreeMap<Doc, Vec<u32>>;
+type ExpectedPostings = BTreeMap<Doc, Vec<u32>>;
 
 pub fn check(part: &Part, rows: &[Row]) {
     let mapping = part.mapping();
@@ -183,7 +183,7 @@ fn check_keywords(reader: &PartReader<'_>, field: FieldId, kind: FieldType, valu
 fn check_terms(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values: &[&Value]) {
     let terms = reader.terms(field);
     let lengths = reader.lengths(field);
-    let mut lists = BTreeMap::<String, List>::new();
+    let mut lists = BTreeMap::<String, ExpectedPostings>::new();
     for (doc, value) in docs(values.len()).into_iter().zip(values) {
         let words = terms_of(kind, value);
         assert_eq!(lengths.get(doc) as usize, words.len());
@@ -209,7 +209,7 @@ fn check_terms(reader: &PartReader<'_>, field: FieldId, kind: FieldType, values:
     check_enumeration(terms, &lists.keys().map(String::as_str).collect::<Vec<_>>());
 }
 
-fn check_blocks(mut postings: Postings<'_>, list: &List, lengths: LengthColumn<'_>) {
+fn check_blocks(mut postings: Postings<'_>, list: &ExpectedPostings, lengths: LengthColumn<'_>) {
     let best = postings.best();
     let mut found = Vec::new();
     while postings.next_block() {
@@ -240,7 +240,7 @@ fn positions(postings: &mut Postings<'_>, place: u8) -> Vec<u32> {
     positions.decode(span.clone(), &mut Vec::new())[..span.len()].to_vec()
 }
 
-fn check_locating(mut postings: Postings<'_>, list: &List, stride: u32) {
+fn check_locating(mut postings: Postings<'_>, list: &ExpectedPostings, stride: u32) {
     let Some(last) = postings.last().filter(|_| postings.bitmap().is_some()) else { return };
     let all = Vec::from_iter((0..last.0 + 100).step_by(stride as usize).map(Doc));
     let mut docs = &all[..];
@@ -262,7 +262,7 @@ fn check_locating(mut postings: Postings<'_>, list: &List, stride: u32) {
     }
 }
 
-fn check_seeks(mut postings: Postings<'_>, list: &List, stride: u32) {
+fn check_seeks(mut postings: Postings<'_>, list: &ExpectedPostings, stride: u32) {
     check_locating(postings.restart(), list, stride);
     let mut target = Doc(stride - 1);
     while let Some((&doc, expected)) = list.range(target..).next() {

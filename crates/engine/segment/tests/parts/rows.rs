@@ -35,45 +35,45 @@ pub fn mapping() -> impl Strategy<Value = Arc<Mapping>> {
         .prop_map(Arc::new)
 }
 
-/// How strange one batch of rows is. Tame batches are what reach the narrow and NULL-free paths.
+/// How varied one batch of rows is. Only the plain batches reach the narrow and NULL-free paths.
 #[derive(Clone, Copy, Debug)]
-struct Temper {
+struct RowVariety {
     nulls: bool,
     extremes: bool,
 }
 
 pub fn rows(key_type: KeyType, most: usize) -> impl Strategy<Value = Vec<Row>> {
     any::<(bool, bool)>().prop_flat_map(move |(nulls, extremes)| {
-        let temper = Temper { nulls, extremes };
+        let variety = RowVariety { nulls, extremes };
         let key = match key_type {
-            KeyType::Int => integer(temper).prop_map(Key::Int).boxed(),
+            KeyType::Int => integer(variety).prop_map(Key::Int).boxed(),
             KeyType::Text => keyword().prop_map(Key::Text).boxed(),
         };
-        let values = KINDS.map(|kind| value(kind, temper)).to_vec();
+        let values = KINDS.map(|kind| value(kind, variety)).to_vec();
         let row = (key, values).prop_map(|(key, values)| Row { key, values }).boxed();
         prop_oneof![vec(row.clone(), 0..4), vec(row, 0..most)]
     })
 }
 
-fn value(kind: FieldType, temper: Temper) -> BoxedStrategy<Value> {
+fn value(kind: FieldType, variety: RowVariety) -> BoxedStrategy<Value> {
     let value = match kind {
         FieldType::Text => text().prop_map(Value::Text).boxed(),
         FieldType::Keyword { array: false } => keyword().prop_map(Value::Text).boxed(),
         FieldType::Keyword { array: true } => {
             vec(prop::option::weighted(0.8, keyword()), 0..5).prop_map(Value::Texts).boxed()
         }
-        FieldType::Long => integer(temper).prop_map(Value::Int).boxed(),
+        FieldType::Long => integer(variety).prop_map(Value::Int).boxed(),
         FieldType::Integer => any::<i32>().prop_map(|number| Value::Int(number.into())).boxed(),
         FieldType::Double => double().prop_map(Value::Double).boxed(),
-        FieldType::ScaledFloat { .. } => decimal(temper).prop_map(Value::Decimal).boxed(),
+        FieldType::ScaledFloat { .. } => decimal(variety).prop_map(Value::Decimal).boxed(),
         FieldType::Boolean => any::<bool>().prop_map(Value::Bool).boxed(),
         FieldType::Date => (-50..50i64).prop_map(|n| Value::Date(n * 1_000_000 + 7)).boxed(),
     };
-    if temper.nulls { prop_oneof![1 => Just(Value::Null), 3 => value].boxed() } else { value }
+    if variety.nulls { prop_oneof![1 => Just(Value::Null), 3 => value].boxed() } else { value }
 }
 
-fn integer(temper: Temper) -> BoxedStrategy<i64> {
-    if !temper.extremes {
+fn integer(variety: RowVariety) -> BoxedStrategy<i64> {
+    if !variety.extremes {
         return (-20..60i64).boxed();
     }
     prop_oneof![select(&[i64::MIN, i64::MAX, 0, 1 << 57][..]), any::<i64>()].boxed()
@@ -85,8 +85,8 @@ pub fn edges() -> Vec<i128> {
     near.chain([i128::MIN, i128::MAX, 0, 1 << 64]).collect()
 }
 
-fn decimal(temper: Temper) -> BoxedStrategy<i128> {
-    if !temper.extremes {
+fn decimal(variety: RowVariety) -> BoxedStrategy<i128> {
+    if !variety.extremes {
         return (-500..500i128).boxed();
     }
     prop_oneof![select(edges()), any::<i128>()].boxed()

@@ -23,25 +23,25 @@ pub const INCARNATION: Incarnation = Incarnation(5);
 pub const NODES: [&str; 3] = ["a", "b", "c"];
 pub const TITLE_BYTES: usize = 100;
 
-pub struct Stage {
+pub struct FakeCluster {
     pub link: Link,
     pub index: Index,
     /// How often a node has been told that an entry is committed.
     pub tellings: watch::Receiver<usize>,
-    deliveries: mpsc::Receiver<Delivery>,
+    deliveries: mpsc::Receiver<DeliveredBatch>,
 }
 
 /// A batch that a node has been sent. Dropping it is the answer of a node that lost its lead.
-pub struct Delivery {
+pub struct DeliveredBatch {
     pub node: &'static str,
     pub shard: u16,
     pub batch: ChangeBatch,
     pub reply: oneshot::Sender<Result<AppliedSerial, NotLeader>>,
 }
 
-impl Stage {
+impl FakeCluster {
     /// Every node holds every shard.
-    pub async fn new(shards: u16) -> Stage {
+    pub async fn new(shards: u16) -> FakeCluster {
         let mut listeners = Vec::new();
         let mut nodes = Vec::new();
         for name in NODES {
@@ -76,13 +76,13 @@ impl Stage {
                 .message(move |_: CommitNotice| told.send_modify(|count| *count += 1));
             tokio::spawn(node.serve(listener, &cluster));
         }
-        let database = Arc::new(Idle::default());
+        let database = Arc::new(IdleDatabase::default());
         let indexes = [(generation, definition.into())];
         let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
-        Stage { index: link.index(generation).unwrap(), link, tellings, deliveries }
+        FakeCluster { index: link.index(generation).unwrap(), link, tellings, deliveries }
     }
 
-    pub async fn delivery(&mut self) -> Delivery {
+    pub async fn delivery(&mut self) -> DeliveredBatch {
         let next = tokio::time::timeout(Duration::from_secs(120), self.deliveries.recv());
         next.await.expect("the link sent nothing").unwrap()
     }
@@ -95,7 +95,7 @@ impl Stage {
     }
 }
 
-impl Delivery {
+impl DeliveredBatch {
     pub fn last(&self) -> Serial {
         Serial(self.batch.first.0 + self.batch.changes.len() as u64 - 1)
     }
@@ -110,7 +110,11 @@ impl Delivery {
     }
 }
 
-fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Delivery>) -> Router {
+fn node(
+    node: &'static str,
+    map: &Arc<ClusterMap>,
+    delivered: mpsc::Sender<DeliveredBatch>,
+) -> Router {
     Router::default()
         .request_with(map, async |map, WatchMap { after }| match after < map.full_version() {
             true => Some(map),
@@ -123,7 +127,9 @@ fn node(node: &'static str, map: &Arc<ClusterMap>, delivered: mpsc::Sender<Deliv
                 if batch.changes.is_empty() {
                     return Ok(AppliedSerial { incarnation: batch.incarnation, serial: Serial(0) });
                 }
-                _ = delivered.send(Delivery { node, shard: shard.number, batch, reply }).await;
+                _ = delivered
+                    .send(DeliveredBatch { node, shard: shard.number, batch, reply })
+                    .await;
                 replied.await.unwrap_or(Err(NotLeader::default()))
             };
             async { Ok(AppendReply { applied: applied.await?, logged: Default::default() }) }
@@ -149,10 +155,10 @@ fn definition(shards: u16) -> IndexDefinition {
 }
 
 #[derive(Default)]
-struct Idle(Feed);
+struct IdleDatabase(Feed);
 
 #[async_trait]
-impl Database for Idle {
+impl Database for IdleDatabase {
     fn is_leading(&self) -> bool {
         true
     }

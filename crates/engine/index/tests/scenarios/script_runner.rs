@@ -1,4 +1,4 @@
-//! Acts a script out. It takes no locks and checks nothing, so a script can also misbehave.
+//! Runs a script. It takes no locks and checks nothing, so a script can also misbehave.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::error::Error;
@@ -14,12 +14,12 @@ use snapdex_mvcc::{
 use snapdex_schema::{Key, Row};
 use tempfile::TempDir;
 
-use crate::Step;
+use crate::ScriptCommand;
 use crate::common::{marks, open, read, row, settle};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-pub(crate) struct Stage {
+pub(crate) struct ScriptRunner {
     dir: TempDir,
     replica: Replica,
     jobs: VecDeque<FinishedJob>,
@@ -40,10 +40,10 @@ struct Transaction {
     mark: Option<Serial>,
 }
 
-impl Runner for Stage {
-    type Command = Step;
+impl Runner for ScriptRunner {
+    type Command = ScriptCommand;
 
-    fn run(&mut self, step: &Step, context: &Context) -> Result<String> {
+    fn run(&mut self, step: &ScriptCommand, context: &Context) -> Result<String> {
         let writer = context.prefix.as_deref().map(|name| self.writer(name)).transpose()?;
         let output = self.act(step, writer)?;
         self.deliver();
@@ -51,10 +51,10 @@ impl Runner for Stage {
     }
 }
 
-impl Stage {
+impl ScriptRunner {
     pub fn new() -> Self {
         let dir = TempDir::new().unwrap();
-        Stage {
+        ScriptRunner {
             replica: open(dir.path(), Position(0)).unwrap(),
             dir,
             jobs: VecDeque::new(),
@@ -67,29 +67,29 @@ impl Stage {
         }
     }
 
-    fn act(&mut self, step: &Step, writer: Option<Writer>) -> Result<String> {
+    fn act(&mut self, step: &ScriptCommand, writer: Option<Writer>) -> Result<String> {
         match step {
-            Step::Read(name) => return self.read(name.as_deref(), writer),
-            Step::Stats => return Ok(self.stats()),
-            Step::Versions => return Ok(self.versions()),
-            Step::Feed(first, last) => return Ok(self.hand_over(first - 1, *last)),
-            Step::Snapshot { name, running, from } => {
+            ScriptCommand::Read(name) => return self.read(name.as_deref(), writer),
+            ScriptCommand::Stats => return Ok(self.stats()),
+            ScriptCommand::Versions => return Ok(self.versions()),
+            ScriptCommand::Feed(first, last) => return Ok(self.hand_over(first - 1, *last)),
+            ScriptCommand::Snapshot { name, running, from } => {
                 let running = self.running(running.as_deref(), from.as_deref())?;
                 let own = writer.map(|writer| self.own(writer));
                 let snapshot = Snapshot { running, own, ..Snapshot::at(self.position()) };
                 self.snapshots.insert(name.clone(), snapshot);
             }
-            Step::Build(rows) => {
-                self.act(&Step::Base(rows.clone()), None)?;
+            ScriptCommand::Build(rows) => {
+                self.act(&ScriptCommand::Base(rows.clone()), None)?;
                 self.push([Change::BackfillComplete(Snapshot::at(Position(0)))]);
             }
-            Step::Base(rows) => {
+            ScriptCommand::Base(rows) => {
                 self.push(rows.iter().map(|(key, label)| Change::Backfill(row(*key, label))));
             }
-            Step::Complete(name) => {
+            ScriptCommand::Complete(name) => {
                 self.push([Change::BackfillComplete(self.snapshots[name].clone())]);
             }
-            Step::Restart => {
+            ScriptCommand::Restart => {
                 self.streams.push(Default::default());
                 let incarnation_start = IncarnationStart {
                     incarnation: self.incarnation(),
@@ -97,68 +97,70 @@ impl Stage {
                 };
                 self.record(FeedEvent::Incarnation(incarnation_start));
             }
-            Step::Horizon(names) => {
+            ScriptCommand::Horizon(names) => {
                 let open = names.iter().map(|name| self.snapshots[name].span());
                 self.record(FeedEvent::Horizon(Horizon::new(self.position(), open)));
             }
-            Step::Cleanup(how) => match how.as_str() {
+            ScriptCommand::Cleanup(how) => match how.as_str() {
                 "off" => self.replica.set_cleanup(CleanupMode::Off),
                 "on" => self.replica.set_cleanup(CleanupMode::Automatic),
                 _ => self.replica.request_cleanup(),
             },
-            Step::Settle => settle(&mut self.replica),
-            Step::Hold(what) => _ = self.held.insert(what.clone()),
-            Step::Release(what) => _ = self.held.remove(what),
-            Step::Send(first, last, incarnation) => {
+            ScriptCommand::Settle => settle(&mut self.replica),
+            ScriptCommand::Hold(what) => _ = self.held.insert(what.clone()),
+            ScriptCommand::Release(what) => _ = self.held.remove(what),
+            ScriptCommand::Send(first, last, incarnation) => {
                 self.send(incarnation.map_or(self.incarnation(), Incarnation), first - 1, *last);
                 let (incarnation, serial) = self.replica.stream();
                 return Ok(format!(
                     "the stream is at change {serial} of incarnation {incarnation}"
                 ));
             }
-            Step::Checkpoint => {
+            ScriptCommand::Checkpoint => {
                 let job = self.replica.start_checkpoint().ok_or("nothing has changed")?;
                 self.replica.finish(job.run())?;
             }
-            Step::Start(kind) => {
+            ScriptCommand::Start(kind) => {
                 let job = match kind.as_str() {
                     "merge" => self.replica.start_merge(),
                     _ => self.replica.start_checkpoint(),
                 };
                 self.jobs.push_back(job.ok_or("there is nothing to do")?.run());
             }
-            Step::Finish => self.replica.finish(self.jobs.pop_front().ok_or("there is no job")?)?,
-            Step::Crash => self.replica = open(self.dir.path(), Position(0))?,
+            ScriptCommand::Finish => {
+                self.replica.finish(self.jobs.pop_front().ok_or("there is no job")?)?
+            }
+            ScriptCommand::Crash => self.replica = open(self.dir.path(), Position(0))?,
             _ => self.transact(step, writer.ok_or("say which writer does this")?)?,
         }
         Ok(String::new())
     }
 
-    fn transact(&mut self, step: &Step, writer: Writer) -> Result<()> {
+    fn transact(&mut self, step: &ScriptCommand, writer: Writer) -> Result<()> {
         let transaction = self.transactions.entry(writer).or_default();
         let stamp = Stamp { writer, command: transaction.command };
         let version = |(key, label): &(i64, String)| Change::Version(stamp, row(*key, label));
         let side_record = |key: &i64| Change::SideRecord(stamp, Key::Int(*key));
         match step {
-            Step::Insert(rows) => self.write(writer, rows.iter().map(version)),
-            Step::Delete(keys) => self.write(writer, keys.iter().map(side_record)),
-            Step::Update(rows) => {
+            ScriptCommand::Insert(rows) => self.write(writer, rows.iter().map(version)),
+            ScriptCommand::Delete(keys) => self.write(writer, keys.iter().map(side_record)),
+            ScriptCommand::Update(rows) => {
                 self.write(writer, rows.iter().flat_map(|row| [side_record(&row.0), version(row)]));
             }
-            Step::Misfit(key) => {
+            ScriptCommand::Misfit(key) => {
                 let row = Row { key: Key::Int(*key), values: Vec::new() };
                 self.write(writer, [Change::Version(stamp, row)]);
             }
-            Step::Savepoint => transaction.savepoints.push(stamp.command),
-            Step::Rollback => {
+            ScriptCommand::Savepoint => transaction.savepoints.push(stamp.command),
+            ScriptCommand::Rollback => {
                 let savepoint = transaction.savepoints.pop().ok_or("there is no savepoint")?;
                 transaction.rolled_back.add(savepoint..stamp.command);
             }
-            Step::Commit => {
+            ScriptCommand::Commit => {
                 let OwnChanges { rolled_back, marks, .. } = self.own(writer);
                 self.record(FeedEvent::Commit(Commit { writer, rolled_back, marks }));
             }
-            Step::Abort => _ = self.push([Change::Abort(writer)]),
+            ScriptCommand::Abort => _ = self.push([Change::Abort(writer)]),
             _ => unreachable!("it needs no writer"),
         }
         Ok(())

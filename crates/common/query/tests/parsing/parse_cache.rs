@@ -1,4 +1,4 @@
-//! What a memo remembers of one body never changes how another is read.
+//! Caching the aggregations of one body never changes how another body is parsed.
 
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -36,13 +36,13 @@ proptest! {
     fn bodies_are_read_as_without_it(
         bodies in prop::collection::vec((select(&MAPPINGS), select(&AGGS), other_member()), 20),
     ) {
-        let memo = AggregationParseCache::default();
+        let cache = AggregationParseCache::default();
         for ((fields, aggs, other), now_micros) in bodies.into_iter().zip((NOW_MICROS..).step_by(1 << 30)) {
             let index = define(&format!(r#"{{"mappings": {{"properties": {{{fields}}}}}}}"#));
             let mapping = index.unwrap().mapping;
             let text = format!("{{{aggs}, {other}}}");
             let read = |body| Request::parse(&body, &mapping, now_micros);
-            let [plain, other] = [Body::parse(&text), memo.parse(&text)].map(|b| b.and_then(read));
+            let [plain, other] = [Body::parse(&text), cache.parse(&text)].map(|b| b.and_then(read));
             prop_assert_eq!(format!("{other:?}"), format!("{plain:?}"));
         }
     }
