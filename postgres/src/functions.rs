@@ -19,7 +19,7 @@ pub extern "C-unwind" fn _PG_init() {
         pg::shared::reserve();
         pg::worker::register_relay();
     }
-    pg::install_shortcut(backend::capture::in_hand);
+    pg::install_shortcut(backend::capture::in_hand, backend::audit::without_triggers);
     pg::install_planner_hook();
     pg::listen_for_invalidations();
     pg::install_hooks(Hooks {

@@ -10,7 +10,7 @@ use snapdex_schema::Result;
 use super::session::Session;
 use super::with_session;
 use crate::error::{OrRaise, refuse};
-use crate::pg::triggers::{self, Fitting};
+use crate::pg::triggers;
 use crate::pg::{self, Cells, Cid, IndexesTable, Lock, Table, TableId, Tid, Written, transaction};
 use crate::wire::{Capture, Change};
 
@@ -22,7 +22,7 @@ pub fn before_writing(id: TableId) {
     if IndexesTable::is(&table) && !transaction::is_superuser() {
         refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
     }
-    if triggers::fitting(&table) == Fitting::Absent {
+    if !triggers::are_in_catalogue(id) {
         return;
     }
     // The change could go to the old storage after that has been copied.
@@ -81,7 +81,7 @@ pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
 }
 
 /// Whether some generation that outlives the running command hears of the table's changes.
-fn is_followed(session: &mut Session, table: TableId) -> Result<bool> {
+pub(super) fn is_followed(session: &mut Session, table: TableId) -> Result<bool> {
     let captures = session.captures(table)?;
     let edits = &session.transaction.edits;
     Ok(edits.replaced().all(|replaced| replaced != table)

@@ -8,6 +8,7 @@
 //! commit in the WAL is invisible for ever. A backend starts no thread, and each of its waits is
 //! bounded and can be cancelled. One that touches no indexed table never waits at all.
 
+pub mod audit;
 mod build;
 pub mod capture;
 mod captured;
@@ -63,6 +64,7 @@ pub fn ending(ending: Ending) {
         }
         return;
     }
+    audit::before_commit();
     indexes::record_moves();
     with_session(|session| {
         let has_edits = session.transaction.edits.are_made();

@@ -64,7 +64,7 @@ pub struct Identity {
     pub key_constraint: Option<u32>,
     /// Each capturing trigger's OID, and the `xmin` of its row. The `xmin` gives away a trigger
     /// that was disabled and then enabled again.
-    triggers: Vec<(u32, u32)>,
+    pub triggers: Vec<(u32, u32)>,
 }
 
 /// The file that has a table's rows.
@@ -221,6 +221,16 @@ fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
         scan(pg_sys::TriggerRelationId, index, column, table.oid(), snapshot.0, read);
     triggers.sort_unstable();
     triggers
+}
+
+/// Whether `pg_trigger` has any of our triggers for the table, whatever the relation cache says.
+pub(super) fn has_trigger_rows(table: TableId) -> bool {
+    // SAFETY: the tuple is a row of `pg_trigger`.
+    let read = |tuple| is_capturing(unsafe { &*form(tuple) }).then_some(());
+    let index = pg_sys::TriggerRelidNameIndexId;
+    let column = pg_sys::Anum_pg_trigger_tgrelid;
+    !scan(pg_sys::TriggerRelationId, index, column, table.oid(), std::ptr::null_mut(), read)
+        .is_empty()
 }
 
 /// The table that a trigger is on, if it is one of ours.

@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 
-use super::{Backend, Lock, TableId};
+use super::{Backend, Lock, TableId, triggers};
 
 /// Beyond so many tables, any table counts as changed.
 const MAX_TABLES: usize = 256;
@@ -55,6 +55,7 @@ pub fn listen_for_invalidations() {
 #[pg_guard]
 extern "C-unwind" fn on_invalidation(_argument: Datum, relation: Oid) {
     let table = TableId(relation.to_u32());
+    triggers::forget((relation != Oid::INVALID).then_some(table));
     // SAFETY: it reads this process's own state.
     if unsafe { pg_sys::IsTransactionState() } && table.is_locked(Lock::Manage) {
         ALTERER.set(Some(Backend::current()));

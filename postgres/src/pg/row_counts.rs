@@ -3,10 +3,25 @@
 //! The heap counts a row as it stores it, before any other code can run.
 
 use std::cell::Cell;
+use std::ffi::c_int;
 
 use pgrx::pg_sys;
 
-use super::{Lock, Table, TableId};
+use super::{Lock, Table, TableId, transaction};
+
+/// PostgreSQL's `PgStat_SubXactStatus`, for which pgrx has no binding.
+#[repr(C)]
+struct TransactionStatistics {
+    nest_level: c_int,
+    outer: *mut TransactionStatistics,
+    pending_drops: pg_sys::dlist_head,
+    pending_drops_count: c_int,
+    first_table: *mut pg_sys::PgStat_TableXactStatus,
+}
+
+unsafe extern "C-unwind" {
+    fn pgstat_get_xact_stack_level(nest_level: c_int) -> *mut TransactionStatistics;
+}
 
 thread_local! {
     /// Whether [`RowCounts::keep_by_default`] has been called.
@@ -39,6 +54,26 @@ impl RowCounts {
             }
         }
         counts
+    }
+
+    /// The tables whose rows the committing transaction has changed, apart from system catalogues.
+    pub fn written_tables() -> Vec<TableId> {
+        assert!(!transaction::is_in_subtransaction(), "each subtransaction has its own list");
+        let mut tables = Vec::new();
+        // SAFETY: the list is this process's own, and lasts until the transaction has ended.
+        unsafe {
+            if pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId {
+                return tables;
+            }
+            let statistics = pg_sys::ffi::pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(1));
+            let mut next = (*statistics).first_table;
+            while let Some(entry) = next.as_ref() {
+                tables.push(TableId((*entry.parent).t_id.to_u32()));
+                next = entry.next;
+            }
+        }
+        tables.retain(|table| table.0 >= pg_sys::FirstNormalObjectId);
+        tables
     }
 
     /// Whether the changes that are made to the table just now are counted.

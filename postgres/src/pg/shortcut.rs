@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{Cells, Cid, Table, elements, triggers};
+use super::{Cells, Cid, Table, TableId, elements, triggers};
 
 /// A row that has just been inserted, updated or deleted.
 pub struct Written<'a> {
@@ -26,6 +26,7 @@ pub struct Written<'a> {
 
 struct Installed {
     capture: fn(Written),
+    without_triggers: fn(TableId),
     next: pg_sys::ExecutorStart_hook_type,
 }
 
@@ -35,10 +36,14 @@ unsafe extern "C-unwind" {
     fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
 }
 
-pub fn install_shortcut(capture: fn(Written)) {
+/// `without_triggers` is called when a statement is about to write a table without our triggers.
+pub fn install_shortcut(capture: fn(Written), without_triggers: fn(TableId)) {
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
-        if INSTALLED.set(Installed { capture, next: pg_sys::ExecutorStart_hook }).is_ok() {
+        if INSTALLED
+            .set(Installed { capture, without_triggers, next: pg_sys::ExecutorStart_hook })
+            .is_ok()
+        {
             pg_sys::ExecutorStart_hook = Some(on_start);
         }
     }
@@ -65,10 +70,12 @@ unsafe extern "C-unwind" fn supply_conditions(state: *mut pg_sys::EState) {
     // lives as long as the query. Of a compiled condition, the executor only calls the function.
     unsafe {
         for target in elements::<pg_sys::ResultRelInfo>((*state).es_opened_result_relations) {
-            let Some(all) = (*target).ri_TrigDesc.as_ref() else { continue };
-            for at in 0..all.numtriggers as usize {
-                let trigger = &*all.triggers.add(at);
+            let all = (*target).ri_TrigDesc;
+            let mut has_ours = false;
+            for at in 0..all.as_ref().map_or(0, |all| all.numtriggers as usize) {
+                let trigger = &*(*all).triggers.add(at);
                 if !trigger.tgqual.is_null() && triggers::is_ours(trigger) {
+                    has_ours = true;
                     let room = pg_sys::MemoryContextAlloc(
                         (*state).es_query_cxt,
                         size_of::<pg_sys::ExprState>(),
@@ -82,6 +89,11 @@ unsafe extern "C-unwind" fn supply_conditions(state: *mut pg_sys::EState) {
                     });
                     *(*target).ri_TrigWhenExprs.add(at) = room.cast();
                 }
+            }
+            if !has_ours {
+                (installed().without_triggers)(TableId(
+                    (*(*target).ri_RelationDesc).rd_id.to_u32(),
+                ));
             }
         }
     }

@@ -11,6 +11,8 @@
 //! these conditions from anything that a user has written. Their calls have the format
 //! [`CALL_FORMAT`], which the parser gives only to some functions of `pg_catalog`.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
@@ -39,6 +41,30 @@ pub enum Fitting {
     /// Some are missing or disabled.
     Partial,
     Whole,
+}
+
+thread_local! {
+    /// The results of [`are_in_catalogue`].
+    static IN_CATALOGUE: RefCell<BTreeMap<TableId, bool>> = const { RefCell::new(BTreeMap::new()) };
+}
+
+/// Whether the table has any of our triggers in `pg_trigger`, even if PostgreSQL does not fire them.
+/// The caller's lock on the table keeps other sessions from changing the answer.
+pub fn are_in_catalogue(table: TableId) -> bool {
+    IN_CATALOGUE.with_borrow(|cache| cache.get(&table).copied()).unwrap_or_else(|| {
+        let has_rows = identity::has_trigger_rows(table);
+        IN_CATALOGUE.with_borrow_mut(|cache| cache.insert(table, has_rows));
+        has_rows
+    })
+}
+
+/// Invalidates the cached result of [`are_in_catalogue`] for one table, or with `None`, for all.
+pub(super) fn forget(table: Option<TableId>) {
+    // The variable is gone only while the process exits.
+    let _ = IN_CATALOGUE.try_with(|cache| match table {
+        Some(table) => _ = cache.borrow_mut().remove(&table),
+        None => cache.borrow_mut().clear(),
+    });
 }
 
 pub fn fitting(table: &Table) -> Fitting {
