@@ -5,7 +5,7 @@ use snapdex_link::MAX_ROW_BYTES;
 use snapdex_query::{self as query, ColumnType};
 use snapdex_schema::{ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
-use crate::pg::{Attribute, Cells, Column, Kind, Table};
+use crate::pg::{self, Attribute, Cells, Column, Kind, Table};
 
 /// The columns that an index reads.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -46,9 +46,13 @@ impl Shape {
         self.key.kind
     }
 
-    /// Whether PostgreSQL keeps the index's key unique in the table just now.
-    pub fn is_key_enforced(&self, table: &Table) -> bool {
-        table.maintains_indexes() && table.key_place() == Some(self.key.place)
+    /// Whether the table's primary key has a new version, and no other live row with its key.
+    pub fn has_unique_key(&self, table: &Table, old: Option<&Cells>, new: &Cells) -> Result<bool> {
+        // A HOT update that keeps the key inherits the old version's entry in the B-tree.
+        if new.is_heap_only() && old.is_some_and(|old| old.is_stored_alike(new, self.key)) {
+            return Ok(true);
+        }
+        pg::is_only_row_with_key(table, new, self.key)
     }
 
     /// The places of the columns that it reads.

@@ -34,11 +34,6 @@ pub fn before_writing(id: TableId) {
         );
     }
     with_session(|session| {
-        // Each row's capture checks the key too. But another session can turn this flag on again
-        // after the statement has decided to skip the SQL indexes.
-        if !table.maintains_indexes() && is_followed(session, id).or_raise() {
-            refuse_without_key(&table);
-        }
         session.transaction.captured.watch(&table);
         if !session.transaction.captured.has_all(id) && is_followed(session, id).or_raise() {
             session.transaction.captured.expect_all(&table);
@@ -88,10 +83,6 @@ pub(super) fn is_followed(session: &mut Session, table: TableId) -> Result<bool>
         && captures.iter().any(|capture| edits.retired().all(|it| it != capture.generation)))
 }
 
-fn refuse_without_key(table: &Table) -> ! {
-    refuse!(NOT_SUPPORTED, "cannot write \"{}\" while it has no primary key", table.name());
-}
-
 /// An insert has no `old`, a delete has no `new`, and an update has both.
 fn send(
     session: &mut Session,
@@ -110,10 +101,17 @@ fn send(
             continue;
         }
         // A side record names a row by its key, which must therefore be unique at every instant.
-        // The key can be dropped even in the middle of a statement, and be back before the relay
-        // next checks the table's identity. A table that is being replaced will be scanned anyway.
-        if !shape.is_key_enforced(table) && edits.replaced().all(|it| it != table.id()) {
-            refuse_without_key(table);
+        // The primary key can be missing or switched off for a while, so we check the outcome of the
+        // write itself. A table that is being replaced will be scanned anyway.
+        if let Some(new) = &new
+            && edits.replaced().all(|it| it != table.id())
+            && !shape.has_unique_key(table, old.as_ref(), new)?
+        {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot write \"{}\" while its primary key is missing or not enforced",
+                table.name()
+            );
         }
         let update = old.as_ref().zip(new.as_ref());
         if update.is_some_and(|(old, new)| shape.is_unchanged(old, new)) {

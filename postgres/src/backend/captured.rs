@@ -65,7 +65,11 @@ impl Captured {
 
     /// Fails if the table has our triggers, and a change that they have yet to capture.
     pub fn expect_all(&self, table: &Table) {
-        if !self.has_all(table.id()) && triggers::fitting(table) == Fitting::Whole {
+        // With only some of its triggers, the index is stale.
+        if !self.has_all(table.id())
+            && triggers::are_in_catalogue(table.id())
+            && triggers::fitting(table) != Fitting::Partial
+        {
             refuse!(
                 NOT_SUPPORTED,
                 "cannot search or write \"{}\" from an expression of one of its SQL indexes, or \

@@ -140,7 +140,8 @@ impl<'a> Cells<'a> {
             let nulls = std::slice::from_raw_parts((*slot).tts_isnull, count as usize).into();
             let stored = std::ptr::eq((*slot).tts_ops, &raw const pg_sys::TTSOpsBufferHeapTuple)
                 .then(|| (*slot.cast::<pg_sys::HeapTupleTableSlot>()).tuple.as_ref().copied());
-            let tuple = stored.flatten().unwrap_or_default();
+            let mut tuple = stored.flatten().unwrap_or_default();
+            tuple.t_self = (*slot).tts_tid;
             Some(Cells { table, tuple, datums, nulls, buffer: None })
         }
     }
@@ -156,6 +157,13 @@ impl<'a> Cells<'a> {
         // SAFETY: the row's page is pinned.
         let flags = u32::from(unsafe { (*self.header()).t_infomask });
         flags & pg_sys::HEAP_XMIN_FROZEN == pg_sys::HEAP_XMIN_FROZEN
+    }
+
+    /// Whether a HOT update made this version, so that no SQL index has an entry of its own for it.
+    pub fn is_heap_only(&self) -> bool {
+        // SAFETY: the header is null, or its page is pinned or its slot is held.
+        let header = unsafe { self.header().as_ref() };
+        header.is_some_and(|header| u32::from(header.t_infomask2) & pg_sys::HEAP_ONLY_TUPLE != 0)
     }
 
     /// The other (sub)transaction that made this stored version, if the snapshot of the outermost
@@ -225,7 +233,7 @@ impl<'a> Cells<'a> {
         (!self.nulls[place]).then(|| self.datums[place])
     }
 
-    fn datum(&self, Column { place, kind }: Column) -> Result<Option<Datum>> {
+    pub(super) fn datum(&self, Column { place, kind }: Column) -> Result<Option<Datum>> {
         match self.table.forms().get(usize::from(place)).and_then(Kind::of) {
             Some(found) if found == kind => Ok(self.raw(place.into())),
             _ => Err(ErrorKind::Invalid.because(format!(

@@ -7,15 +7,17 @@
 //! This needs no sort and no random reads of the table. The build's scan adds up a hash of each
 //! row's key and place, and marks the place in a bitmap. A scan of the B-tree alone then adds up the
 //! same hash for the entries whose places are marked. The others are those of dead or later rows.
+//!
+//! From then on, each write looks its own new row up in the B-tree: see [`is_only_row_with_key`].
 
 use std::hash::{BuildHasher, RandomState};
 
 use pgrx::itemptr::item_pointer_get_both;
 use pgrx::pg_sys;
-use snapdex_schema::Key;
+use snapdex_schema::{Key, Result};
 
 use super::cells::bytes;
-use super::{Cells, Kind, Lock, Table, TableId};
+use super::{Cells, Column, Kind, Lock, Table, TableId};
 
 /// A page, and a line pointer in it.
 type Place = (u32, u16);
@@ -84,8 +86,7 @@ impl<'a> KeyCheck<'a> {
     /// Where SQL indexes point for this row. After a HOT update, that is the root of its chain.
     fn indexed_place(&mut self, cells: &Cells) -> Place {
         let (page, offset) = cells.place();
-        // SAFETY: the row's page is pinned.
-        if u32::from(unsafe { (*cells.header()).t_infomask2 }) & pg_sys::HEAP_ONLY_TUPLE == 0 {
+        if !cells.is_heap_only() {
             return (page, offset);
         }
         self.roots.take_if(|(known, _)| *known != page);
@@ -140,6 +141,43 @@ impl<'a> KeyCheck<'a> {
             }
             pg_sys::index_endscan(scan);
         }
+    }
+}
+
+/// Whether the primary key's B-tree leads from a new version's key to that version, and to no other
+/// live one. Since the build has checked the earlier rows, this keeps every key unique.
+pub fn is_only_row_with_key(table: &Table, row: &Cells, key: Column) -> Result<bool> {
+    let Some(value) = row.datum(key)? else { return Ok(false) };
+    let equals = match key.kind {
+        Kind::BigInt => pg_sys::F_INT8EQ,
+        Kind::Integer => pg_sys::F_INT4EQ,
+        Kind::SmallInt => pg_sys::F_INT2EQ,
+        Kind::Text => pg_sys::F_TEXTEQ,
+        _ => unreachable!("a key is an integer or a text"),
+    };
+    // SAFETY: the table is open. The scan begins only if the index's first column is the key, whose
+    // type `datum` has checked, and a primary key always uses that type's default operators.
+    unsafe {
+        let id = TableId(pg_sys::RelationGetPrimaryKeyIndex(table.0).to_u32());
+        if id.oid() == pg_sys::Oid::INVALID || table.key_place() != Some(key.place) {
+            return Ok(false);
+        }
+        let index = Table::open(id, Lock::Read).expect("the table has this key");
+        let mut condition = pg_sys::ScanKeyData::default();
+        let strategy = pg_sys::BTEqualStrategyNumber as _;
+        pg_sys::ScanKeyInit(&mut condition, 1, strategy, equals.into(), value);
+        condition.sk_collation = *index.relation().rd_indcollation;
+        let live = &raw mut pg_sys::SnapshotSelfData;
+        let scan = pg_sys::index_beginscan(table.0, index.0, live, 1, 0);
+        pg_sys::index_rescan(scan, &mut condition, 1, std::ptr::null_mut(), 0);
+        let slot = pg_sys::table_slot_create(table.0, std::ptr::null_mut());
+        let forward = pg_sys::ScanDirection::ForwardScanDirection;
+        let is_only = pg_sys::index_getnext_slot(scan, forward, slot)
+            && item_pointer_get_both((*slot).tts_tid) == row.place()
+            && !pg_sys::index_getnext_slot(scan, forward, slot);
+        pg_sys::ExecDropSingleTupleTableSlot(slot);
+        pg_sys::index_endscan(scan);
+        Ok(is_only)
     }
 }
 

@@ -42,7 +42,7 @@ pub use self::hooks::{
 pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
-pub use self::key_check::KeyCheck;
+pub use self::key_check::{KeyCheck, is_only_row_with_key};
 pub use self::planner::install_planner_hook;
 pub use self::progress::Progress;
 pub use self::row_counts::RowCounts;

@@ -207,12 +207,6 @@ impl Table {
         }
     }
 
-    /// Whether writes update its SQL indexes, and so enforce its key. `ANALYZE` clears this flag in
-    /// place, so it stays off if the transaction that dropped those indexes then aborts.
-    pub fn maintains_indexes(&self) -> bool {
-        self.class().relhasindex
-    }
-
     pub fn pages(&self) -> u32 {
         assert!(self.is_heap());
         // SAFETY: a heap has storage.

@@ -148,8 +148,8 @@ pub fn remove(table: &Table) {
 /// new version, with the same contents.
 ///
 /// `ANALYZE` clears `relhastriggers` in place if it finds no triggers, and an abort does not undo
-/// that. The triggers would come back and never fire. This way it clears the flag in a version that
-/// the abort discards.
+/// that. The triggers would come back and never fire, so the index would become stale. This way it
+/// clears the flag in a version that the abort discards.
 ///
 /// [`remove`] is not the only way to drop them. A table's owner can make them depend on another
 /// extension, and then drop that.
