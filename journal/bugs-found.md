@@ -142,3 +142,5 @@
 | A flood of silent HTTP connections made a node close the kept-alive connections of working clients, and a request that was on its way failed. | `bench/run hostile` | While most connections have never sent a request, only those are closed. | `node/http/connections/new_connections_are_evicted_first_only_while_they_are_the_majority` |
 | A `composite` or key-ordered `terms` with pages of over 8,000 keywords counted the first rows of a large segment twice. After a flush it changed to counting by subtraction from the dictionary, which counts the whole segment. It needed a `--request-memory` of 4 GiB, the default on a machine with 16 GiB. | review | Only a scan's first block may begin a count of the whole segment. | `search/aggregation/a_long_page_that_is_flushed_in_the_middle_of_a_part_counts_each_row_once` |
 | A sort by an array of keywords copied all the elements of a block of docs at once, 12 bytes for each, and checked neither its deadline nor its memory meanwhile. | review | Long arrays are read one doc at a time, and work is counted by elements. | `search/extremes/a_sort_by_long_arrays_takes_little_memory_and_checks_its_deadline` |
+| On PostgreSQL, a write went uncaptured if the triggers were lost and restored between two of the relay's checks. Only the known ways of doing that were closed. | review | A writer audits itself before it commits; see [postgres-identity.md](postgres-identity.md#checking-outcomes-instead-of-causes). | `postgres/refusals/an_uncaptured_write` |
+| On PostgreSQL, a key could be repeated if the primary key was not enforced for any reason but the two that we checked. | review | Each new row is looked up in the primary key's B-tree. | `postgres/refusals/a_key_that_is_not_enforced` |

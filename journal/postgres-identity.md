@@ -54,7 +54,7 @@ The damage can also come before a build, and to the primary key itself, so a bui
 
 For a million rows with shuffled keys and two short fields, the building backend used 0.27 s of CPU with no check, 0.40 s with the sort and 0.33 s with the hash (medians of three rebuilds, from `schedstat`, on a busy machine).
 
-Damage that comes after the build, such as a change of collation, is still not noticed. A shard that refused a second live version of a key would cover that.
+Later writes [check their own rows](#checking-outcomes-instead-of-causes). Damage from outside, such as a change of collation, is still not noticed.
 
 Pins need rows that are already dead, so a scan of a GiST index that is newer than a pin is refused separately, for any table.
 
@@ -76,6 +76,52 @@ Both fixes were at first too narrow, for one reason: the relay only samples an i
 A build checks one B-tree, but the identity named only the key's column, so `ADD PRIMARY KEY USING INDEX` could swap in a damaged B-tree. The identity now has the constraint's OID, which `REINDEX CONCURRENTLY` keeps,
 and a new constraint causes a rebuild. Checking only the new B-tree would be cheaper, but a function that the same `ALTER TABLE` calls could repeat a key and hide the evidence before the check.
 The price is that widening a `varchar` key rebuilds the index too, because PostgreSQL makes the constraint again.
+
+### Checking outcomes instead of causes
+
+Eight reviews each found wrong answers, and each fix was one more special case. The last twelve were of two kinds: a write was not captured, or two live rows
+got the same key. The identity could not stop either, because the relay only samples it. So the writer now checks the outcome of its own writes.
+
+**Uncaptured writes** (`backend/audit.rs`). If the rows of our triggers in `pg_trigger` change, the identity has changed for good, since their OIDs and `xmin`s never come back.
+If they do not, they tell the writer that the table may be indexed, whatever the relation cache says. Before it commits or prepares, it goes through every table that PostgreSQL's
+statistics say it wrote, and compares their counts with what it captured. A mismatch refuses the commit, unless the index is stale anyway.
+
+| option | verdict |
+|---|---|
+| Find the indexed tables in `snapdex.indexes` | Every commit in the database would then queue behind a lock on that table. |
+| Have the relay publish them in shared memory | The list would be missing after each restart, and writers of plain tables would have to wait for it. |
+| Verify the whole identity in the writer | At commit it is only one more sample: the triggers can be lost and restored within the transaction. |
+| Compare the counts alone | Not enough. An `ON CONFLICT` that loses a race counts an insert and a delete, and fires no trigger, so only the difference can be compared. One statement that inserts a row and deletes another would pass. |
+| **Compare the counts, and check the executor's own copy of the triggers when a statement starts** | Chosen. `COPY`, which bypasses the executor, can only insert, so its counts are exact. |
+| Make the index stale instead of refusing | A refusal keeps the index exact, needs no new state, and also covers a build that is under way. |
+
+With `before_drop` and the identity's `relhastriggers` both switched off, the attacks of `analyze_after_an_aborted_drop` and `triggers_dropped_with_another_extension` have their
+write refused with 55000, and the search stays exact. We kept both all the same. No answer depends on them now, but the first keeps the index in service after an aborted drop, and the second keeps the table writable.
+
+**Repeated keys** (`is_only_row_with_key` in `pg/key_check.rs`). The build proves that the primary key's B-tree has every row once. Each write now continues that proof: it looks its key up in
+the B-tree, and must find its own row and no other live one. A HOT update that keeps the key needs no look-up. This replaced the checks of `relhasindex` and of the key's presence, for each statement and
+for each row. Their four scenarios pass unchanged, and it also catches a B-tree that is not ready or not unique, which they missed.
+
+| option | verdict |
+|---|---|
+| Have the shard notice a second live version | Not built. It is the only check that would not trust the B-tree, but a shard takes a new version without looking its key up, and this would add a look-up in every segment for each insert. |
+| **Look the key up in the B-tree after the write** | Chosen. The pages are those that the insert has just used. |
+
+The build's check and the constraint's OID in the identity stay, because they are the start of that proof. A B-tree that is damaged from outside misleads the look-up as it does PostgreSQL.
+
+The backend's CPU time in microseconds per row, from `schedstat`, is below. Each figure is the least of five runs on a busy machine, and two figures are two such sets.
+
+| | before | with the audit | with the look-up too |
+|---|---|---|---|
+| `INSERT` of 50,000 rows with shuffled keys | 2.0, 2.2 | 1.9 | 3.1, 3.0 |
+| `UPDATE` of an unmapped column in all of them (not HOT, since the pages are full) | 3.9, 3.3 | 3.2 | 4.8, 4.6 |
+| a transaction that inserts one row | 137, 128 | 125 | 119, 90 |
+
+So the audit's cost is lost in the noise, and the look-up costs about a microsecond per row. That is 1% of a short transaction, but up to half as much again for a bulk insert of narrow rows.
+To look for false refusals, eight sessions ran 46,000 upserts, deletes, key changes and `MERGE`s on twelve keys, beside `REINDEX CONCURRENTLY` of the primary key. There were none.
+
+**The lock on `snapdex.indexes`.** `CREATE RULE` queues for an exclusive lock before it checks any privilege, so any role can stall the relay's reading of that table. We did not add a refusal,
+because the same role can do the same to `pg_class` (we tried it), which stops the whole database. It is listed in [limits.md](../docs/limits.md).
 
 ### What it leaves room for
 
