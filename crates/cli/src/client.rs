@@ -15,7 +15,7 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::NoTls;
 
-use crate::manifest::{Manifest, Role};
+use crate::cluster_manifest::{Manifest, Role};
 
 /// How long a node may wait for its shards, as a request's parameter.
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";

@@ -4,11 +4,11 @@
 //! The other commands are ordinary clients: they speak only HTTP and SQL.
 
 mod client;
+mod cluster_location;
+mod cluster_manifest;
 mod config;
 mod dev;
-mod locate;
 mod maintenance;
-mod manifest;
 mod nodes;
 mod postgres;
 mod rebuild;

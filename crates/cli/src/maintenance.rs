@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use snapdex_protocol::status::{ClusterStatus, PinStatus};
 
 use crate::client::Client;
-use crate::locate::ClusterLocation;
+use crate::cluster_location::ClusterLocation;
 use crate::status::{describe_cleanup, table};
 use crate::terminal::{count, say, spinner, warn};
 

@@ -13,7 +13,7 @@ use snapdex_protocol::status::{ClusterStatus, NodeState};
 use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
-use crate::locate::ClusterLocation;
+use crate::cluster_location::ClusterLocation;
 use crate::maintenance::read;
 use crate::terminal::{count, say, spinner, warn};
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 
-use crate::locate::ClusterLocation;
+use crate::cluster_location::ClusterLocation;
 use crate::terminal::{say, spinner};
 
 /// Build an index again from its table

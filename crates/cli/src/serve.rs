@@ -122,7 +122,7 @@ struct MemberSettings {
 }
 
 #[derive(Clone, Copy)]
-enum Role {
+enum MemberRole {
     Node,
     /// A node that was started with `--join`, and so knows only its own address.
     Joiner,
@@ -161,8 +161,8 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
     let cache_bytes = arguments.cache_bytes();
     let request_bytes = arguments.request_bytes();
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
-    let role = if join.is_empty() { Role::Node } else { Role::Joiner };
-    if let Role::Joiner = role {
+    let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
+    if let MemberRole::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
     }
     let MemberSettings { mut cluster, name, dir, clients: http, listen, zone: filed_zone } =
@@ -189,7 +189,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
     let MemberSettings { cluster, name, dir, clients: sql, listen, .. } =
-        arguments.member.resolve(Role::Store, arguments.sql)?;
+        arguments.member.resolve(MemberRole::Store, arguments.sql)?;
     if arguments.postgres {
         match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
     }
@@ -218,7 +218,7 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 
 impl MemberArguments {
     /// Combines the flags with the configuration file, if there is one. Flags take precedence.
-    fn resolve(self, role: Role, clients: Option<String>) -> Result<MemberSettings> {
+    fn resolve(self, role: MemberRole, clients: Option<String>) -> Result<MemberSettings> {
         let MemberArguments { name, dir, listen, config, cluster, nodes, stores } = self;
         let (cluster, entry) = match config.as_deref().map(Config::read).transpose()? {
             Some(config) => {
@@ -230,13 +230,13 @@ impl MemberArguments {
                 MemberEntry::default(),
             ),
         };
-        if !matches!(role, Role::Joiner) {
+        if !matches!(role, MemberRole::Joiner) {
             cluster.check().map_err(|reason| anyhow!(reason))?;
         }
 
         let (members, kind, protocol) = match role {
-            Role::Node | Role::Joiner => (&cluster.nodes, "nodes", "http"),
-            Role::Store => (&cluster.stores, "stores", "sql"),
+            MemberRole::Node | MemberRole::Joiner => (&cluster.nodes, "nodes", "http"),
+            MemberRole::Store => (&cluster.stores, "stores", "sql"),
         };
         let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
         if !names.contains(&name.as_str()) {
@@ -292,7 +292,7 @@ mod tests {
         std::fs::write(&file, FILE)?;
         let line = format!("snapdex node --config {} {flags}", file.display());
         let Command::Node(node) = Command::try_parse_from(line.split(' '))? else { unreachable!() };
-        node.member.resolve(Role::Node, node.http)
+        node.member.resolve(MemberRole::Node, node.http)
     }
 
     #[test]

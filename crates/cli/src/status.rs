@@ -11,7 +11,7 @@ use snapdex_protocol::status::{
     NodeState, OpenSnapshot, ProblemKind, ReplicaStatus, ShardStatus,
 };
 
-use crate::locate::ClusterLocation;
+use crate::cluster_location::ClusterLocation;
 use crate::terminal::{count, say};
 
 /// Show nodes, shards, leaders, lag, open snapshots, and live and dead versions

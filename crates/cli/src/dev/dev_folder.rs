@@ -33,13 +33,13 @@ pub struct DevTopology {
     pub port: u16,
     pub demo: Option<DemoState>,
     #[serde(default)]
-    pub database: Database,
+    pub database: DatabaseKind,
 }
 
 /// The kind of database that the stores run.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Database {
+pub enum DatabaseKind {
     #[default]
     StandIn,
     /// A single PostgreSQL server, whatever `--stores` says.
@@ -100,8 +100,8 @@ impl DevFolder {
 impl DevTopology {
     fn new(arguments: &Arguments) -> DevTopology {
         let (database, stores) = match arguments.postgres {
-            true => (Database::Postgres, 1),
-            false => (Database::StandIn, arguments.stores.unwrap_or(3)),
+            true => (DatabaseKind::Postgres, 1),
+            false => (DatabaseKind::StandIn, arguments.stores.unwrap_or(3)),
         };
         DevTopology {
             cluster: format!("dev-{:08x}", rand::random::<u32>()),
@@ -121,12 +121,13 @@ impl DevTopology {
             .with_context(|| format!("its {TOPOLOGY_FILE} is damaged, or of another release"))?;
         let DevTopology { nodes, stores, database, .. } = topology;
         ensure!(
-            database == Database::Postgres || !arguments.postgres,
+            database == DatabaseKind::Postgres || !arguments.postgres,
             "its cluster was made without --postgres, which cannot change; \
              leave out --postgres to resume it, or give another --dir"
         );
         ensure!(
-            database == Database::Postgres || arguments.stores.is_none_or(|asked| asked == stores),
+            database == DatabaseKind::Postgres
+                || arguments.stores.is_none_or(|asked| asked == stores),
             "its cluster was made with --stores {stores}, which cannot change; \
              leave out --stores to resume it, or give another --dir"
         );

@@ -24,11 +24,11 @@ use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::dev_folder::{Database, DemoState, DevFolder};
+use self::dev_folder::{DatabaseKind, DemoState, DevFolder};
 use self::processes::ChildProcesses;
 use crate::client::Client;
+use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
 use crate::maintenance::set_cleanup;
-use crate::manifest::{DEFAULT_DIR, Manifest};
 use crate::postgres::Installation;
 use crate::retry::POLL_INTERVAL;
 use crate::terminal::{say, spinner, warn};
@@ -95,7 +95,7 @@ async fn serve(
     arguments: &Arguments,
 ) -> Result<()> {
     let mut manifest = process_plan::plan(home)?;
-    if home.topology().database == Database::Postgres {
+    if home.topology().database == DatabaseKind::Postgres {
         Installation::find()?;
     }
     // An earlier run that was killed may have left its processes behind.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
-use super::dev_folder::{Database, DevFolder, DevTopology};
-use crate::manifest::{Manifest, Process, Role};
+use super::dev_folder::{DatabaseKind, DevFolder, DevTopology};
+use crate::cluster_manifest::{Manifest, Process, Role};
 use crate::retry::retry;
 
 pub const NODES: RangeInclusive<i64> = 1..=200;
@@ -55,8 +55,8 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
         let own =
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
-        let kind =
-            (verb == "store" && topology.database == Database::Postgres).then_some("--postgres");
+        let kind = (verb == "store" && topology.database == DatabaseKind::Postgres)
+            .then_some("--postgres");
         let command = own.into_iter().chain(zone).chain(kind).chain(cluster);
         let command = command.map(String::from).collect();
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })

@@ -17,7 +17,7 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind}
 use tokio::time::sleep;
 
 use super::dev_folder::DevFolder;
-use crate::manifest::Process;
+use crate::cluster_manifest::Process;
 use crate::postgres;
 use crate::retry::{POLL_INTERVAL, retry};
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::dev_folder::{Database, DevFolder};
+use super::dev_folder::{DatabaseKind, DevFolder};
 use crate::client::{Client, split_address};
 use crate::terminal::count;
 
@@ -18,8 +18,8 @@ pub fn text(home: &DevFolder, client: &Client, has_demo: bool) -> String {
     let node = &client.nodes[0];
     let nodes = count(topology.nodes, "search node");
     let (stores, psql) = match topology.database {
-        Database::StandIn => (count(topology.stores, "store"), psql(&client.stores)),
-        Database::Postgres => ("PostgreSQL".into(), psql(&client.stores) + " -U postgres"),
+        DatabaseKind::StandIn => (count(topology.stores, "store"), psql(&client.stores)),
+        DatabaseKind::Postgres => ("PostgreSQL".into(), psql(&client.stores) + " -U postgres"),
     };
     let (first_steps, verify) = match has_demo {
         true => (with_demo(&psql, node), "listings"),

@@ -63,7 +63,7 @@ pub struct Config {
     pub listen: Option<String>,
 }
 
-struct Server {
+struct PostgresServer {
     installation: Installation,
     dir: PathBuf,
     /// The same folder, locked.
@@ -75,7 +75,7 @@ struct Server {
 /// Becomes the postmaster.
 pub async fn run(config: Config) -> Result<Infallible> {
     ensure!(config.cluster.stores.len() == 1, "PostgreSQL must be its cluster's only store");
-    let server = Server::claim(&config.dir).await;
+    let server = PostgresServer::claim(&config.dir).await;
     let server = server.with_context(|| format!("cannot use {}", config.dir.display()))?;
     server.copy_extension().context("cannot copy the extension")?;
     server.write_settings(&config)?;
@@ -95,8 +95,8 @@ pub fn label(cluster: &str, dir: &Path) -> OsString {
     format!("--dev.store={cluster}:{}", dir.display()).into()
 }
 
-impl Server {
-    async fn claim(dir: &Path) -> Result<Server> {
+impl PostgresServer {
+    async fn claim(dir: &Path) -> Result<PostgresServer> {
         let installation = Installation::find()?;
         let user = unprivileged_user()?;
         // The server's user must be able to read what we write.
@@ -112,7 +112,7 @@ impl Server {
         }
         fcntl(&handle, FcntlArg::F_SETFD(FdFlag::empty()))?;
         write_atomically(&dir.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
-        Ok(Server { installation, dir: dir.into(), handle, user })
+        Ok(PostgresServer { installation, dir: dir.into(), handle, user })
     }
 
     /// Copies the extension into the server's folder. The server's user may be unable to read the

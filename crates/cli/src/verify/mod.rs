@@ -16,7 +16,7 @@ use serde_json::Value;
 use snapdex_protocol::status::ClusterStatus;
 
 use self::readers::{Hit, TableAndIndex, TableRow};
-use crate::locate::ClusterLocation;
+use crate::cluster_location::ClusterLocation;
 use crate::terminal::{count, row_bar, say, warn};
 
 const DIFFERENCES_SHOWN: usize = 20;

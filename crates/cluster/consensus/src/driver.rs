@@ -30,7 +30,9 @@ use tokio::task::AbortHandle;
 use crate::checkpoint_transfer::{CheckpointExport, CheckpointFetcher, FetchedCheckpoint};
 use crate::events::{CheckpointImport, Event, EventSender};
 use crate::log_store::{LogChange, LogFailure};
-use crate::member::{CheckpointRequest, Envelope, Member, Proposal, ReadIndexWaiter, TICK_MS};
+use crate::member::{
+    CheckpointRequest, Member, MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
+};
 use crate::types::{GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
@@ -51,7 +53,7 @@ const WARNING_TICKS: u64 = 10_000 / TICK_MS;
 #[derive(Serialize, Deserialize)]
 pub struct MessageBatch {
     from: MemberId,
-    envelopes: Vec<(GroupId, Envelope)>,
+    envelopes: Vec<(GroupId, MessageEnvelope)>,
 }
 
 impl Message for MessageBatch {
@@ -234,7 +236,7 @@ pub struct DriverContext {
 /// What waits to be sent to one peer.
 struct PeerSendQueue {
     since: Instant,
-    envelopes: Vec<(GroupId, Envelope)>,
+    envelopes: Vec<(GroupId, MessageEnvelope)>,
 }
 
 #[derive(Default)]

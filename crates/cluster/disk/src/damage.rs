@@ -22,7 +22,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::DiskMonitor;
-use crate::space::test_write;
+use crate::free_space::test_write;
 
 const LOG: &str = "log";
 const SET_ASIDE: &str = "damaged";

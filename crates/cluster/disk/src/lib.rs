@@ -16,11 +16,11 @@
 //! This crate finds damaged files and keeps what is left of them. Each file's owner repairs it.
 
 mod damage;
-mod disk;
+mod free_space;
+mod monitor;
 mod restart;
-mod scrub;
-mod space;
+mod scrubber;
 
-pub use disk::DiskMonitor;
+pub use monitor::DiskMonitor;
 pub use restart::ProcessRestart;
-pub use scrub::DamagedFile;
+pub use scrubber::DamagedFile;

@@ -58,7 +58,7 @@ pub struct CheckpointFetcher {
 }
 
 /// Tells the peer when a transfer is over, however it ends.
-struct Transfer {
+struct ActiveTransfer {
     peer: Peer,
     offer: CheckpointOffer,
     is_urgent: bool,
@@ -119,7 +119,7 @@ impl CheckpointFetcher {
         let is_urgent = open.group.is_urgent();
         let _slot = if is_urgent { None } else { Some(self.slots.acquire().await?) };
         let offer = call(&peer, &open, self.timeouts.provide + self.timeouts.chunk).await?;
-        let transfer = Transfer { peer, offer, is_urgent };
+        let transfer = ActiveTransfer { peer, offer, is_urgent };
         let CheckpointOffer { index, files, .. } = &transfer.offer;
         transfer.offer.check()?;
         if *index < open.at_least {
@@ -147,7 +147,12 @@ impl CheckpointFetcher {
         group_permit
     }
 
-    async fn copy(&self, transfer: &Transfer, file: usize, dir: &Path) -> Result<(), FetchError> {
+    async fn copy(
+        &self,
+        transfer: &ActiveTransfer,
+        file: usize,
+        dir: &Path,
+    ) -> Result<(), FetchError> {
         let offered = &transfer.offer.files[file];
         let mut copy = File::create_new(dir.join(&offered.name)).await?;
         let read = |offset| async move { (offset, self.read(transfer, file, offset).await) };
@@ -173,11 +178,11 @@ impl CheckpointFetcher {
 
     async fn read(
         &self,
-        transfer: &Transfer,
+        transfer: &ActiveTransfer,
         file: usize,
         offset_bytes: u64,
     ) -> Result<Chunk, FetchError> {
-        let Transfer { peer, offer, is_urgent } = transfer;
+        let ActiveTransfer { peer, offer, is_urgent } = transfer;
         if !is_urgent {
             self.throttle.pass(offer.files[file].chunk_bytes(offset_bytes)).await;
         }
@@ -190,7 +195,7 @@ impl CheckpointFetcher {
     }
 }
 
-impl Drop for Transfer {
+impl Drop for ActiveTransfer {
     fn drop(&mut self) {
         self.peer.send(&CloseTransfer { transfer: self.offer.transfer });
     }

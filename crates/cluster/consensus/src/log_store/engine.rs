@@ -38,7 +38,7 @@ pub struct LogFile {
     files: SyncTrackingFileSystem,
 }
 
-pub struct Reader {
+pub struct LogFileReader {
     plain: <DefaultFileSystem as FileSystem>::Reader,
     must_fill: bool,
 }
@@ -82,7 +82,7 @@ impl SyncTrackingFileSystem {
 
 impl FileSystem for SyncTrackingFileSystem {
     type Handle = LogFile;
-    type Reader = Reader;
+    type Reader = LogFileReader;
     type Writer = ZeroFillWriter<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
@@ -103,7 +103,7 @@ impl FileSystem for SyncTrackingFileSystem {
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Self::Reader> {
         let plain = DefaultFileSystem.new_reader(file.plain.clone())?;
-        Ok(Reader { plain, must_fill: self.is_open.load(SeqCst) })
+        Ok(LogFileReader { plain, must_fill: self.is_open.load(SeqCst) })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Self::Writer> {
@@ -111,7 +111,7 @@ impl FileSystem for SyncTrackingFileSystem {
     }
 }
 
-impl Read for Reader {
+impl Read for LogFileReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.plain.read(buffer)? {
             0 if self.must_fill && !buffer.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -120,7 +120,7 @@ impl Read for Reader {
     }
 }
 
-impl Seek for Reader {
+impl Seek for LogFileReader {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         self.plain.seek(to)
     }

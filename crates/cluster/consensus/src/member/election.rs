@@ -25,9 +25,9 @@ const TICKS_PER_RANK: usize = 3;
 /// The leader's own polls are numbered from 1.
 const RECOUNT_ROUND: u64 = 0;
 
-pub struct Election {
+pub struct ElectionTimer {
     term: u64,
-    hurried: bool,
+    has_short_timeout: bool,
     /// Terms since it last knew a leader. Where disks are slow, elections need longer.
     leaderless_terms: usize,
     jitter_ticks: usize,
@@ -35,30 +35,36 @@ pub struct Election {
     voters: Vec<MemberId>,
 }
 
-impl Election {
+impl ElectionTimer {
     pub fn new(term: u64) -> Self {
-        Election { term, hurried: true, leaderless_terms: 0, jitter_ticks: 0, voters: Vec::new() }
+        ElectionTimer {
+            term,
+            has_short_timeout: true,
+            leaderless_terms: 0,
+            jitter_ticks: 0,
+            voters: Vec::new(),
+        }
     }
 
-    pub fn hurry(&mut self) {
-        self.hurried = true;
+    pub fn shorten_timeout(&mut self) {
+        self.has_short_timeout = true;
     }
 
     pub fn follow(&mut self, raft: &Raft<GroupLog>) {
         if raft.term != self.term {
-            (self.term, self.hurried) = (raft.term, false);
+            (self.term, self.has_short_timeout) = (raft.term, false);
             self.leaderless_terms += 1;
             self.voters.clear();
         }
         if raft.leader_id != raft::INVALID_ID {
-            (self.hurried, self.leaderless_terms) = (false, 0);
+            (self.has_short_timeout, self.leaderless_terms) = (false, 0);
         }
     }
 
     fn timeout_ticks(&self, rank: usize) -> usize {
         let stagger = rank * TICKS_PER_RANK + self.jitter_ticks;
         // A new group's members join at different moments, and the preferred one may be the last.
-        if self.hurried && (rank == 0 || self.term > 0) {
+        if self.has_short_timeout && (rank == 0 || self.term > 0) {
             2 + stagger
         } else {
             ELECTION_TIMEOUT_TICKS * self.leaderless_terms.clamp(1, 4) + stagger
@@ -82,7 +88,7 @@ impl Member {
     }
 
     pub(super) fn campaign_if_preferred(&mut self) {
-        if self.election.hurried && self.target.members[0] == self.me() {
+        if self.election.has_short_timeout && self.target.members[0] == self.me() {
             self.campaign();
         }
     }
@@ -98,7 +104,7 @@ impl Member {
 
     fn campaign(&mut self) {
         if self.may_campaign() {
-            self.election.hurry();
+            self.election.shorten_timeout();
             self.election.jitter_ticks = self.random.random_range(0..TICKS_PER_RANK);
             self.raft.election_elapsed = 0;
             self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });

@@ -57,9 +57,9 @@ pub struct PendingRejections {
     read_indexes: Vec<ReadIndexWaiter>,
 }
 
-pub struct Leadership {
+pub struct LeaderState {
     term: u64,
-    followers: Vec<Follower>,
+    followers: Vec<FollowerState>,
     queued: Vec<Proposal>,
     /// Proposals in the log, by index.
     logged: VecDeque<(u64, ProposalWaiter)>,
@@ -73,7 +73,7 @@ pub struct Leadership {
     transfer_failed_at: Option<u64>,
 }
 
-struct Follower {
+struct FollowerState {
     id: MemberId,
     silent_ticks: u32,
     /// The last round that it has answered.
@@ -100,9 +100,9 @@ enum LeadershipTransfer {
     Offered(u32),
 }
 
-impl Leadership {
+impl LeaderState {
     pub fn new(raft: &Raft<GroupLog>, peers: &[MemberId]) -> Self {
-        let mut leadership = Leadership {
+        let mut leadership = LeaderState {
             term: raft.term,
             followers: Vec::new(),
             queued: Vec::new(),
@@ -124,7 +124,7 @@ impl Leadership {
         for &id in peers {
             if self.followers.iter().all(|follower| follower.id != id) {
                 let fitness_report = FitnessReport::default();
-                self.followers.push(Follower {
+                self.followers.push(FollowerState {
                     id,
                     silent_ticks: 0,
                     round: 0,
@@ -438,7 +438,7 @@ impl Member {
     }
 
     fn offer_lead(&mut self) {
-        let is_draining = |l: &Leadership| matches!(l.transfer, LeadershipTransfer::Draining(_));
+        let is_draining = |l: &LeaderState| matches!(l.transfer, LeadershipTransfer::Draining(_));
         let successor =
             self.leadership.as_ref().filter(|l| is_draining(l)).and_then(|_| self.successor());
         let (Some((successor, reason)), Some(leadership)) = (successor, &mut self.leadership)

@@ -12,7 +12,7 @@
 //! use the thread's random number generator, which a simulation cannot replay, so the timers are
 //! implemented here.
 
-mod applied;
+mod apply_progress;
 mod conf_change;
 mod election;
 mod leader;
@@ -37,11 +37,11 @@ use snapdex_planted_bugs::Bug;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
-use self::applied::ApplyProgress;
-pub use self::applied::CheckpointRequest;
+use self::apply_progress::ApplyProgress;
+pub use self::apply_progress::CheckpointRequest;
 use self::conf_change::TargetMembers;
-use self::election::Election;
-use self::leader::{Leadership, PendingRejections};
+use self::election::ElectionTimer;
+use self::leader::{LeaderState, PendingRejections};
 pub use self::leader::{Proposal, ReadIndexWaiter};
 use self::leader_transfer::LeadershipBackoff;
 pub use self::log::{GroupLog, LogMeta, LogReader, LogWrite, StoredHardState, StoredLog};
@@ -49,7 +49,9 @@ pub use self::membership::known_membership;
 use self::pairing::PairingState;
 use self::peer_session::{PeerSession, PeerSessions};
 pub use self::rejoin::RejoinState;
-pub use self::wire::{Envelope, KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole};
+pub use self::wire::{
+    KnownMembership, LogId, MessageEnvelope, PairingPromise, RejoinReport, RejoinRole,
+};
 use self::wire::{MessageBody, RaftMessage};
 use crate::types::{Options, Progress, StartMode, Status};
 
@@ -77,7 +79,7 @@ pub struct MemberConfig {
 /// What the driver is to do.
 #[derive(Default)]
 pub struct MemberEffects {
-    pub messages: Vec<(MemberId, Envelope)>,
+    pub messages: Vec<(MemberId, MessageEnvelope)>,
     pub write: Option<LogWrite>,
     pub checkpoint_request: Option<CheckpointRequest>,
     /// The new leader and the reason, if leadership is being transferred because this member is
@@ -97,9 +99,9 @@ pub struct Member {
     is_abstaining: bool,
     fitness: LeaderFitness,
     backoff: LeadershipBackoff,
-    election: Election,
+    election: ElectionTimer,
     /// Present while this member leads.
-    leadership: Option<Leadership>,
+    leadership: Option<LeaderState>,
     rejections: PendingRejections,
     applied: ApplyProgress,
     unsynced: VecDeque<UnsyncedWrite>,
@@ -115,7 +117,7 @@ struct UnsyncedWrite {
     changes_vote: bool,
     /// The tick in which it was handed over.
     since: u64,
-    held_messages: Vec<(MemberId, Envelope)>,
+    held_messages: Vec<(MemberId, MessageEnvelope)>,
 }
 
 impl Member {
@@ -155,7 +157,7 @@ impl Member {
         let raft = Raft::new(&raft_config(me), log, &quiet);
         let raft = raft.map_err(|error| error.to_string())?;
         let mut member = Member {
-            election: Election::new(raft.term),
+            election: ElectionTimer::new(raft.term),
             raft,
             sessions: PeerSessions::new(boot),
             given,
@@ -390,7 +392,7 @@ impl Member {
         let Some(min_term) = self.rejoin.min_term() else { return };
         if self.raft.term < min_term {
             self.raft.become_follower(min_term, raft::INVALID_ID);
-            self.election = Election::new(min_term);
+            self.election = ElectionTimer::new(min_term);
         }
         if self.raft.store().hard.term >= min_term && !self.is_syncing_vote() {
             self.rejoin.synced(self.log_id(self.raft.raft_log.persisted));
@@ -403,10 +405,10 @@ impl Member {
         // A lone member wins its election at once, and must not use a term that it could forget.
         let is_synced = self.raft.store().hard.term == self.raft.term && !self.is_syncing_vote();
         let leads = (self.raft.state == StateRole::Leader && is_synced).then_some(self.raft.term);
-        if self.leadership.as_ref().map(Leadership::term) != leads {
+        if self.leadership.as_ref().map(LeaderState::term) != leads {
             self.end_leadership();
             self.leadership =
-                leads.map(|_| Leadership::new(&self.raft, &Vec::from_iter(self.peers())));
+                leads.map(|_| LeaderState::new(&self.raft, &Vec::from_iter(self.peers())));
         }
         self.election.follow(&self.raft);
     }

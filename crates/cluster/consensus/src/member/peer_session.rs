@@ -15,7 +15,7 @@
 
 use snapdex_protocol::MemberId;
 
-use super::wire::{BootNonce, Envelope, MessageBody};
+use super::wire::{BootNonce, MessageBody, MessageEnvelope};
 
 /// Unknown peers are ignored while there are this many sessions.
 const MAX_SESSIONS: usize = 256;
@@ -71,7 +71,7 @@ impl PeerSessions {
         }
     }
 
-    pub fn admit(&mut self, peer: MemberId, envelope: &Envelope) -> Option<NonceCheck> {
+    pub fn admit(&mut self, peer: MemberId, envelope: &MessageEnvelope) -> Option<NonceCheck> {
         if self.all.len() < MAX_SESSIONS {
             self.begin(peer);
         }
@@ -111,7 +111,7 @@ impl PeerSession {
         self.open && self.silent_ticks < ticks
     }
 
-    fn admit(&mut self, envelope: &Envelope, issued: &mut BootNonce) -> NonceCheck {
+    fn admit(&mut self, envelope: &MessageEnvelope, issued: &mut BootNonce) -> NonceCheck {
         let restarted = self.theirs.is_some_and(|known| known.boot != envelope.nonce.boot);
         if restarted {
             *self = PeerSession::new(self.peer, issued);
@@ -127,7 +127,7 @@ impl PeerSession {
         NonceCheck { restarted, current, opened }
     }
 
-    pub fn wrap(&self, voting: bool, body: MessageBody) -> Envelope {
-        Envelope { nonce: self.ours, quoted: self.theirs, voting, body }
+    pub fn wrap(&self, voting: bool, body: MessageBody) -> MessageEnvelope {
+        MessageEnvelope { nonce: self.ours, quoted: self.theirs, voting, body }
     }
 }

@@ -8,13 +8,13 @@ use snapdex_protocol::MemberId;
 
 use super::Member;
 use super::peer_session::PeerSession;
-use super::wire::{Envelope, MessageBody, RaftMessage, RejoinReport, RejoinRole};
+use super::wire::{MessageBody, MessageEnvelope, RaftMessage, RejoinReport, RejoinRole};
 
 /// A follower takes no more entries while this much waits for its disk.
 const UNSYNCED_BYTES: u64 = 64 << 20;
 
 impl Member {
-    pub fn receive(&mut self, from: MemberId, envelope: Envelope) {
+    pub fn receive(&mut self, from: MemberId, envelope: MessageEnvelope) {
         if from == self.me() || from.0 == raft::INVALID_ID {
             return;
         }
@@ -74,7 +74,7 @@ impl Member {
             self.forget_follower(peer);
         } else if self.raft.state == StateRole::Candidate || self.leader() == Some(peer) {
             self.step_down();
-            self.election.hurry();
+            self.election.shorten_timeout();
         }
     }
 

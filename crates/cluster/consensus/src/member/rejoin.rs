@@ -100,7 +100,7 @@ struct RecoveryPoll {
     me: MemberId,
     /// The newest settled membership that anybody has named, and what our own log has pending on it.
     known: KnownMembership,
-    responders: BTreeMap<MemberId, Responder>,
+    responders: BTreeMap<MemberId, RecoveryResponder>,
     /// Increases whenever one more peer is found to know of this boot. Each request carries it.
     round: u64,
     vouched: bool,
@@ -109,7 +109,7 @@ struct RecoveryPoll {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Responder {
+struct RecoveryResponder {
     /// The first round that began after it knew of this boot.
     knows_since: Option<u64>,
     silent_ticks: u32,
@@ -266,12 +266,12 @@ impl RecoveryPoll {
         self.memberships().flat_map(Membership::members).filter(|&id| id != self.me).collect()
     }
 
-    fn needed(&self) -> impl Iterator<Item = (MemberId, &Responder)> {
+    fn needed(&self) -> impl Iterator<Item = (MemberId, &RecoveryResponder)> {
         let asked = self.asked().into_iter().filter_map(|id| Some((id, self.responders.get(&id)?)));
         asked.filter(|(_, responder)| !self.is_left_out(responder))
     }
 
-    fn is_left_out(&self, responder: &Responder) -> bool {
+    fn is_left_out(&self, responder: &RecoveryResponder) -> bool {
         self.vouched && responder.silent_ticks >= SILENCE_TICKS
     }
 

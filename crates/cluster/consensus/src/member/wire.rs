@@ -33,7 +33,7 @@ pub struct BootNonce {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Envelope {
+pub struct MessageEnvelope {
     /// The sender's nonce for the receiver to quote.
     pub nonce: BootNonce,
     /// The receiver's nonce, as the sender last saw it.
@@ -236,7 +236,7 @@ impl MessageBody {
     }
 }
 
-impl Envelope {
+impl MessageEnvelope {
     /// Whether it only tells a follower what is committed, which no commit waits for.
     pub fn is_commit_notice(&self) -> bool {
         matches!(self.body, MessageBody::Commit { .. })

@@ -35,12 +35,12 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handle
 pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
-    struct Unpin {
-        pit_id: Tokens,
+    struct UnpinBody {
+        pit_id: PitIds,
     }
     #[derive(Deserialize)]
     #[serde(untagged)]
-    enum Tokens {
+    enum PitIds {
         One(String),
         Many(Vec<String>),
     }
@@ -53,8 +53,8 @@ pub async fn unpin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
         Err(too_many())?;
     }
     let tokens = match serde_json::from_str(&call.body) {
-        Ok(Unpin { pit_id: Tokens::One(token) }) => vec![token],
-        Ok(Unpin { pit_id: Tokens::Many(tokens) }) if !tokens.is_empty() => tokens,
+        Ok(UnpinBody { pit_id: PitIds::One(token) }) => vec![token],
+        Ok(UnpinBody { pit_id: PitIds::Many(tokens) }) if !tokens.is_empty() => tokens,
         _ => Err(ErrorKind::Invalid.because(r#"the body must be {"pit_id": ["TOKEN", ...]}"#))?,
     };
     if tokens.len() > MAX_PINS {

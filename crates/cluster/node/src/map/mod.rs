@@ -9,7 +9,7 @@
 mod allocator;
 mod applier;
 mod bootstrap;
-mod edits;
+mod changes;
 mod joining;
 mod stalled_copies;
 
@@ -30,7 +30,7 @@ use tokio::task::block_in_place;
 
 use self::applier::MapApplier;
 pub use self::bootstrap::bootstrap_if_new;
-pub use self::edits::ChangeRoster;
+pub use self::changes::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, stay_registered};
 use crate::group;
 

@@ -43,7 +43,7 @@ pub enum NodeCondition {
 /// The placement of one generation's shards, or of the map.
 pub struct IndexPlacement {
     pub copies: usize,
-    pub placements: Vec<ShardPlacement>,
+    pub shards: Vec<ShardPlacement>,
     /// How many replicas of these shards each node has.
     pub loads: Vec<i32>,
 }
@@ -84,23 +84,23 @@ impl ClusterModel {
         let mut model = ClusterModel { loads: vec![0; hosts.len()], hosts, indexes: Vec::new() };
         model.add_index(MAP_VOTERS, vec![placement(ReplicaGroup::Map)]);
         for routing in map.routings.values() {
-            let placements =
+            let shards =
                 routing.iter().map(|(shard, _)| placement(ReplicaGroup::Shard(shard))).collect();
-            model.add_index(usize::from(routing.definition.replicas) + 1, placements);
+            model.add_index(usize::from(routing.definition.replicas) + 1, shards);
         }
         model
     }
 
-    pub fn add_index(&mut self, copies: usize, placements: Vec<ShardPlacement>) {
+    pub fn add_index(&mut self, copies: usize, shards: Vec<ShardPlacement>) {
         let index = self.indexes.len();
-        let held = placements.iter().flat_map(|placement| placement.replica_nodes.clone());
+        let held = shards.iter().flat_map(|placement| placement.replica_nodes.clone());
         let held: Vec<_> = held.collect();
-        self.indexes.push(IndexPlacement { copies, placements, loads: vec![0; self.hosts.len()] });
+        self.indexes.push(IndexPlacement { copies, shards, loads: vec![0; self.hosts.len()] });
         held.into_iter().for_each(|host| self.count(index, host, 1));
     }
 
     pub fn take(&mut self, PlannedMove { index, placement, from, to }: PlannedMove) {
-        let replica_nodes = &mut self.indexes[index].placements[placement].replica_nodes;
+        let replica_nodes = &mut self.indexes[index].shards[placement].replica_nodes;
         replica_nodes.retain(|&replica_node| Some(replica_node) != from);
         replica_nodes.extend(to);
         from.inspect(|&host| self.count(index, host, -1));
@@ -112,7 +112,7 @@ impl ClusterModel {
         for placement in self
             .indexes
             .iter()
-            .flat_map(|index| &index.placements)
+            .flat_map(|index| &index.shards)
             .filter(|placement| placement.is_free)
         {
             let nodes = self.nodes(placement);

@@ -36,7 +36,7 @@ pub fn place_generation(
     model
         .indexes
         .iter_mut()
-        .flat_map(|index| &mut index.placements)
+        .flat_map(|index| &mut index.shards)
         .for_each(|placement| placement.is_free = false);
     let index = model.indexes.len();
     let wanted = usize::from(definition.replicas) + 1;
@@ -58,7 +58,7 @@ pub fn place_generation(
         model.take(step);
     }
     leader_balance::even_out(&mut model);
-    model.indexes[index].placements.iter().map(|placement| model.nodes(placement)).collect()
+    model.indexes[index].shards.iter().map(|placement| model.nodes(placement)).collect()
 }
 
 /// The first map voters of a map that has only its roster.
@@ -66,12 +66,12 @@ pub fn place_map_voters(map: &ClusterMap) -> Vec<MemberId> {
     let versions = map.roster.keys().map(|&node| (node, map.version)).collect();
     let mut model = ClusterModel::new(map, &NodeReports { versions, ..NodeReports::default() });
     let replica_nodes = ring(&model, MAP_VOTERS).into_iter().take(MAP_VOTERS).collect();
-    model.indexes[0].placements =
+    model.indexes[0].shards =
         vec![ShardPlacement { replica_group: ReplicaGroup::Map, replica_nodes, is_free: true }];
     while let Some(step) = planner::next_step(&model) {
         model.take(step);
     }
-    model.nodes(&model.indexes[0].placements[0])
+    model.nodes(&model.indexes[0].shards[0])
 }
 
 /// The position in the ring of a shard's first replica.

@@ -21,13 +21,13 @@ pub const MAX_LEADING_NODES: usize = 12;
 pub fn even_out(model: &mut ClusterModel) {
     let may_lead = choose_leading_hosts(model);
     for index in 1..model.indexes.len() {
-        for at in 0..model.indexes[index].placements.len() {
-            let replica_nodes = &model.indexes[index].placements[at].replica_nodes;
+        for at in 0..model.indexes[index].shards.len() {
+            let replica_nodes = &model.indexes[index].shards[at].replica_nodes;
             if replica_nodes.first().is_some_and(|&leader| !may_lead[leader])
                 && let Some(heir) =
                     replica_nodes.iter().position(|&host| may_lead[host] && model.is_open(host))
             {
-                model.indexes[index].placements[at].replica_nodes[..=heir].rotate_right(1);
+                model.indexes[index].shards[at].replica_nodes[..=heir].rotate_right(1);
             }
         }
         even_out_index(model, index, &may_lead);
@@ -40,7 +40,7 @@ pub fn even_out(model: &mut ClusterModel) {
 /// The nodes that lead nothing at present are left out first, so the choice is stable.
 fn choose_leading_hosts(model: &ClusterModel) -> Vec<bool> {
     let mut held: Vec<Vec<&ShardPlacement>> = vec![Vec::new(); model.hosts.len()];
-    for placement in model.indexes.iter().skip(1).flat_map(|index| &index.placements) {
+    for placement in model.indexes.iter().skip(1).flat_map(|index| &index.shards) {
         placement.replica_nodes.iter().for_each(|&host| held[host].push(placement));
     }
     let mut hosts: Vec<_> = (0..model.hosts.len()).collect();
@@ -70,7 +70,7 @@ fn choose_leading_hosts(model: &ClusterModel) -> Vec<bool> {
 fn even_out_index(model: &mut ClusterModel, index: usize, may_lead: &[bool]) {
     while let Some(chain) = find_chain(model, index, may_lead) {
         for (placement, host) in chain {
-            model.indexes[index].placements[placement]
+            model.indexes[index].shards[placement]
                 .replica_nodes
                 .sort_by_key(|&replica_node| replica_node != host);
         }
@@ -86,7 +86,7 @@ fn find_chain(
     let (mut here, mut overall) = (vec![0; model.hosts.len()], vec![0; model.hosts.len()]);
     let mut led = vec![Vec::new(); model.hosts.len()];
     for (number, each) in model.indexes.iter().enumerate().skip(1) {
-        for (at, placement) in each.placements.iter().enumerate() {
+        for (at, placement) in each.shards.iter().enumerate() {
             let Some(&leader) = placement.replica_nodes.first() else { continue };
             overall[leader] += 1;
             here[leader] += i32::from(number == index);
@@ -119,7 +119,7 @@ fn chain_from(
             return Some(chain);
         }
         for &placement in &led[host] {
-            for &next in &model.indexes[index].placements[placement].replica_nodes {
+            for &next in &model.indexes[index].shards[placement].replica_nodes {
                 if may_lead[next]
                     && model.is_open(next)
                     && !std::mem::replace(&mut is_reached[next], true)

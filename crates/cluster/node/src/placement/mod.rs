@@ -69,12 +69,12 @@ fn begin_moves(map: &mut ClusterMap, node_reports: &NodeReports) {
         }
         move_stages::begin(
             map,
-            model.indexes[step.index].placements[step.placement].replica_group,
+            model.indexes[step.index].shards[step.placement].replica_group,
             from,
             to,
         );
         model.take(step);
-        model.indexes[step.index].placements[step.placement].is_free = false;
+        model.indexes[step.index].shards[step.placement].is_free = false;
     }
 }
 

@@ -143,7 +143,7 @@ impl MovePlanner<'_> {
     /// How the move changes the sum of `bond` over all pairs of the shard's nodes.
     fn change(&self, step: &PlannedMove, bond: impl Fn(usize, usize) -> i32) -> i32 {
         let (from, to) = ends(step);
-        let staying = self.index().placements[step.placement]
+        let staying = self.index().shards[step.placement]
             .replica_nodes
             .iter()
             .filter(|&&host| Some(host) != from);
@@ -153,7 +153,7 @@ impl MovePlanner<'_> {
     /// How many of this generation's shards each pair of nodes has in common.
     fn shared(&self) -> Vec<Vec<i32>> {
         let mut shared = vec![vec![0; self.model.hosts.len()]; self.model.hosts.len()];
-        for ShardPlacement { replica_nodes, .. } in &self.index().placements {
+        for ShardPlacement { replica_nodes, .. } in &self.index().shards {
             replica_nodes
                 .iter()
                 .for_each(|&a| replica_nodes.iter().for_each(|&b| shared[a][b] += 1));
@@ -162,7 +162,7 @@ impl MovePlanner<'_> {
     }
 
     fn free_placements(&self) -> impl Iterator<Item = (usize, &ShardPlacement)> {
-        self.index().placements.iter().enumerate().filter(|(_, placement)| placement.is_free)
+        self.index().shards.iter().enumerate().filter(|(_, placement)| placement.is_free)
     }
 
     fn index(&self) -> &IndexPlacement {

@@ -42,7 +42,7 @@ pub struct LeafAssignment {
 }
 
 /// The responses that together cover one assignment's shards, each with the assignment that gave it.
-pub type Responses = Vec<(Arc<LeafAssignment>, LeafResponse)>;
+pub type LeafResponses = Vec<(Arc<LeafAssignment>, LeafResponse)>;
 
 /// One sending of an assignment to its node.
 struct LeafAttempt {
@@ -79,7 +79,7 @@ pub async fn run(
     plan: &SearchPlan<'_>,
     work: &LeafWork,
     assignments: Vec<Arc<LeafAssignment>>,
-) -> Result<Vec<Responses>, LeafError> {
+) -> Result<Vec<LeafResponses>, LeafError> {
     let attempts =
         RoundAttempts { plan, work, leaves: assignments.len(), finished: Mutex::default() };
     try_join_all(assignments.into_iter().map(|assignment| attempts.run(assignment, &[]))).await
@@ -92,7 +92,7 @@ impl RoundAttempts<'_> {
         &self,
         assignment: Arc<LeafAssignment>,
         tried: &[MemberId],
-    ) -> Result<Responses, LeafError> {
+    ) -> Result<LeafResponses, LeafError> {
         let attempt = LeafAttempt { id: AttemptId::random(), assignment, sent: Instant::now() };
         let mut original = pin!(self.send(&attempt));
         let tried = || [tried, &[attempt.assignment.node]].concat();
@@ -117,7 +117,7 @@ impl RoundAttempts<'_> {
         }
     }
 
-    async fn send(&self, attempt: &LeafAttempt) -> Result<Responses, LeafError> {
+    async fn send(&self, attempt: &LeafAttempt) -> Result<LeafResponses, LeafError> {
         let LeafAssignment { context, node, ref shards } = *attempt.assignment;
         let plan = self.plan;
         let request = LeafRequest {
@@ -146,7 +146,7 @@ impl RoundAttempts<'_> {
         &self,
         backups: Vec<SelectedNode>,
         tried: Vec<MemberId>,
-    ) -> BoxFuture<'_, Result<Responses, LeafError>> {
+    ) -> BoxFuture<'_, Result<LeafResponses, LeafError>> {
         let running = async move {
             let each =
                 backups.into_iter().map(|backup| self.run(LeafAssignment::new(backup), &tried));
@@ -161,7 +161,7 @@ impl RoundAttempts<'_> {
         failed: &LeafAttempt,
         tried: Vec<MemberId>,
         error: LeafError,
-    ) -> Result<Responses, LeafError> {
+    ) -> Result<LeafResponses, LeafError> {
         if let LeafError::Failed(_) = error {
             return Err(error);
         }

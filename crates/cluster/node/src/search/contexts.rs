@@ -36,7 +36,7 @@ pub struct SearchContext {
     pub request: Arc<BoundRequest>,
     pub states: Arc<[ReplicaState]>,
     pub views: Vec<View>,
-    pub findings: SavedMatches,
+    pub saved_matches: SavedMatches,
 }
 
 /// The searches on this node that are between rounds.
@@ -62,8 +62,8 @@ impl SearchContexts {
 
     /// Keeps a context, if there is room.
     pub fn keep(&self, id: ContextId, context: SearchContext) {
-        let SearchContext { views, findings, .. } = &context;
-        let size_bytes = REQUEST_BYTES + VIEW_BYTES * views.len() + findings.size_bytes();
+        let SearchContext { views, saved_matches, .. } = &context;
+        let size_bytes = REQUEST_BYTES + VIEW_BYTES * views.len() + saved_matches.size_bytes();
         let _unwanted = self.0.lock().put(id, context, size_bytes);
     }
 

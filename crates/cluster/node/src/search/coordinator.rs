@@ -17,7 +17,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::admission::AdmissionControl;
 use super::leaf::{
-    Cancel, IsRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest, SearchResources,
+    CancelAttempt, IsAttemptRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest,
+    SearchResources,
 };
 use super::leaf_client::{BusyNotice, LeafClient};
 use super::plan::SearchPlan;
@@ -92,8 +93,8 @@ impl Coordinator {
             .request_with(self, async |this, request| {
                 (this.serve(request).await, this.leaves.local.scheduler.load_report())
             })
-            .request_with(self, async |this, IsRunning(id)| this.leaves.local.is_running(id))
-            .message(move |Cancel(id)| cancelling.leaves.local.cancel(id))
+            .request_with(self, async |this, IsAttemptRunning(id)| this.leaves.local.is_running(id))
+            .message(move |CancelAttempt(id)| cancelling.leaves.local.cancel(id))
             .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
 
@@ -123,7 +124,7 @@ impl Coordinator {
 
     /// Reads a search's body.
     pub fn parse(&self, text: &str) -> Result<Body> {
-        self.leaves.local.shared.memo.parse(text)
+        self.leaves.local.shared.parse_cache.parse(text)
     }
 
     /// Searches `index` at the body's token, or else at a fresh snapshot.

@@ -88,18 +88,18 @@ pub struct RemoteLeafRequest {
 
 /// Asks whether an attempt's replicas have caught up, so that it waits only for a core.
 #[derive(Serialize, Deserialize)]
-pub struct IsRunning(pub AttemptId);
+pub struct IsAttemptRunning(pub AttemptId);
 
 /// Says that an attempt's response is no longer wanted.
 #[derive(Serialize, Deserialize)]
-pub struct Cancel(pub AttemptId);
+pub struct CancelAttempt(pub AttemptId);
 
 requests! {
     RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport);
-    IsRunning = 58 => bool;
+    IsAttemptRunning = 58 => bool;
 }
 
-impl Message for Cancel {
+impl Message for CancelAttempt {
     const METHOD: u16 = 57;
 }
 
@@ -139,7 +139,7 @@ pub struct Leaf {
 /// What the search threads have in common.
 pub struct LeafShared {
     pub caches: Arc<SearchCaches>,
-    pub memo: AggregationParseCache,
+    pub parse_cache: AggregationParseCache,
     pub contexts: SearchContexts,
     pub stages: SearchStages,
 }
@@ -191,7 +191,7 @@ impl Leaf {
         let limits = CacheLimits { entry_bytes: cache_bytes, group_bytes, ..Default::default() };
         let shared = LeafShared {
             caches: Arc::new(SearchCaches::new(limits)),
-            memo: AggregationParseCache::default(),
+            parse_cache: AggregationParseCache::default(),
             contexts: SearchContexts::new(cores),
             stages,
         };
@@ -319,23 +319,27 @@ impl LeafJob {
 
     fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
         let LeafJob { shared, request, source, states, context, .. } = self;
-        let (bound, views, findings) = match context {
-            Some(context) => (context.request, context.views, Some(context.findings)),
+        let (bound, views, saved_matches) = match context {
+            Some(context) => (context.request, context.views, Some(context.saved_matches)),
             None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
         };
         let LeafWork::Round { round, .. } = request.work else {
             return bound.answer(&views, permit).map(LeafResponse::Whole);
         };
-        let mut share = bound.share(&views, permit);
-        if let Some(findings) = findings {
-            share.resume(findings);
+        let mut leaf_search = bound.leaf_search(&views, permit);
+        if let Some(saved_matches) = saved_matches {
+            leaf_search.resume(saved_matches);
         }
-        let partial = share.reply(&round)?;
+        let partial = leaf_search.reply(&round)?;
         if partial.awaits_statistics()
-            && let Some(findings) = share.into_saved_matches()
+            && let Some(saved_matches) = leaf_search.into_saved_matches()
         {
-            let context =
-                SearchContext { request: bound.clone(), states, views: views.clone(), findings };
+            let context = SearchContext {
+                request: bound.clone(),
+                states,
+                views: views.clone(),
+                saved_matches,
+            };
             shared.contexts.keep(request.context, context);
         }
         Ok(LeafResponse::Partial(partial))
@@ -347,7 +351,7 @@ impl RequestSource {
         match self {
             RequestSource::Local(request) => Ok(request),
             RequestSource::Remote { body, routing, now_micros, deadline } => {
-                let body = shared.memo.parse(&body)?;
+                let body = shared.parse_cache.parse(&body)?;
                 let caches = shared.caches.clone();
                 BoundRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
             }
@@ -383,10 +387,10 @@ fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafErro
     Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
 }
 
-fn proof_error(unproven: CatchUpError) -> Error {
-    let kind = match unproven {
+fn proof_error(error: CatchUpError) -> Error {
+    let kind = match error {
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
         CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
     };
-    kind.because(unproven.to_string())
+    kind.because(error.to_string())
 }

@@ -11,8 +11,8 @@ use snapdex_protocol::{MemberId, Message, Network};
 use tokio::time::{sleep, timeout};
 
 use super::leaf::{
-    AttemptId, Cancel, IsRunning, Leaf, LeafError, LeafRequest, LeafResponse, RemoteLeafRequest,
-    RequestSource,
+    AttemptId, CancelAttempt, IsAttemptRunning, Leaf, LeafError, LeafRequest, LeafResponse,
+    RemoteLeafRequest, RequestSource,
 };
 use super::node_loads::{LoadReport, NodeLoads};
 use super::request::BoundRequest;
@@ -94,7 +94,7 @@ impl LeafClient {
         if node == self.me {
             return self.local.is_running(attempt);
         }
-        let reply = timeout(time_limit, self.network.call(node, &IsRunning(attempt))).await;
+        let reply = timeout(time_limit, self.network.call(node, &IsAttemptRunning(attempt))).await;
         matches!(reply, Ok(Ok(true)))
     }
 
@@ -132,7 +132,7 @@ impl LeafClient {
 impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         if let Some(peer) = self.network.peer(self.node) {
-            peer.send(&Cancel(self.attempt));
+            peer.send(&CancelAttempt(self.attempt));
         }
     }
 }

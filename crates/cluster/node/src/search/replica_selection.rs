@@ -323,7 +323,7 @@ pub mod tests {
         let wait = |node, shard| 1000 * (u64::from(node == 7) + u64::from(shard == 5));
         for query in 0..20 {
             let cover = cover(&threes(), query, &FixedCosts(HashMap::default(), wait));
-            assert!(cover.iter().all(|share| share.node != MemberId(7)));
+            assert!(cover.iter().all(|leaf_search| leaf_search.node != MemberId(7)));
         }
     }
 

@@ -51,7 +51,7 @@ impl BoundRequest {
     }
 
     /// Creates the engine's search over this leaf's views.
-    pub fn share<'a>(&'a self, views: &'a [View], permit: CorePermit) -> LeafSearch<'a> {
+    pub fn leaf_search<'a>(&'a self, views: &'a [View], permit: CorePermit) -> LeafSearch<'a> {
         LeafSearch::new(&self.parsed, self.mapping(), views, self.cache(), permit)
     }
 

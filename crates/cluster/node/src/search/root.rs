@@ -23,7 +23,7 @@ use crate::executor::offload_if;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A round with this many aggregation requests, over all its leaves, takes milliseconds to send and
 /// reduce.
-const LARGE_ROUND_ASKS: usize = 10_000;
+const LARGE_ROUND_REQUESTS: usize = 10_000;
 /// Leaves that have taken this long may have much to send back, such as many hits or groups.
 const LARGE_ROUND_TIME: Duration = Duration::from_millis(25);
 
@@ -59,14 +59,15 @@ async fn run_on(
             _ => Err(unexpected_response().into()),
         };
     }
-    let (mut gather, mut round) =
+    let (mut root_search, mut round) =
         RootSearch::new(&plan.request.parsed, plan.request.mapping(), leaves.len());
     let mut is_first = true;
     loop {
-        let has_many_asks = round.aggregation_request_count() * leaves.len() > LARGE_ROUND_ASKS;
+        let has_many_requests =
+            round.aggregation_request_count() * leaves.len() > LARGE_ROUND_REQUESTS;
         let began = Instant::now();
-        let is_large = || has_many_asks || began.elapsed() > LARGE_ROUND_TIME;
-        let running = pin!(run_round(plan, &mut gather, &mut leaves, round, is_first));
+        let is_large = || has_many_requests || began.elapsed() > LARGE_ROUND_TIME;
+        let running = pin!(run_round(plan, &mut root_search, &mut leaves, round, is_first));
         match offload_if(is_large, running).await? {
             Continue(next) => round = next,
             Break(response) => return Ok(response),
@@ -78,12 +79,12 @@ async fn run_on(
 /// Sends one round and reduces its responses. Returns the final response, or else the next round.
 async fn run_round(
     plan: &SearchPlan<'_>,
-    gather: &mut RootSearch<'_>,
+    root_search: &mut RootSearch<'_>,
     leaves: &mut Vec<Arc<LeafAssignment>>,
     round: RoundRequest,
     is_first: bool,
 ) -> Result<ControlFlow<Response, RoundRequest>, LeafError> {
-    let asked = gather.pending_leaves().to_vec();
+    let asked = root_search.pending_leaves().to_vec();
     plan.leaves.rounds.inc();
     plan.leaves.requests.inc_by(asked.len() as u64);
     let work = LeafWork::Round { round: Arc::new(round), is_first };
@@ -103,14 +104,14 @@ async fn run_round(
                 leaves[at] = assignment;
                 partials.push(partial);
             } else {
-                gather.add_leaf();
+                root_search.add_leaf();
                 leaves.push(assignment);
                 added.push(partial);
             }
         }
     }
     partials.append(&mut added);
-    Ok(match gather.absorb(partials)? {
+    Ok(match root_search.absorb(partials)? {
         RoundOutcome::NextRound(next) => Continue(next),
         RoundOutcome::Done(answer) => Break(plan.request.print(&answer)),
     })

@@ -30,8 +30,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::feed::{EmptyFeedRange, FeedInbox};
+use super::input_batching::{LingerTimer, ReplicaWaker};
 use super::jobs::{JobPool, JobPools};
-use super::linger::{Linger, ReplicaWaker};
 use super::tail_budget::TailBudget;
 use crate::database::DatabaseClient;
 use crate::metrics::Stopwatch;
@@ -135,7 +135,7 @@ impl ReplicaDriver {
         let mut scrubbing = self.scrub();
         disk.mark_changed();
         let mut empty_range = inbox.empty_range.clone();
-        let mut linger = Linger::new(self.waker.clone());
+        let mut linger = LingerTimer::new(self.waker.clone());
         loop {
             let received = self.replica.received();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
@@ -196,7 +196,7 @@ impl ReplicaDriver {
         first: ReplicaInput,
         events: &mut Events,
         mut inbox: Option<&mut FeedInbox>,
-        linger: &mut Linger,
+        linger: &mut LingerTimer,
     ) -> Result<bool> {
         linger.begin();
         self.replica.set_tail_bytes(self.tails.bytes());

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 const CORES_PER_MERGE: usize = 3;
-const MAX_REST: Duration = Duration::from_secs(60);
+const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// The slots for each kind of job. They are apart so that a long merge cannot hold up a seal.
 #[derive(Clone)]
@@ -29,15 +29,19 @@ pub struct JobPool {
     count: usize,
     free: Arc<Semaphore>,
     /// How long a slot pauses after a job, as a multiple of the time that the job took.
-    rest: f64,
+    pause_ratio: f64,
 }
 
 impl JobPools {
     pub fn new(cores: usize) -> JobPools {
-        let slots = |count, rest| JobPool { count, free: Arc::new(Semaphore::new(count)), rest };
+        let slots = |count, pause_ratio| JobPool {
+            count,
+            free: Arc::new(Semaphore::new(count)),
+            pause_ratio,
+        };
         let merges = cores.div_ceil(CORES_PER_MERGE);
-        let rest = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
-        JobPools { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, rest) }
+        let pause_ratio = (merges * CORES_PER_MERGE - cores) as f64 / cores as f64;
+        JobPools { checkpoints: slots(cores.max(2), 0.0), merges: slots(merges, pause_ratio) }
     }
 }
 
@@ -51,9 +55,9 @@ impl JobPool {
         let slot = self.free.acquire_owned().await?;
         let began = Instant::now();
         let done = in_background("job", || job.run()).await?;
-        let rest = began.elapsed().mul_f64(self.rest).min(MAX_REST);
+        let pause = began.elapsed().mul_f64(self.pause_ratio).min(MAX_PAUSE);
         tokio::spawn(async move {
-            sleep(rest).await;
+            sleep(pause).await;
             drop(slot);
         });
         Ok(done)

@@ -7,8 +7,8 @@
 mod driver;
 mod early_ack;
 mod feed;
+mod input_batching;
 mod jobs;
-mod linger;
 mod repair;
 mod replica_handle;
 mod tail_budget;
@@ -33,8 +33,8 @@ use tokio_util::sync::CancellationToken;
 
 use self::driver::{CleanupPhase, PublishedState, ReplicaDriver};
 pub use self::feed::FeedDispatcher;
+use self::input_batching::{ReplicaWaker, SearchedPosition};
 use self::jobs::JobPools;
-use self::linger::{ReplicaWaker, SearchedPosition};
 pub use self::replica_handle::ReplicaHandle;
 use self::tail_budget::TailBudget;
 use crate::database::DatabaseClient;

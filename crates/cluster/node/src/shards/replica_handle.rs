@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::driver::{CleanupPhase, PublishedState};
 use super::early_ack::{BatchHeader, EarlyAck};
 use super::feed::EmptyFeedRange;
-use super::linger::ReplicaWaker;
+use super::input_batching::ReplicaWaker;
 use crate::group;
 
 /// A handle on an open replica.

@@ -283,7 +283,9 @@ fn nonsense_from_a_peer_causes_no_panic() {
                 process.member.raft.term,
                 process.member.progress().last,
             );
-            process.member.receive(id(liar), crate::member::Envelope { body, ..honest.clone() });
+            process
+                .member
+                .receive(id(liar), crate::member::MessageEnvelope { body, ..honest.clone() });
             match world.random.random_range(0..12) {
                 0 | 1 => process.member.tick(),
                 2 | 3 => machine.sync(2),

@@ -1,13 +1,13 @@
 //! Real members on simulated disks and a simulated network, all driven by one seed.
 //!
-//! `chaos.rs` throws random faults at a [`SimulatedGroup`], and `scenarios.rs` and `moves.rs` arrange
+//! `chaos.rs` throws random faults at a [`SimulatedGroup`], and `scenarios.rs` and `conf_change.rs` arrange
 //! particular ones. In any case the `InvariantChecker` sees every step. `SNAPDEX_SEEDS=from..to` chooses other seeds.
 
 mod chaos;
+mod conf_change;
 mod invariants;
 mod leader_transfer;
 mod machine;
-mod moves;
-mod pairs;
+mod pairing;
 mod scenarios;
 mod simulated_group;

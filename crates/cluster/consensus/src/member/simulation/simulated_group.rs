@@ -6,7 +6,7 @@ use snapdex_protocol::MemberId;
 
 use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
-use crate::member::{Envelope, Member, MemberConfig, TICK_MS};
+use crate::member::{Member, MemberConfig, MessageEnvelope, TICK_MS};
 use crate::types::{Options, StartMode};
 
 const STEPS_PER_TICK: u64 = 5;
@@ -36,7 +36,7 @@ pub struct SimulatedGroup {
 pub struct Packet {
     pub from: usize,
     pub to: usize,
-    pub envelope: Envelope,
+    pub envelope: MessageEnvelope,
     due: u64,
 }
 
@@ -288,7 +288,7 @@ impl SimulatedGroup {
         }
     }
 
-    fn post(&mut self, from: usize, to: usize, envelope: Envelope) {
+    fn post(&mut self, from: usize, to: usize, envelope: MessageEnvelope) {
         let copies = 1 + usize::from(self.random.random_bool(self.mishap))
             - usize::from(self.random.random_bool(self.mishap));
         for _ in 0..copies {

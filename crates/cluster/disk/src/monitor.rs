@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::space::{FreeSpace, test_write};
+use crate::free_space::{FreeSpace, test_write};
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);

@@ -36,7 +36,7 @@ pub struct ReplicaWaker {
 }
 
 /// One replica's pause between turns.
-pub struct Linger {
+pub struct LingerTimer {
     waker: ReplicaWaker,
     end: Pin<Box<Sleep>>,
     is_on: bool,
@@ -62,9 +62,9 @@ impl ReplicaWaker {
     }
 }
 
-impl Linger {
+impl LingerTimer {
     pub fn new(waker: ReplicaWaker) -> Self {
-        Linger { waker, end: Box::pin(sleep(Duration::ZERO)), is_on: false }
+        LingerTimer { waker, end: Box::pin(sleep(Duration::ZERO)), is_on: false }
     }
 
     /// Begins to linger. This consumes any pending wake-up, so a state must be published
@@ -91,7 +91,11 @@ impl Linger {
 mod tests {
     use super::*;
 
-    async fn length(linger: &mut Linger, has_feed: bool, meanwhile: impl FnOnce()) -> Duration {
+    async fn length(
+        linger: &mut LingerTimer,
+        has_feed: bool,
+        meanwhile: impl FnOnce(),
+    ) -> Duration {
         let began = Instant::now();
         linger.begin();
         tokio::join!(biased; linger.over(|| has_feed), async { meanwhile() });
@@ -103,7 +107,7 @@ mod tests {
         let searched = Arc::new(SearchedPosition::default());
         let own = ReplicaWaker::new(searched.clone());
         let other = ReplicaWaker::new(searched);
-        let linger = &mut Linger::new(own.clone());
+        let linger = &mut LingerTimer::new(own.clone());
         assert_eq!(length(linger, false, || own.wake()).await, Duration::ZERO);
         assert_eq!(length(linger, true, || other.wake_siblings(Position(2))).await, Duration::ZERO);
         own.wake();

@@ -7,8 +7,8 @@ use anyhow::Result;
 use clap::Args;
 
 use crate::client::Client;
+use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
 use crate::config::{Config, MemberEntry};
-use crate::manifest::{DEFAULT_DIR, Manifest};
 
 #[derive(Args)]
 #[command(next_help_heading = "Finding the cluster")]
