@@ -120,7 +120,7 @@ pub async fn metrics(State(node): State<Arc<Node>>) -> Response {
     let caches = node.coordinator.cache_report();
     node.metrics.set_memory("requests", node.coordinator.request_memory.reserved_bytes());
     node.metrics.set_memory("execution", node.coordinator.execution_memory().reserved_bytes());
-    node.metrics.busy_merge_slots.set(node.shards.slots.merges.busy() as i64);
+    node.metrics.busy_merge_slots.set(node.shards.job_pools.merges.busy() as i64);
     let (map, disk) = (node.coordinator.map.borrow().clone(), node.shards.disk.report());
     let text = node.metrics.render(&map, &report.replicas, &cleanup, caches, &disk);
     prometheus_response(text)

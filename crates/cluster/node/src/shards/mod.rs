@@ -9,7 +9,7 @@ mod early_ack;
 mod feed;
 mod input_batching;
 mod jobs;
-mod repair;
+mod published_state;
 mod replica_handle;
 mod tail_budget;
 
@@ -31,9 +31,9 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use self::driver::{CleanupPhase, PublishedState, ReplicaDriver};
+use self::driver::{NodeServices, ReplicaConfig, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
-use self::input_batching::{ReplicaWaker, SearchedPosition};
+use self::input_batching::SearchedPosition;
 use self::jobs::JobPools;
 pub use self::replica_handle::ReplicaHandle;
 use self::tail_budget::TailBudget;
@@ -51,7 +51,7 @@ pub struct LocalReplicas {
     pub disk: DiskMonitor,
     consensus: Consensus,
     database: DatabaseClient,
-    pub slots: JobPools,
+    pub job_pools: JobPools,
     tails: TailBudget,
     pub feed: FeedDispatcher,
     searched: Arc<SearchedPosition>,
@@ -71,7 +71,7 @@ impl LocalReplicas {
         database: DatabaseClient,
         cores: usize,
     ) -> Self {
-        let slots = JobPools::new(cores);
+        let job_pools = JobPools::new(cores);
         let cleanup = watch::Sender::default();
         let boot = BootId(rand::random());
         let feed = FeedDispatcher::default();
@@ -85,7 +85,7 @@ impl LocalReplicas {
             disk,
             consensus,
             database,
-            slots,
+            job_pools,
             tails,
             feed,
             searched,
@@ -175,11 +175,14 @@ impl LocalReplicas {
     ) -> Result<()> {
         let routing = &map.routings[&shard.generation];
         let replica_group = ReplicaGroup::Shard(shard);
-        let dir = self.dir.join(shard.to_string());
-        let mapping = Arc::new(routing.definition.mapping.clone());
+        let config = ReplicaConfig {
+            shard,
+            dir: self.dir.join(shard.to_string()),
+            mapping: Arc::new(routing.definition.mapping.clone()),
+        };
         let members = map.target_members(replica_group);
         let has_peers = map.replica_nodes(replica_group) != [self.me];
-        let open = || repair::open(&self.disk, &dir, shard, &mapping, routing.start, has_peers);
+        let open = || repair::open(&self.disk, &config, routing.start, has_peers);
         let Some(replica) = block_in_place(open)? else {
             return self.leave_closed(shard, maps).await;
         };
@@ -195,45 +198,23 @@ impl LocalReplicas {
         };
         drop(map);
 
-        let durable_position = replica.checkpoint().position;
-        let published =
-            watch::Sender::new(PublishedState::of(&replica, durable_position, CleanupPhase::None));
+        let services = NodeServices {
+            me: self.me,
+            map: maps.clone(),
+            database: self.database.clone(),
+            disk: self.disk.clone(),
+            job_pools: self.job_pools.clone(),
+            tails: self.tails.clone(),
+            feed_time: self.feed.time.clone(),
+            cleanup: self.cleanup.subscribe(),
+            searched: self.searched.clone(),
+        };
         let inbox = self.feed.subscribe(shard);
-        let empty_range = inbox.empty_range.clone();
-        let waker = ReplicaWaker::new(self.searched.clone());
-        let handle = ReplicaHandle::new(
-            shard,
-            group.clone(),
-            published.subscribe(),
-            empty_range.clone(),
-            waker.clone(),
-        );
-        let cleanup_wanted = handle.cleanup_wanted.clone();
+        let (driver, handle) =
+            ReplicaDriver::new(services, config, replica, group.clone(), inbox.empty_range.clone());
         self.open.write().insert(shard, Arc::new(handle));
         self.opened.send_replace(());
 
-        let driver = ReplicaDriver {
-            shard,
-            dir,
-            mapping,
-            me: self.me,
-            map: maps.clone(),
-            replica,
-            group: group.clone(),
-            database: self.database.clone(),
-            disk: self.disk.clone(),
-            damage: None,
-            slots: self.slots.clone(),
-            tails: self.tails.clone(),
-            empty_range,
-            waker,
-            feed_time: self.feed.time.clone(),
-            cleanup: self.cleanup.subscribe(),
-            cleanup_wanted,
-            cleanup_phase: CleanupPhase::None,
-            jobs: JoinSet::new(),
-            published,
-        };
         let stop = CancellationToken::new();
         let following = async {
             group::follow_target_members(&group, replica_group, self.me, maps).await;

@@ -13,10 +13,10 @@ use snapdex_protocol::to_node::{AppendReply, LogEntryId, NotLeader};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::driver::{CleanupPhase, PublishedState};
 use super::early_ack::{BatchHeader, EarlyAck};
 use super::feed::EmptyFeedRange;
 use super::input_batching::ReplicaWaker;
+use super::published_state::{CleanupPhase, PublishedState};
 use crate::group;
 
 /// A handle on an open replica.

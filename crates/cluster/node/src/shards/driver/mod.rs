@@ -4,6 +4,8 @@
 //! disk work on other threads, and publishes each new state for searches to read without a lock. It
 //! takes all that is queued of both inputs in one *turn*, and then [lingers](super::linger).
 
+pub mod repair;
+
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -16,13 +18,12 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica, ReplicaState};
+use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
-use snapdex_protocol::to_node::AppliedSerial;
 use snapdex_schema::Mapping;
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet, block_in_place};
@@ -30,8 +31,10 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::feed::{EmptyFeedRange, FeedInbox};
-use super::input_batching::{LingerTimer, ReplicaWaker};
+use super::input_batching::{LingerTimer, ReplicaWaker, SearchedPosition};
 use super::jobs::{JobPool, JobPools};
+use super::published_state::{CleanupPhase, PublishedState};
+use super::replica_handle::ReplicaHandle;
 use super::tail_budget::TailBudget;
 use crate::database::DatabaseClient;
 use crate::metrics::Stopwatch;
@@ -43,74 +46,87 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
 
-/// A replica at one moment.
-#[derive(Clone)]
-pub struct PublishedState {
-    pub state: ReplicaState,
-    pub log_index: u64,
-    pub stream: AppliedSerial,
-    pub durable_position: Position,
-    pub is_cleaning: bool,
-    pub cleanup_phase: CleanupPhase,
-}
-
-/// How far an operator's cleanup has got. Space comes back only with the checkpoint that follows it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CleanupPhase {
-    None,
-    Removing,
-    Saving,
-}
-
 /// A piece of a turn's work.
 enum ReplicaInput {
     Log(Option<Event>),
     Feed(Option<FeedBatch>),
 }
 
-/// Everything that a replica's task works with.
-pub struct ReplicaDriver {
-    pub shard: ShardId,
-    pub dir: PathBuf,
-    pub mapping: Arc<Mapping>,
+/// The parts of its node that a replica uses.
+pub struct NodeServices {
     pub me: MemberId,
     /// Says which other nodes hold the shard.
     pub map: watch::Receiver<Arc<ClusterMap>>,
-    pub replica: Replica,
-    pub group: Group,
     pub database: DatabaseClient,
     pub disk: DiskMonitor,
-    /// What is wrong with its files, from when that is found until they have been replaced.
-    pub damage: Option<String>,
-    pub slots: JobPools,
+    pub job_pools: JobPools,
     pub tails: TailBudget,
-    pub empty_range: EmptyFeedRange,
-    pub waker: ReplicaWaker,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
-    /// An operator wants all that can be removed to go, once the replica has reached this position.
-    pub cleanup_wanted: watch::Sender<Option<Position>>,
-    pub cleanup_phase: CleanupPhase,
-    pub jobs: JoinSet<Result<FinishedJob>>,
-    pub published: watch::Sender<PublishedState>,
+    pub searched: Arc<SearchedPosition>,
 }
 
-impl PublishedState {
-    pub fn of(replica: &Replica, durable_position: Position, cleanup_phase: CleanupPhase) -> Self {
-        let (incarnation, serial) = replica.stream();
-        let stream = AppliedSerial { incarnation, serial };
-        PublishedState {
-            state: replica.state(),
-            log_index: replica.log_index(),
-            stream,
-            durable_position,
-            is_cleaning: replica.is_cleaning(),
-            cleanup_phase,
-        }
-    }
+/// Identifies a replica, and says how to open its files.
+pub struct ReplicaConfig {
+    pub shard: ShardId,
+    pub dir: PathBuf,
+    pub mapping: Arc<Mapping>,
+}
+
+/// Owns one replica, and applies its Raft log and the feed to it. The rest of the node uses the
+/// replica through a [`ReplicaHandle`].
+pub struct ReplicaDriver {
+    node: NodeServices,
+    config: ReplicaConfig,
+    replica: Replica,
+    group: Group,
+    empty_range: EmptyFeedRange,
+    waker: ReplicaWaker,
+    /// What is wrong with its files, from when that is found until they have been replaced.
+    damage: Option<String>,
+    /// An operator's request for a full cleanup, once the replica has reached this position.
+    cleanup_wanted: watch::Sender<Option<Position>>,
+    cleanup_phase: CleanupPhase,
+    jobs: JoinSet<Result<FinishedJob>>,
+    published: watch::Sender<PublishedState>,
 }
 
 impl ReplicaDriver {
+    /// Makes the driver of an open replica, and the handle on it.
+    pub fn new(
+        node: NodeServices,
+        config: ReplicaConfig,
+        replica: Replica,
+        group: Group,
+        empty_range: EmptyFeedRange,
+    ) -> (ReplicaDriver, ReplicaHandle) {
+        let cleanup_phase = CleanupPhase::None;
+        let state = PublishedState::of(&replica, replica.checkpoint().position, cleanup_phase);
+        let published = watch::Sender::new(state);
+        let waker = ReplicaWaker::new(node.searched.clone());
+        let handle = ReplicaHandle::new(
+            config.shard,
+            group.clone(),
+            published.subscribe(),
+            empty_range.clone(),
+            waker.clone(),
+        );
+        let driver = ReplicaDriver {
+            node,
+            config,
+            replica,
+            group,
+            empty_range,
+            waker,
+            damage: None,
+            cleanup_wanted: handle.cleanup_wanted.clone(),
+            cleanup_phase,
+            jobs: JoinSet::new(),
+            published,
+        };
+        (driver, handle)
+    }
+
     /// Runs until `stop`, and returns once nothing more will be written to the replica's folder.
     pub async fn run(
         mut self,
@@ -131,7 +147,7 @@ impl ReplicaDriver {
         let mut reading: Option<BoxFuture<FeedReply>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
-        let mut disk = self.disk.subscribe();
+        let mut disk = self.node.disk.subscribe();
         let mut scrubbing = self.scrub();
         disk.mark_changed();
         let mut empty_range = inbox.empty_range.clone();
@@ -199,7 +215,7 @@ impl ReplicaDriver {
         linger: &mut LingerTimer,
     ) -> Result<bool> {
         linger.begin();
-        self.replica.set_tail_bytes(self.tails.bytes());
+        self.replica.set_tail_bytes(self.node.tails.bytes());
         let mut next = Some(first).filter(|_| self.is_intact());
         let mut bytes = 0;
         while let Some(input) = next {
@@ -221,8 +237,8 @@ impl ReplicaDriver {
     }
 
     /// A replica whose disk is low accepts no entries, which leaves the remaining space to cleanup.
-    pub(super) fn follow_disk(&self) {
-        self.group.abstain(self.disk.state() != DiskState::Healthy);
+    fn follow_disk(&self) {
+        self.group.abstain(self.node.disk.state() != DiskState::Healthy);
     }
 
     fn feed_what_was_read(&mut self, batch: &FeedBatch) -> bool {
@@ -235,7 +251,7 @@ impl ReplicaDriver {
 
     /// Says whether the batch was taken.
     fn feed(&mut self, batch: &FeedBatch) -> bool {
-        self.feed_time.time(|| self.replica.feed(batch)).is_ok()
+        self.node.feed_time.time(|| self.replica.feed(batch)).is_ok()
     }
 
     /// Returns their size.
@@ -246,7 +262,7 @@ impl ReplicaDriver {
         entries.iter().map(|entry| entry.data.len()).sum()
     }
 
-    pub(super) fn publish(&self) {
+    fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
         self.published.send_replace(PublishedState::of(
             &self.replica,
@@ -317,7 +333,7 @@ impl ReplicaDriver {
     /// does the peer if it is trying to copy this one.
     async fn copy_from_peer(&mut self, trimmed: Position, events: &mut Events) -> Result<()> {
         let Some(peer) = self.any_peer() else { return Ok(()) };
-        let shard = self.shard;
+        let shard = self.config.shard;
         let group = self.group.clone();
         tracing::warn!("shard {shard} needs feed that is no longer kept, so it copies a peer");
         let mut fetching = pin!(group.fetch(peer));
@@ -337,21 +353,22 @@ impl ReplicaDriver {
     }
 
     /// One of the other nodes that hold the shard, at random.
-    pub(super) fn any_peer(&self) -> Option<MemberId> {
-        let map = self.map.borrow();
-        let replica_nodes = map.replica_nodes(ReplicaGroup::Shard(self.shard)).iter().copied();
-        replica_nodes.filter(|&replica_node| replica_node != self.me).choose(&mut rand::rng())
+    fn any_peer(&self) -> Option<MemberId> {
+        let map = self.node.map.borrow();
+        let replica_nodes =
+            map.replica_nodes(ReplicaGroup::Shard(self.config.shard)).iter().copied();
+        replica_nodes.filter(|&replica_node| replica_node != self.node.me).choose(&mut rand::rng())
     }
 
     /// Installs a peer's checkpoint, unless it turns out to be damaged.
-    pub(super) async fn install(&mut self, fetched: &Path) -> Result<bool> {
+    async fn install(&mut self, fetched: &Path) -> Result<bool> {
         while let Some(done) = self.jobs.join_next().await {
             self.apply_job_result(done)?;
         }
-        let shard = self.shard;
-        let mapping = self.mapping.clone();
+        let shard = self.config.shard;
+        let mapping = self.config.mapping.clone();
         self.empty_range.invalidate();
-        match block_in_place(|| Replica::install(&self.dir, fetched, shard, mapping)) {
+        match block_in_place(|| Replica::install(&self.config.dir, fetched, shard, mapping)) {
             Ok(replica) => self.replica = replica,
             Err(error @ IndexError::Damaged { .. }) => {
                 tracing::warn!("shard {shard} cannot use a peer's checkpoint: {error}");
@@ -366,9 +383,9 @@ impl ReplicaDriver {
 
     /// Reads the feed for this replica alone, after a pause.
     fn read_feed(&self, pause: Duration) -> BoxFuture<'static, FeedReply> {
-        let database = self.database.clone();
+        let database = self.node.database.clone();
         let received = self.replica.received();
-        let shard = self.shard;
+        let shard = self.config.shard;
         Box::pin(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -382,28 +399,28 @@ impl ReplicaDriver {
         if self.may_write()
             && let Some(job) = self.replica.start_checkpoint()
         {
-            self.spawn(job, self.slots.checkpoints.clone());
+            self.spawn(job, self.node.job_pools.checkpoints.clone());
         }
     }
 
     /// Cleanups are merges too.
     fn start_merge(&mut self) {
         self.apply_setting();
-        self.replica.set_room(self.disk.room_bytes());
+        self.replica.set_room(self.node.disk.room_bytes());
         if self.may_write()
             && let Some(job) = self.replica.start_merge()
         {
-            self.spawn(job, self.slots.merges.clone());
+            self.spawn(job, self.node.job_pools.merges.clone());
         }
     }
 
     fn apply_setting(&mut self) {
-        let automatic = self.cleanup.borrow().automatic;
+        let automatic = self.node.cleanup.borrow().automatic;
         self.replica.set_cleanup(if automatic { CleanupMode::Automatic } else { CleanupMode::Off });
     }
 
     fn may_write(&mut self) -> bool {
-        self.disk.state() != DiskState::Failed && self.is_intact()
+        self.node.disk.state() != DiskState::Failed && self.is_intact()
     }
 
     /// Applies a finished job, unless the replica is damaged. A job that read a damaged segment may

@@ -9,9 +9,7 @@
 //! Its files are deleted only after a peer's have been verified, so the last copy of a shard is
 //! never discarded.
 
-use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,12 +18,11 @@ use futures::future::BoxFuture;
 use snapdex_consensus::Events;
 use snapdex_disk::{DamagedFile, DiskMonitor};
 use snapdex_index::{IndexError, Replica};
-use snapdex_mvcc::{Position, ShardId};
+use snapdex_mvcc::Position;
 use snapdex_protocol::status::DiskState;
-use snapdex_schema::Mapping;
 use tokio::time::sleep;
 
-use super::driver::ReplicaDriver;
+use super::{ReplicaConfig, ReplicaDriver};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
@@ -34,13 +31,11 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// the result is `None`.
 pub fn open(
     disk: &DiskMonitor,
-    dir: &Path,
-    shard: ShardId,
-    mapping: &Arc<Mapping>,
+    ReplicaConfig { shard, dir, mapping }: &ReplicaConfig,
     start: Position,
     has_peers: bool,
 ) -> Result<Option<Replica>> {
-    let open = || Replica::open(dir, shard, mapping.clone(), start);
+    let open = || Replica::open(dir, *shard, mapping.clone(), start);
     match open() {
         Err(damage @ IndexError::Damaged { .. }) => disk.note_damage(&damage.to_string()),
         opened => return Ok(Some(opened?)),
@@ -52,7 +47,7 @@ impl ReplicaDriver {
     /// Whether no damage is known. Ask before the replica reads its segments, and afterwards.
     pub(super) fn is_intact(&mut self) -> bool {
         if self.damage.is_none() && !self.replica.is_intact() {
-            let dir = self.dir.display();
+            let dir = self.config.dir.display();
             self.damage = Some(format!("a segment in {dir} is damaged: it has been written to"));
         }
         self.damage.is_none()
@@ -63,13 +58,13 @@ impl ReplicaDriver {
     pub(super) fn note_failure(&mut self, error: IndexError) {
         match error.or_missing() {
             damage @ IndexError::Damaged { .. } => self.damage = Some(damage.to_string()),
-            error => self.disk.fail(error.to_string()),
+            error => self.node.disk.fail(error.to_string()),
         }
     }
 
     /// One round of the scrubber over the replica's checkpoint.
     pub(super) fn scrub(&self) -> BoxFuture<'static, Vec<DamagedFile>> {
-        let disk = self.disk.clone();
+        let disk = self.node.disk.clone();
         let files = self.replica.checkpoint().files;
         async move { disk.scrub(files).await }.boxed()
     }
@@ -84,7 +79,7 @@ impl ReplicaDriver {
 
     /// Replaces the replica with a peer's. It retries until that succeeds.
     pub(super) async fn repair(&mut self, events: &mut Events) -> Result<()> {
-        self.damage.iter().for_each(|damage| self.disk.note_damage(damage));
+        self.damage.iter().for_each(|damage| self.node.disk.note_damage(damage));
         self.replica.state().segments().for_each(|segment| segment.mark_damaged());
         self.group.abstain(true);
         self.publish();
@@ -103,7 +98,7 @@ impl ReplicaDriver {
     async fn try_copy_from_peer(&mut self, pause: Duration, events: &mut Events) -> Result<bool> {
         let group = self.group.clone();
         let peer = self.any_peer();
-        let peer = peer.filter(|_| self.disk.state() == DiskState::Healthy);
+        let peer = peer.filter(|_| self.node.disk.state() == DiskState::Healthy);
         let mut fetching = pin!(async {
             sleep(pause).await;
             group.fetch(peer?).await.ok()

@@ -1,0 +1,39 @@
+//! The state that a replica's driver publishes after each turn, for searches and reports to read.
+
+use snapdex_index::{Replica, ReplicaState};
+use snapdex_mvcc::Position;
+use snapdex_protocol::to_node::AppliedSerial;
+
+/// A replica at one moment.
+#[derive(Clone)]
+pub struct PublishedState {
+    pub state: ReplicaState,
+    pub log_index: u64,
+    pub stream: AppliedSerial,
+    pub durable_position: Position,
+    pub is_cleaning: bool,
+    pub cleanup_phase: CleanupPhase,
+}
+
+/// How far an operator's cleanup has got. Space comes back only with the checkpoint that follows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CleanupPhase {
+    None,
+    Removing,
+    Saving,
+}
+
+impl PublishedState {
+    pub fn of(replica: &Replica, durable_position: Position, cleanup_phase: CleanupPhase) -> Self {
+        let (incarnation, serial) = replica.stream();
+        let stream = AppliedSerial { incarnation, serial };
+        PublishedState {
+            state: replica.state(),
+            log_index: replica.log_index(),
+            stream,
+            durable_position,
+            is_cleaning: replica.is_cleaning(),
+            cleanup_phase,
+        }
+    }
+}
