@@ -24,7 +24,7 @@ use snapdex_protocol::MemberId;
 use tokio::time::{Instant, sleep};
 
 use super::contexts::ContextId;
-use super::leaf::{AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork};
+use super::leaf_messages::{AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork};
 use super::node_loads::HedgeReason;
 use super::plan::SearchPlan;
 use super::replica_costs::{ReplicaCosts, UNAVAILABLE_WAIT};

@@ -16,11 +16,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::admission::AdmissionControl;
-use super::leaf::{
-    CancelAttempt, IsAttemptRunning, Leaf, LeafError, LeafResponse, RemoteLeafRequest,
-    SearchResources,
-};
+use super::leaf::{Leaf, SearchResources};
 use super::leaf_client::{BusyNotice, LeafClient};
+use super::leaf_messages::{
+    CancelAttempt, IsAttemptRunning, LeafError, LeafResponse, RemoteLeafRequest,
+};
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::request::{BoundRequest, Response};
@@ -235,10 +235,7 @@ impl Coordinator {
             if snapshot.own.is_none() {
                 self.admission.admit(|| costs.queueing_delay(&selection))?;
             }
-            let running = root::run(&plan, selection, || {
-                let map = self.map.borrow();
-                map.routings.get(&generation).is_none_or(|now| now.shards != routing.shards)
-            });
+            let running = root::run(&plan, selection, &self.map);
             match timeout_at(deadline.instant(), running)
                 .await
                 .map_err(|_| plan.timeout_error())??

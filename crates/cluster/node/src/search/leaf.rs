@@ -8,112 +8,29 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use snapdex_index::{CatchUpError, ReplicaState};
-use snapdex_mvcc::{Generation, ShardId, Snapshot};
+use snapdex_mvcc::ShardId;
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::map::IndexRouting;
-use snapdex_protocol::{Message, requests};
 use snapdex_query::AggregationParseCache;
-use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{CacheLimits, RoundRequest, RoundResponse, SearchCaches};
-use snapdex_segment::{View, are_intact};
+use snapdex_schema::Result;
+use snapdex_search::{CacheLimits, SearchCaches};
+use snapdex_segment::are_intact;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
-use super::contexts::{ContextId, SearchContext, SearchContexts};
-use super::node_loads::LoadReport;
-use super::request::{BoundRequest, Response};
-use super::scheduler::{CorePermit, Scheduler, SearchPriority};
+use super::contexts::SearchContexts;
+use super::leaf_job::{LeafJob, LeafShared, RequestSource, proof_error};
+use super::leaf_messages::{
+    AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork, RemoteLeafRequest,
+};
+use super::scheduler::{Scheduler, SearchPriority};
 use crate::metrics::SearchStages;
 use crate::shards::LocalReplicas;
 
 /// How long a replica may take to catch up before the root is told to look elsewhere.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// Names one sending of a request to a leaf.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct AttemptId(u64);
-
-/// Asks a leaf to search some of its shards.
-#[derive(Serialize, Deserialize)]
-pub struct LeafRequest {
-    pub attempt: AttemptId,
-    pub context: ContextId,
-    pub generation: Generation,
-    pub shards: Vec<u16>,
-    pub snapshot: Arc<Snapshot>,
-    /// How long ago the search began.
-    pub age: Duration,
-    pub work: LeafWork,
-}
-
-/// What a leaf is to do.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum LeafWork {
-    /// The whole search, since this is its only leaf.
-    Whole,
-    /// One round. Only the first may be refused for overload, or the earlier ones would be wasted.
-    Round { round: Arc<RoundRequest>, is_first: bool },
-}
-
-/// The result of each kind of [`LeafWork`].
-#[derive(Serialize, Deserialize)]
-pub enum LeafResponse {
-    Whole(Response),
-    Partial(RoundResponse),
-}
-
-/// Why a leaf has no response.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum LeafError {
-    /// These shards have not proved that they are caught up. Other replicas may.
-    Behind(Vec<u16>),
-    /// This shard's replica has stopped answering. The search fails if they all have.
-    Broken(u16, Error),
-    /// The search has failed.
-    Failed(Error),
-}
-
-/// A [`LeafRequest`] as it goes to another node.
-#[derive(Serialize, Deserialize)]
-pub struct RemoteLeafRequest {
-    pub request: LeafRequest,
-    /// The search's JSON, which the leaf parses within the same limits as the root did.
-    pub body: Arc<str>,
-    pub now_micros: i64,
-    pub timeout: Duration,
-}
-
-/// Asks whether an attempt's replicas have caught up, so that it waits only for a core.
-#[derive(Serialize, Deserialize)]
-pub struct IsAttemptRunning(pub AttemptId);
-
-/// Says that an attempt's response is no longer wanted.
-#[derive(Serialize, Deserialize)]
-pub struct CancelAttempt(pub AttemptId);
-
-requests! {
-    RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport);
-    IsAttemptRunning = 58 => bool;
-}
-
-impl Message for CancelAttempt {
-    const METHOD: u16 = 57;
-}
-
-/// Where a leaf gets the search from.
-pub enum RequestSource {
-    /// The root is on this node, and has parsed it already.
-    Local(Arc<BoundRequest>),
-    Remote {
-        body: Arc<str>,
-        routing: Arc<IndexRouting>,
-        now_micros: i64,
-        deadline: Deadline,
-    },
-}
 
 /// What a node has to search with.
 #[derive(Clone, Copy)]
@@ -136,48 +53,8 @@ pub struct Leaf {
     remote: Mutex<HashMap<AttemptId, oneshot::Sender<()>>>,
 }
 
-/// What the search threads have in common.
-pub struct LeafShared {
-    pub caches: Arc<SearchCaches>,
-    pub parse_cache: AggregationParseCache,
-    pub contexts: SearchContexts,
-    pub stages: SearchStages,
-}
-
-/// The part of a request that runs on a search thread.
-struct LeafJob {
-    shared: Arc<LeafShared>,
-    request: LeafRequest,
-    source: RequestSource,
-    /// One for each shard. They have all been proved.
-    states: Arc<[ReplicaState]>,
-    /// What the last round left, if there was one and that is still here.
-    context: Option<SearchContext>,
-    queued: Instant,
-}
-
 /// Counts an attempt as running until it is dropped.
 struct RunningGuard<'a>(&'a Leaf, AttemptId);
-
-impl AttemptId {
-    pub fn random() -> AttemptId {
-        AttemptId(rand::random())
-    }
-}
-
-impl LeafError {
-    /// Whether it also ends a race between attempts. One node's overload is no reason to give up on
-    /// the other.
-    pub fn is_final(&self) -> bool {
-        matches!(self, LeafError::Failed(error) if error.kind != ErrorKind::Overloaded)
-    }
-}
-
-impl From<Error> for LeafError {
-    fn from(error: Error) -> Self {
-        LeafError::Failed(error)
-    }
-}
 
 impl Leaf {
     pub fn new(
@@ -307,74 +184,10 @@ impl Leaf {
     }
 }
 
-impl LeafJob {
-    fn run(self, permit: CorePermit) -> Result<LeafResponse> {
-        let began = Instant::now();
-        let shared = self.shared.clone();
-        shared.stages.queue.observe((began - self.queued).as_secs_f64());
-        let response = self.execute(permit);
-        shared.stages.execute.observe(began.elapsed().as_secs_f64());
-        response
-    }
-
-    fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
-        let LeafJob { shared, request, source, states, context, .. } = self;
-        let (bound, views, saved_matches) = match context {
-            Some(context) => (context.request, context.views, Some(context.saved_matches)),
-            None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
-        };
-        let LeafWork::Round { round, .. } = request.work else {
-            return bound.answer(&views, permit).map(LeafResponse::Whole);
-        };
-        let mut leaf_search = bound.leaf_search(&views, permit);
-        if let Some(saved_matches) = saved_matches {
-            leaf_search.resume(saved_matches);
-        }
-        let partial = leaf_search.reply(&round)?;
-        if partial.awaits_statistics()
-            && let Some(saved_matches) = leaf_search.into_saved_matches()
-        {
-            let context = SearchContext {
-                request: bound.clone(),
-                states,
-                views: views.clone(),
-                saved_matches,
-            };
-            shared.contexts.keep(request.context, context);
-        }
-        Ok(LeafResponse::Partial(partial))
-    }
-}
-
-impl RequestSource {
-    fn bind(self, shared: &LeafShared) -> Result<Arc<BoundRequest>> {
-        match self {
-            RequestSource::Local(request) => Ok(request),
-            RequestSource::Remote { body, routing, now_micros, deadline } => {
-                let body = shared.parse_cache.parse(&body)?;
-                let caches = shared.caches.clone();
-                BoundRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
-            }
-        }
-    }
-}
-
 impl Drop for RunningGuard<'_> {
     fn drop(&mut self) {
         self.0.running.lock().remove(&self.1);
     }
-}
-
-fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
-    let mut views = Vec::new();
-    for state in states {
-        // The replica caches the views that it computes for pins and writers. Charging those to the
-        // search would reject the first search of a writer that has made a very large edit.
-        views.extend(
-            snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(proof_error)?,
-        );
-    }
-    Ok(views)
 }
 
 /// Fails if a replica has a damaged segment, so that the result is discarded and other replicas are
@@ -385,12 +198,4 @@ fn expect_intact(shards: &[u16], states: &[ReplicaState]) -> Result<(), LeafErro
     }
     let damaged = shards.iter().zip(states).filter(|(_, state)| !state.is_intact());
     Err(LeafError::Behind(damaged.map(|(&number, _)| number).collect()))
-}
-
-fn proof_error(error: CatchUpError) -> Error {
-    let kind = match error {
-        CatchUpError::Closed => ErrorKind::SnapshotClosed,
-        CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
-    };
-    kind.because(error.to_string())
 }

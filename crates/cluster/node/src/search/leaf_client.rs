@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Message, Network};
 use tokio::time::{sleep, timeout};
 
-use super::leaf::{
-    AttemptId, CancelAttempt, IsAttemptRunning, Leaf, LeafError, LeafRequest, LeafResponse,
-    RemoteLeafRequest, RequestSource,
+use super::leaf::Leaf;
+use super::leaf_job::RequestSource;
+use super::leaf_messages::{
+    AttemptId, CancelAttempt, IsAttemptRunning, LeafError, LeafRequest, LeafResponse,
+    RemoteLeafRequest,
 };
 use super::node_loads::{LoadReport, NodeLoads};
 use super::request::BoundRequest;

@@ -3,9 +3,9 @@
 //! The node that receives a search is its *root*. Each node that searches some shards for it is a *leaf*.
 //!
 //! ```text
-//!   coordinator ──► root ──► attempts ──► leaf_client ┄┄ network ┄┄► leaf ──► scheduler
-//!   snapshot,       rounds,  retries,                                proofs,  a core
-//!   admission       reduce   hedges                                  views
+//!   coordinator ──► root ──► attempts ──► leaf_client ┄┄ network ┄┄► leaf ──► scheduler ──► leaf_job
+//!   snapshot,       rounds,  retries,                                proofs   a core        views,
+//!   admission       reduce   hedges                                                         the engine
 //!        │
 //!        └── plan, shard_pruning: which shards;  replica_selection, replica_costs: which replicas
 //! ```
@@ -20,6 +20,8 @@ mod coordinator;
 mod deadline;
 mod leaf;
 mod leaf_client;
+mod leaf_job;
+mod leaf_messages;
 mod node_loads;
 mod plan;
 mod replica_costs;

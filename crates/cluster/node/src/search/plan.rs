@@ -9,8 +9,8 @@ use snapdex_protocol::map::IndexRouting;
 use snapdex_query::Body;
 use snapdex_schema::Error;
 
-use super::leaf::LeafError;
 use super::leaf_client::LeafClient;
+use super::leaf_messages::LeafError;
 use super::request::BoundRequest;
 use super::shard_pruning::shards_to_visit;
 

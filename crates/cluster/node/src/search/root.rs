@@ -8,12 +8,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdex_protocol::map::ClusterMap;
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RootSearch, RoundOutcome, RoundRequest};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::attempts::{self, LeafAssignment};
-use super::leaf::{LeafError, LeafResponse, LeafWork};
+use super::leaf_messages::{LeafError, LeafResponse, LeafWork};
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::replica_selection::SelectedNode;
@@ -28,18 +30,22 @@ const LARGE_ROUND_REQUESTS: usize = 10_000;
 const LARGE_ROUND_TIME: Duration = Duration::from_millis(25);
 
 /// Runs the search, starting with `selection`, until there is a response or an error. It returns
-/// `None` if a leaf has failed and the routing table `is_outdated`. The caller enforces the
+/// `None` if a leaf has failed and the plan's routing table no longer matches `map`. The caller enforces the
 /// deadline.
 pub async fn run(
     plan: &SearchPlan<'_>,
     mut selection: Vec<SelectedNode>,
-    is_outdated: impl Fn() -> bool,
+    map: &watch::Receiver<Arc<ClusterMap>>,
 ) -> Result<Option<Response>> {
     for tries in 1.. {
         match run_on(plan, selection.into_iter().map(LeafAssignment::new).collect()).await {
             Ok(response) => return Ok(Some(response)),
             Err(LeafError::Failed(error)) => return Err(error),
-            Err(LeafError::Behind(_) | LeafError::Broken(..)) if is_outdated() => break,
+            Err(LeafError::Behind(_) | LeafError::Broken(..))
+                if have_replicas_moved(plan, &map.borrow()) =>
+            {
+                break;
+            }
             Err(_) if tries > 1 => sleep(RETRY_PAUSE).await,
             Err(_) => {}
         }
@@ -48,10 +54,16 @@ pub async fn run(
     Ok(None)
 }
 
+fn have_replicas_moved(plan: &SearchPlan<'_>, map: &ClusterMap) -> bool {
+    map.routings.get(&plan.routing.generation).is_none_or(|now| now.shards != plan.routing.shards)
+}
+
+/// Runs all the rounds of a search on one selection of leaves. This is the only loop over rounds.
 async fn run_on(
     plan: &SearchPlan<'_>,
     mut leaves: Vec<Arc<LeafAssignment>>,
 ) -> Result<Response, LeafError> {
+    // A single leaf has all the shards, so it runs every round itself and returns the response.
     if leaves.len() == 1 {
         let mut responses = attempts::run(plan, &LeafWork::Whole, leaves).await?;
         return match responses.pop().and_then(|mut of_leaf| of_leaf.pop()) {
@@ -92,7 +104,7 @@ async fn run_round(
     let responses = attempts::run(plan, &work, assignments).await?;
 
     // If several nodes took over a leaf's shards, the first takes its place in the list. The others
-    // are added at the end, which is where the gatherer expects their responses.
+    // are added at the end, which is where `RootSearch` expects their responses.
     let mut partials = Vec::with_capacity(asked.len());
     let mut added = Vec::new();
     for (of_leaf, at) in responses.into_iter().zip(asked) {

@@ -1,0 +1,124 @@
+//! The part of a leaf request that runs on a search thread: it makes the views of the replicas at the
+//! snapshot, and runs the search engine over them.
+
+use std::sync::Arc;
+
+use snapdex_index::{CatchUpError, ReplicaState};
+use snapdex_mvcc::Snapshot;
+use snapdex_protocol::map::IndexRouting;
+use snapdex_query::AggregationParseCache;
+use snapdex_schema::{Error, ErrorKind, Result};
+use snapdex_search::SearchCaches;
+use snapdex_segment::View;
+use tokio::time::Instant;
+
+use super::Deadline;
+use super::contexts::{SearchContext, SearchContexts};
+use super::leaf_messages::{LeafRequest, LeafResponse, LeafWork};
+use super::request::BoundRequest;
+use super::scheduler::CorePermit;
+use crate::metrics::SearchStages;
+
+/// Where a leaf gets the search from.
+pub enum RequestSource {
+    /// The root is on this node, and has parsed it already.
+    Local(Arc<BoundRequest>),
+    Remote {
+        body: Arc<str>,
+        routing: Arc<IndexRouting>,
+        now_micros: i64,
+        deadline: Deadline,
+    },
+}
+
+/// What the search threads have in common.
+pub struct LeafShared {
+    pub caches: Arc<SearchCaches>,
+    pub parse_cache: AggregationParseCache,
+    pub contexts: SearchContexts,
+    pub stages: SearchStages,
+}
+
+/// The part of a request that runs on a search thread.
+pub struct LeafJob {
+    pub shared: Arc<LeafShared>,
+    pub request: LeafRequest,
+    pub source: RequestSource,
+    /// One for each shard. They have all been proved.
+    pub states: Arc<[ReplicaState]>,
+    /// What the last round left, if there was one and that is still here.
+    pub context: Option<SearchContext>,
+    pub queued: Instant,
+}
+
+impl LeafJob {
+    pub fn run(self, permit: CorePermit) -> Result<LeafResponse> {
+        let began = Instant::now();
+        let shared = self.shared.clone();
+        shared.stages.queue.observe((began - self.queued).as_secs_f64());
+        let response = self.execute(permit);
+        shared.stages.execute.observe(began.elapsed().as_secs_f64());
+        response
+    }
+
+    fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
+        let LeafJob { shared, request, source, states, context, .. } = self;
+        let (bound, views, saved_matches) = match context {
+            Some(context) => (context.request, context.views, Some(context.saved_matches)),
+            None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
+        };
+        let LeafWork::Round { round, .. } = request.work else {
+            return bound.answer(&views, permit).map(LeafResponse::Whole);
+        };
+        let mut leaf_search = bound.leaf_search(&views, permit);
+        if let Some(saved_matches) = saved_matches {
+            leaf_search.resume(saved_matches);
+        }
+        let partial = leaf_search.reply(&round)?;
+        if partial.awaits_statistics()
+            && let Some(saved_matches) = leaf_search.into_saved_matches()
+        {
+            let context = SearchContext {
+                request: bound.clone(),
+                states,
+                views: views.clone(),
+                saved_matches,
+            };
+            shared.contexts.keep(request.context, context);
+        }
+        Ok(LeafResponse::Partial(partial))
+    }
+}
+
+impl RequestSource {
+    fn bind(self, shared: &LeafShared) -> Result<Arc<BoundRequest>> {
+        match self {
+            RequestSource::Local(request) => Ok(request),
+            RequestSource::Remote { body, routing, now_micros, deadline } => {
+                let body = shared.parse_cache.parse(&body)?;
+                let caches = shared.caches.clone();
+                BoundRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
+            }
+        }
+    }
+}
+
+fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
+    let mut views = Vec::new();
+    for state in states {
+        // The replica caches the views that it computes for pins and writers. Charging those to the
+        // search would reject the first search of a writer that has made a very large edit.
+        views.extend(
+            snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(proof_error)?,
+        );
+    }
+    Ok(views)
+}
+
+pub fn proof_error(error: CatchUpError) -> Error {
+    let kind = match error {
+        CatchUpError::Closed => ErrorKind::SnapshotClosed,
+        CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
+    };
+    kind.because(error.to_string())
+}
