@@ -144,3 +144,4 @@
 | A sort by an array of keywords copied all the elements of a block of docs at once, 12 bytes for each, and checked neither its deadline nor its memory meanwhile. | review | Long arrays are read one doc at a time, and work is counted by elements. | `search/extremes/a_sort_by_long_arrays_takes_little_memory_and_checks_its_deadline` |
 | On PostgreSQL, a write went uncaptured if the triggers were lost and restored between two of the relay's checks. Only the known ways of doing that were closed. | review | A writer audits itself before it commits; see [postgres-identity.md](postgres-identity.md#checking-outcomes-instead-of-causes). | `postgres/refusals/an_uncaptured_write` |
 | On PostgreSQL, a key could be repeated if the primary key was not enforced for any reason but the two that we checked. | review | Each new row is looked up in the primary key's B-tree. | `postgres/refusals/a_key_that_is_not_enforced` |
+| A replica skipped a committed entry that it could not decode, and reported nothing. No answer was wrong, but the shard's stream would stall with no visible cause. | review | The entry is still skipped, and an error is logged. | `node/shards/driver/an_undecodable_entry_is_an_error_but_an_empty_one_is_not` |

@@ -19,7 +19,7 @@ use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica};
-use snapdex_mvcc::{FeedBatch, Position, ShardId};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
@@ -254,10 +254,18 @@ impl ReplicaDriver {
         self.node.feed_time.time(|| self.replica.feed(batch)).is_ok()
     }
 
-    /// Returns their size.
+    /// Applies committed entries, and returns their total size.
+    ///
+    /// An entry that cannot be decoded is logged and skipped. Every replica skips the same entry,
+    /// and the stream's serial does not advance. So its changes are never acknowledged to the link,
+    /// and no commit that needs them becomes visible without them.
     fn apply(&mut self, entries: Vec<Entry>) -> usize {
         for entry in &entries {
-            self.replica.apply(entry.index, postcard::from_bytes(&entry.data).ok());
+            let batch = decode_batch(entry).unwrap_or_else(|error| {
+                tracing::error!("shard {} skips a committed entry: {error:#}", self.config.shard);
+                None
+            });
+            self.replica.apply(entry.index, batch);
         }
         entries.iter().map(|entry| entry.data.len()).sum()
     }
@@ -455,6 +463,19 @@ impl ReplicaDriver {
     }
 }
 
+/// The batch in a log entry. Raft's own entries, such as a new leader's first, are empty and have none.
+fn decode_batch(entry: &Entry) -> Result<Option<ChangeBatch>> {
+    if entry.data.is_empty() {
+        return Ok(None);
+    }
+    postcard::from_bytes(&entry.data).map(Some).with_context(|| {
+        format!(
+            "entry {} is not a batch of changes; check that all run the same release",
+            entry.index
+        )
+    })
+}
+
 /// The next of either input. The log goes first, since commits wait for their changes.
 async fn next_input(
     events: Option<&mut Events>,
@@ -467,5 +488,26 @@ async fn next_input(
         Some(event) = OptionFuture::from(events.map(Events::next)) => ReplicaInput::Log(event),
         Some(batch) = OptionFuture::from(batch) => ReplicaInput::Feed(batch),
         else => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_mvcc::{Incarnation, Serial};
+
+    use super::*;
+
+    #[test]
+    fn an_undecodable_entry_is_an_error_but_an_empty_one_is_not() {
+        let decode =
+            |data: &[u8]| decode_batch(&Entry { index: 7, term: 1, data: data.to_vec().into() });
+        let batch =
+            ChangeBatch { incarnation: Incarnation(1), first: Serial(1), changes: Vec::new() };
+        let encoded = postcard::to_stdvec(&batch).unwrap();
+
+        assert_eq!(decode(&encoded).unwrap(), Some(batch));
+        assert_eq!(decode(&[]).unwrap(), None);
+        let error = decode(&encoded[..encoded.len() - 1]).unwrap_err();
+        assert!(error.to_string().contains("entry 7"));
     }
 }
