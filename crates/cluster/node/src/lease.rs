@@ -73,6 +73,7 @@ impl SearchLease {
     fn lease(&self, node: MemberId) -> HorizonLease {
         let holds = self.0.lock();
         let (oldest, began) = holds.open.values().next().copied().unzip();
+        assert!(oldest.is_none_or(|oldest| oldest <= holds.floor), "the floor never moves back");
         let searching_for = began.map(|began| began.elapsed());
         HorizonLease { node, oldest: oldest.unwrap_or(holds.floor), searching_for }
     }

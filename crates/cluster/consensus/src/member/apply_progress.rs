@@ -74,6 +74,10 @@ impl Member {
         let low = self.applied.delivered + 1;
         let high = self.deliverable() + 1;
         let entries = self.raft.store().read(low, high, BATCH_BYTES);
+        debug_assert!(
+            entries.iter().zip(low..).all(|(entry, index)| entry.index == index && index < high),
+            "only committed and synced entries are delivered, in order and without gaps"
+        );
         self.applied.delivered += entries.len() as u64;
         entries.into_iter().map(|e| Entry { index: e.index, term: e.term, data: e.data }).collect()
     }
@@ -132,8 +136,10 @@ impl Member {
     fn compact_log(&mut self) {
         let log = self.raft.store();
         let slack = self.options.slack_bytes;
+        // No entry after this may go: it is not committed, synced, delivered and checkpointed.
         let limit = self.deliverable().min(self.applied.checkpointed).min(self.applied.delivered);
         let followers = self.peers().filter_map(|peer| self.progress_of(peer));
+        // Each follower holds compaction back to what it has, but only by a bounded amount of log.
         let cuts = followers.map(|follower| {
             let kept = if follower.live {
                 LIVE_FOLLOWER_BYTES
@@ -143,8 +149,12 @@ impl Member {
             log.compaction_point(limit, kept).max(follower.matched)
         });
         let unwanted = log.compaction_point(limit, slack).max(self.applied.everywhere.min(limit));
-        let compact = cuts.fold(unwanted, u64::min);
-        self.raft.mut_store().compact(compact);
+        let index = cuts.fold(unwanted, u64::min);
+        debug_assert!(
+            index <= limit,
+            "only entries that are in a durable checkpoint are compacted"
+        );
+        self.raft.mut_store().compact(index);
     }
 
     fn import(&mut self, checkpoint_request: CheckpointRequest) {

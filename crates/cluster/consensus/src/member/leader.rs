@@ -203,6 +203,7 @@ impl LeaderState {
                 self.followers.iter().all(|f| f.id != id || f.round >= round.number)
             })
         };
+        // An answer to a later round also counts for earlier ones, so rounds finish in order.
         while let Some(round) = self.rounds.pop_front_if(is_answered) {
             for reply in round.waiting {
                 let _ = reply.send(Ok(ReadIndex { term: self.term, index: round.commit }));

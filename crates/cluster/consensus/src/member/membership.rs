@@ -70,6 +70,13 @@ impl Member {
 
     /// Logs a change. It is in force first, so a member is never sent the entry that removes it.
     pub(super) fn change_membership(&mut self, next: Membership) {
+        // Consecutive memberships must have overlapping majorities.
+        let voters = &self.membership().voters;
+        let added = next.voters.iter().filter(|id| !voters.contains(id)).count();
+        let removed = voters.iter().filter(|id| !next.voters.contains(id)).count();
+        assert!(added + removed <= 1, "voters change one at a time");
+        assert!(self.is_settled(), "a change begins only after the previous one has committed");
+
         let index = self.raft.raft_log.last_index() + 1;
         let term = self.raft.term;
         self.raft.mut_store().memberships_mut().push(Membership { index, term, ..next });
@@ -84,9 +91,12 @@ impl Member {
         let log = &self.raft.raft_log;
         let base = log.first_index() - 1;
         let logged = log.store.memberships();
+        // Keep the memberships whose entries are still in the log. A new base means that a snapshot
+        // has replaced the whole log, so none is kept.
         let stands = |m: &&Membership| m.index <= base || log.match_term(m.index, m.term);
         let kept = if base == old_base { logged.iter().take_while(stands).count() } else { 0 };
         let after = logged[..kept].last().map_or(0, |last| last.index);
+        // Add the memberships that were sent, if the log accepted their entries.
         let is_taken = |m: &Membership| match base == old_base {
             true => m.index > after.max(base) && log.match_term(m.index, m.term),
             false => true,

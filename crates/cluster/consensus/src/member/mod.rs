@@ -297,6 +297,7 @@ impl Member {
             commit: self.raft.raft_log.committed,
         };
         let log = &mut self.raft.raft_log;
+        // If Raft has accepted a snapshot, the log is reset, and writes in flight no longer add to it.
         let restored = log.unstable_snapshot().as_ref().map(|snapshot| snapshot.get_metadata());
         let restored =
             restored.map(|metadata| LogId { term: metadata.term, index: metadata.index });
@@ -305,6 +306,7 @@ impl Member {
             log.stable_snap(base.index);
             self.unsynced.iter_mut().for_each(|write| write.last = 0);
         }
+        // New entries may overwrite those of writes in flight, which then count only up to them.
         let entries = log.unstable_entries().to_vec();
         if let (Some(first), Some(last)) = (entries.first(), entries.last()) {
             log.store.append(&entries);
@@ -390,6 +392,8 @@ impl Member {
             self.ask();
         }
         let Some(min_term) = self.rejoin.min_term() else { return };
+        // Move up to `min_term`. The member has recovered once that term, and a log that reaches
+        // `min_log`, are both on disk.
         if self.raft.term < min_term {
             self.raft.become_follower(min_term, raft::INVALID_ID);
             self.election = ElectionTimer::new(min_term);

@@ -155,6 +155,7 @@ impl RejoinState {
     /// Records that the member's disk holds a term of at least `min_term`, and a log up to `last`.
     pub fn synced(&mut self, last: LogId) {
         if self.reaches_min_log(last) {
+            assert!(self.min_term.is_some(), "a member recovers only after it knows both bounds");
             self.poll = None;
         }
     }

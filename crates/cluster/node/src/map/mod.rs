@@ -164,6 +164,10 @@ impl MapGroupMember {
         let unchanged = ClusterMap { version: before.version + 1, ..ClusterMap::clone(&before) };
         let mut map = unchanged.clone();
         let outcome = block_in_place(|| change(&mut map));
+        assert!(
+            map.full_version() > before.full_version(),
+            "every cached copy must accept the new map"
+        );
         if map != unchanged {
             let entry = postcard::to_stdvec(&map).expect("plain data always encodes");
             let proposed = self.group.propose(entry.into(), Some(confirmed.term)).await;

@@ -96,6 +96,7 @@ impl RoundAttempts<'_> {
         let attempt = LeafAttempt { id: AttemptId::random(), assignment, sent: Instant::now() };
         let mut original = pin!(self.send(&attempt));
         let tried = || [tried, &[attempt.assignment.node]].concat();
+        // Wait until the attempt ends, or until it stalls and there are backups to hedge with.
         let backups = loop {
             tokio::select! {
                 biased;
@@ -110,6 +111,8 @@ impl RoundAttempts<'_> {
                 }
             }
         };
+        // Race the original against its backups. If one side fails with an error that is not final,
+        // wait for the other.
         match select(original, self.run_backups(backups, tried())).await {
             Either::Left((Err(error), backups)) if !error.is_final() => backups.await,
             Either::Right((Err(error), original)) if !error.is_final() => original.await,

@@ -130,6 +130,7 @@ impl Leaf {
         source: RequestSource,
     ) -> Result<LeafResponse, LeafError> {
         let arrived = Instant::now();
+        // A later round reuses the states of the first, if its context is still here.
         let context = match request.work {
             LeafWork::Round { is_first: false, .. } => self.shared.contexts.take(request.context),
             _ => None,
@@ -153,6 +154,7 @@ impl Leaf {
         let shared = self.shared.clone();
         let job = LeafJob { shared, request, source, states: states.clone(), context, queued };
         let response = self.scheduler.run(priority, |permit| job.run(permit)).await;
+        // A segment may have been damaged while it was being searched.
         expect_intact(&shards, &states)?;
         Ok(response?)
     }
@@ -180,6 +182,11 @@ impl Leaf {
                 Err(failed) => return Err(LeafError::Broken(number, proof_error(failed))),
             }
         }
+        assert!(
+            states.len() + behind.len() == request.shards.len()
+                || Bug::FailedShardLeftOut.is_planted(),
+            "no shard is left out of a search"
+        );
         if behind.is_empty() { Ok(states) } else { Err(LeafError::Behind(behind)) }
     }
 }

@@ -101,9 +101,11 @@ pub fn choose(
         return vec![SelectedNode { node: me, shards: shards.into() }];
     }
 
+    // Step 1: the cover that this query gets while all nodes are idle.
     let mut nodes = usual_nodes(replica_nodes, shards, query);
     let mut shard_counts = HashMap::<MemberId, usize>::default();
     nodes.iter().for_each(|&node| *shard_counts.entry(node).or_default() += 1);
+    // Step 2: move each shard to its cheapest prompt replica. The usual node has a discount.
     let stickiness = MAX_STICKINESS * fraction(query);
     for (&shard, chosen) in shards.iter().zip(&mut nodes) {
         let usual = *chosen;
@@ -125,6 +127,7 @@ pub fn choose(
         }
     }
 
+    // Group the shards by node.
     let mut selection: Vec<SelectedNode> = Vec::new();
     for (&shard, node) in shards.iter().zip(nodes) {
         match selection.iter_mut().rfind(|selected| selected.node == node) {

@@ -38,6 +38,11 @@ pub async fn run(
     map: &watch::Receiver<Arc<ClusterMap>>,
 ) -> Result<Option<Response>> {
     for tries in 1.. {
+        debug_assert_eq!(
+            selection.iter().map(|selected| selected.shards.len()).sum::<usize>(),
+            plan.shards.len(),
+            "each shard is searched exactly once"
+        );
         match run_on(plan, selection.into_iter().map(LeafAssignment::new).collect()).await {
             Ok(response) => return Ok(Some(response)),
             Err(LeafError::Failed(error)) => return Err(error),

@@ -217,6 +217,7 @@ impl<T> RunQueue<T> {
     ) -> Result<SliceOutcome> {
         self.heavy += usize::from(account.worked < SHORT && account.worked + slice >= SHORT);
         account.worked += slice;
+        // A search that turns out to be heavy loses its boost, and then the credit for its age.
         if account.is_boosted && account.worked >= MAX_BOOSTED_WORK {
             (account.due, account.is_boosted) = (account.due + HEAD_START, false);
         }
@@ -232,6 +233,7 @@ impl<T> RunQueue<T> {
             self.long_slots_taken += 1;
             account.has_long_slot = true;
         }
+        // Yield only to a search that is due earlier.
         let first = self.waiting.first_key_value();
         if !may_wait || first.is_none_or(|((due, _), _)| *due >= account.due) {
             return Ok(SliceOutcome::Continue);

@@ -123,6 +123,7 @@ impl FeedDispatcher {
     /// it woke.
     fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
+        // The feed was trimmed, so every replica has missed the range before this batch.
         if batch.after > *self.dispatched.borrow() {
             subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
         }
@@ -131,6 +132,7 @@ impl FeedDispatcher {
             concerned.extend(subscriber.records.is_empty().then_some(shard));
             subscriber.records.push(record.clone());
         };
+        // A commit goes to the shards that it changed, and any other record to all shards.
         for record in &batch.records {
             if let FeedEvent::Commit(commit) = &record.event {
                 for mark in commit.marks.iter() {
@@ -142,6 +144,7 @@ impl FeedDispatcher {
                 subscribers.iter_mut().for_each(|(shard, each)| add(*shard, each, record));
             }
         }
+        // A replica that opened after the request was sent may have commits that the batch omits.
         if let Some(shards) = shards {
             for (_, latecomer) in subscribers.iter_mut().filter(|(it, _)| !shards.contains(it)) {
                 latecomer.records.clear();

@@ -78,6 +78,7 @@ impl ReplicaHandle {
                 }
                 now.log_index >= index
             };
+            // Answer as soon as the stream's serial is known: early, or else once the entry is applied.
             loop {
                 if let Some(applied) = early_ack.borrow_and_update().reaching(index) {
                     return Ok(AppendReply { applied, logged });
