@@ -12,7 +12,7 @@ macro_rules! refuse {
 
 pub(crate) use refuse;
 
-/// The SQLSTATEs that only PostgreSQL gives cause for.
+/// The SQLSTATEs that the extension raises itself, as opposed to those of the cluster's errors.
 pub mod code {
     pub use pgrx::PgSqlErrorCode::{
         ERRCODE_ACTIVE_SQL_TRANSACTION as ACTIVE_TRANSACTION,

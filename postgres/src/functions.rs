@@ -1,13 +1,13 @@
-//! Every way in from PostgreSQL: the SQL functions, the hooks and the workers.
+//! The entry points that PostgreSQL calls: the SQL functions, the hooks and the workers.
 //!
-//! They only take their arguments apart. The `unsafe` here is in what pgrx generates, and in
-//! trusting the pointers that PostgreSQL calls a function with.
+//! They only unpack their arguments. The `unsafe` code here is what pgrx generates, and the use of
+//! the pointers that PostgreSQL passes to a function.
 
 use pgrx::pg_sys::{self, FunctionCallInfo, ItemPointerData};
 use pgrx::prelude::*;
 
 use crate::backend::{self, indexes, searches};
-use crate::pg::{self, Hooks, Invocation, TableId};
+use crate::pg::{self, FunctionCall, Hooks, TableId};
 use crate::{relay, settings};
 
 pgrx::pg_module_magic!();
@@ -16,25 +16,28 @@ pgrx::pg_module_magic!();
 pub extern "C-unwind" fn _PG_init() {
     if pg::is_preloading() {
         settings::define();
-        pg::shared::reserve();
+        pg::shared_memory::reserve();
         pg::worker::register_relay();
     }
-    pg::install_shortcut(backend::capture::in_hand, backend::audit::without_triggers);
+    pg::install_trigger_fast_path(
+        backend::capture::from_executor,
+        backend::capture_audit::without_triggers,
+    );
     pg::install_planner_hook();
     pg::listen_for_invalidations();
     pg::install_hooks(Hooks {
         ending: backend::ending,
         rolled_back: backend::rolled_back,
-        writing: backend::note_writing,
+        writing: backend::record_write,
         before_writing: backend::capture::before_writing,
         committing_prepared: backend::committing_prepared,
         importing: searches::import,
         imported: searches::imported,
-        replacing: backend::note_replaced,
+        replacing: backend::record_replaced,
         replaced: indexes::replaced,
         between_commands: backend::between_commands,
-        moved: backend::note_moved,
-        dropping_extension: backend::note_edit,
+        moved: backend::record_moved,
+        dropping_extension: backend::record_catalogue_change,
     });
 }
 
@@ -46,8 +49,8 @@ pub extern "C-unwind" fn snapdex_relay(_argument: pg_sys::Datum) {
 
 #[pg_guard]
 #[unsafe(no_mangle)]
-pub extern "C-unwind" fn snapdex_fitter(_argument: pg_sys::Datum) {
-    backend::fitter::run();
+pub extern "C-unwind" fn snapdex_trigger_installer(_argument: pg_sys::Datum) {
+    backend::trigger_installer::run();
 }
 
 #[pg_extern]
@@ -102,7 +105,7 @@ fn capture(
     call: FunctionCallInfo,
 ) -> bool {
     // SAFETY: it is this call's own.
-    unsafe { Invocation::new(call) }.expect_trigger_condition();
+    unsafe { FunctionCall::new(call) }.expect_trigger_condition();
     backend::capture::stored(TableId(table.to_u32()), old, new);
     false
 }
@@ -110,20 +113,20 @@ fn capture(
 #[pg_extern]
 fn truncated(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
-    indexes::replaced(unsafe { Invocation::new(call) }.truncated_table());
+    indexes::replaced(unsafe { FunctionCall::new(call) }.truncated_table());
 }
 
 #[pg_extern]
 fn rewriting(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
-    unsafe { Invocation::new(call) }.expect_event_trigger();
-    backend::note_replaced(pg::rewritten_table());
+    unsafe { FunctionCall::new(call) }.expect_event_trigger();
+    backend::record_replaced(pg::rewritten_table());
 }
 
 #[pg_extern]
 fn altered(call: FunctionCallInfo) {
     // SAFETY: it is this call's own.
-    unsafe { Invocation::new(call) }.expect_event_trigger();
-    backend::note_writing();
+    unsafe { FunctionCall::new(call) }.expect_event_trigger();
+    backend::record_write();
     indexes::altered();
 }

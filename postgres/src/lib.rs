@@ -1,15 +1,15 @@
-//! Snapdex as a PostgreSQL extension: PostgreSQL in the stand-in's place.
+//! Snapdex as a PostgreSQL extension: PostgreSQL replaces the stand-in database.
 //!
 //! ```text
 //!   backend ── changes, searches ──► relay ── the link's streams ──► shards
 //!      │                              ▲  └─── the feed, snapshots ──► nodes
-//!      └─ a note, then its commit ─► WAL
+//!      └─ our record, then commit ─► WAL
 //! ```
 //!
 //! A [`backend`] captures each change as it is made, and passes it to the [`relay`], a background
 //! worker that holds the link. Before it commits, it waits until the shards have its changes, and
-//! notes in the WAL how far they reach. The relay makes the feed from the notes whose transactions
-//! then commit, and turns PostgreSQL's snapshots into places in that feed.
+//! records in the WAL how far they reach. The relay makes the feed from the Snapdex records whose
+//! transactions then commit, and turns PostgreSQL's snapshots into snapshots of that feed.
 //!
 //! All `unsafe` code is in [`pg`]. `docs/postgres.md` argues that the promises hold.
 
@@ -20,12 +20,12 @@ mod catalogue;
 mod error;
 #[allow(unsafe_code)]
 mod functions;
-mod note;
 #[allow(unsafe_code)]
 mod pg;
+mod projection;
 mod relay;
 mod settings;
-mod shape;
 mod spool;
+mod wal_record;
 mod wire;
 mod xid;

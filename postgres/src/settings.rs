@@ -6,16 +6,16 @@ use std::time::Duration;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
 use snapdex_protocol::{Cluster, Member};
 
-type Text = GucSetting<Option<CString>>;
+type StringSetting = GucSetting<Option<CString>>;
 
-static DATABASE: Text = Text::new(Some(c"postgres"));
-static CLUSTER: Text = Text::new(Some(c"snapdex"));
-static NODES: Text = Text::new(None);
-static STORE: Text = Text::new(None);
-static LISTEN: Text = Text::new(None);
+static DATABASE: StringSetting = StringSetting::new(Some(c"postgres"));
+static CLUSTER: StringSetting = StringSetting::new(Some(c"snapdex"));
+static NODES: StringSetting = StringSetting::new(None);
+static STORE: StringSetting = StringSetting::new(None);
+static LISTEN: StringSetting = StringSetting::new(None);
 static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
 
-/// Tells PostgreSQL of them. It must be starting.
+/// Registers the settings. Call it only while the library is being preloaded.
 pub fn define() {
     for (name, about, setting) in [
         (c"snapdex.database", c"The one database whose tables can be indexed.", &DATABASE),
@@ -66,7 +66,7 @@ pub fn cluster() -> Result<Cluster, String> {
     cluster.check().map(|()| cluster)
 }
 
-fn members(name: &str, setting: &Text) -> Result<Vec<Member>, String> {
+fn members(name: &str, setting: &StringSetting) -> Result<Vec<Member>, String> {
     let member = |text: &str| {
         let (name, address) = text.trim().split_once('=')?;
         Some(Member { name: name.into(), address: address.into() })
@@ -75,6 +75,6 @@ fn members(name: &str, setting: &Text) -> Result<Vec<Member>, String> {
     members.ok_or_else(|| format!("set {name} to NAME=HOST:PORT in postgresql.conf, and restart"))
 }
 
-fn text(setting: &Text) -> Option<String> {
+fn text(setting: &StringSetting) -> Option<String> {
     Some(setting.get()?.to_string_lossy().into_owned()).filter(|text| !text.is_empty())
 }

@@ -21,7 +21,7 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 pub struct Spool {
     xid: Xid,
     held: Vec<u8>,
-    /// Of what is in the file.
+    /// The checksum of what is in the file.
     sum: Hasher,
     /// The file, once there is one; or why the copy is incomplete.
     file: io::Result<Option<File>>,
@@ -32,7 +32,7 @@ impl Spool {
         Spool { xid, held: Vec::new(), sum: sum_for(xid), file: Ok(None) }
     }
 
-    /// Adds a frame. A failure matters only to a transaction that is prepared, so it waits till
+    /// Adds a frame. A write error matters only if the transaction is prepared, so it is reported
     /// then.
     pub fn push(&mut self, frame: &[u8]) {
         self.held.extend(frame);
@@ -70,7 +70,9 @@ pub fn path(xid: Xid) -> PathBuf {
 pub fn check(xid: Xid) -> io::Result<Option<u64>> {
     let file = &mut File::open(path(xid))?;
     let Some(length) = file.metadata()?.len().checked_sub(4) else { return Ok(None) };
-    let (mut sum, mut buffer, mut stored) = (sum_for(xid), vec![0; MAX_HELD_BYTES], [0; 4]);
+    let mut sum = sum_for(xid);
+    let mut buffer = vec![0; MAX_HELD_BYTES];
+    let mut stored = [0; 4];
     let mut frames = file.take(length);
     while let count @ 1.. = frames.read(&mut buffer)? {
         sum.update(&buffer[..count]);

@@ -1,8 +1,8 @@
-//! What a backend says to the relay, over a Unix socket in the data directory.
+//! The protocol between a backend and the relay, over a Unix socket in the data directory.
 //!
-//! Changes get no answer, so a short transaction costs one write and one read, at its commit. If
-//! the relay cannot pass a change on, it says so at the next [`Call`] that depends on it. A call is
-//! given up when anything follows it, and its reply, should one come, is known by its number.
+//! Changes get no reply, so a short transaction costs one write and one read, at its commit. If the
+//! relay cannot forward a change, it reports that at the next [`Call`] that depends on it. Any
+//! later request cancels a pending call, and a late reply is recognised by its number.
 
 use serde::{Deserialize, Serialize};
 use snapdex_link::Token;
@@ -10,17 +10,17 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapsho
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
-use crate::pg::{Backend, TableId};
-use crate::shape::Shape;
+use crate::pg::{BackendTransaction, TableId};
+use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
 
-/// In a folder whose contents backups leave out.
+/// The socket is in a folder that base backups leave out.
 pub const SOCKET: &str = "pg_stat_tmp/snapdex.sock";
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Comes first. A relay of another incarnation hangs up.
+    /// Comes first. A relay of another incarnation disconnects.
     Hello {
         incarnation: Incarnation,
         pid: i32,
@@ -29,14 +29,14 @@ pub enum Request {
     Begin(Xid),
     Change(Generation, Command, Change),
     /// A row of the build that the last [`Call::Create`] began, and its routing value.
-    Base(Value, Row),
+    BackfillRow(Value, Row),
     /// The commands from this one on are undone, with any build that was under way.
     RolledBack(Command),
     /// The transaction needs its snapshots no longer.
     Release,
-    /// Nor will it ever commit.
+    /// The transaction has aborted. This releases its snapshots too.
     Abort,
-    /// Its reply is the number, and a `Result` of what the call names.
+    /// The reply is the call's number, and a `Result` of the type that the call documents.
     Call(u64, Call),
 }
 
@@ -49,7 +49,7 @@ pub enum Change {
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// Which generations want to hear of changes to a table: `Vec<Capture>`.
+    /// Which generations need changes to a table: `Vec<CaptureTarget>`.
     Captures(TableId),
     /// Whether all changes so far were passed on: `()`.
     Check,
@@ -58,32 +58,37 @@ pub enum Call {
     /// Makes sure that the shards still have a prepared transaction's changes: `()`.
     Resume(Xid),
     /// The response's JSON: `String`.
-    Search { target: Target, view: View, body: String },
+    Search { target: SearchTarget, view: StatementSnapshot, body: String },
     /// Opens a token: `Token`.
-    Export { view: View, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
+    Export { view: StatementSnapshot, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
     /// Holds a token's snapshot for this transaction too: `(PgSnapshot, Option<i32>)`, with the
     /// pid of the backend that exported it. A pin has none, and is kept until [`Request::Release`].
-    Import(String, Backend),
-    /// Tells of the only snapshot that a transaction will have: `()`.
-    Register(PgSnapshot, Backend),
-    /// Closes tokens and lets go of builds, on any connection: `()`.
+    Import(String, BackendTransaction),
+    /// Registers the only snapshot that a transaction will have: `()`.
+    Register(PgSnapshot, BackendTransaction),
+    /// Closes tokens and releases builds, on any connection: `()`.
     Close { tokens: Vec<Token>, builds: Vec<Generation> },
-    /// Makes a generation, and starts capturing for it: `(Generation, Origin)`.
-    Create { table: TableId, definition: IndexDefinition, shape: Shape, is_superuser: bool },
-    /// Completes the base, as this snapshot saw it: `Snapshot`.
-    CompleteBase(PgSnapshot),
+    /// Makes a generation, and starts capturing for it: `(Generation, FeedId)`.
+    Create {
+        table: TableId,
+        definition: IndexDefinition,
+        projection: Projection,
+        is_superuser: bool,
+    },
+    /// Completes the backfill, as this snapshot saw it: `Snapshot`.
+    CompleteBackfill(PgSnapshot),
 }
 
-/// One generation, and how to feed it.
+/// A generation that needs a table's changes, and the columns that it reads.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Capture {
+pub struct CaptureTarget {
     pub generation: Generation,
-    pub shape: Shape,
+    pub projection: Projection,
 }
 
 /// What to search.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Target {
+pub enum SearchTarget {
     /// The committed index of the table with this id and name.
     Committed(TableId, String),
     /// A generation that the caller has built.
@@ -92,19 +97,19 @@ pub enum Target {
 
 /// What a statement sees.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct View {
-    pub seen: PgSnapshot,
-    /// Who has it, if it is the only snapshot that they will ever have.
-    pub only_of: Option<Backend>,
-    /// A later snapshot that shows the same rows, and is to be used for it.
+pub struct StatementSnapshot {
+    pub pg_snapshot: PgSnapshot,
+    /// The transaction, if this is the only snapshot that it will ever have.
+    pub only_snapshot_of: Option<BackendTransaction>,
+    /// A later snapshot that shows the same rows, and should be searched instead.
     pub instead: Option<Snapshot>,
-    /// Of its own transaction it sees the commands before this,
+    /// The snapshot sees its own transaction's commands before this one, except those in `hidden`.
     pub command: Command,
-    /// except these.
+    /// Own commands that were rolled back, or that the snapshot does not see.
     pub hidden: RolledBackCommands,
 }
 
-/// Appends `message`, behind its length.
+/// Appends `message`, with its length as a prefix.
 pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend([0; 4]);

@@ -1,4 +1,4 @@
-//! PostgreSQL's transaction ids, and its idea of a snapshot.
+//! PostgreSQL's transaction ids and snapshots, as plain data.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,14 +6,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Xid(pub u64);
 
-/// Which transactions a snapshot of PostgreSQL's takes to have ended.
+/// The transactions that a PostgreSQL snapshot treats as ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PgSnapshot {
-    /// All before this have.
+    /// Every transaction before this one has ended.
     pub xmin: Xid,
-    /// None from this on has.
+    /// No transaction from this one on has ended.
     pub xmax: Xid,
-    /// Nor have these, which are in order. Unlike PostgreSQL's own list, it has the taker too.
+    /// The running transactions, sorted. Unlike PostgreSQL's `xip`, this includes the snapshot's
+    /// own.
     pub running: Vec<Xid>,
 }
 

@@ -1,13 +1,13 @@
 //! Building a generation while its table takes writes.
 //!
 //! ```text
-//!   start capturing ─► wait for the writers so far ─► snapshot B ─► send the base ─► catalogue
+//!   start capturing ─► wait for the writers so far ─► snapshot B ─► backfill ─► catalogue
 //! ```
 //!
-//! A writer that missed the start of the capture has ended by B, and so is in the base whole. Any
-//! other sends all its changes, and the shards apply them on top unless B includes it. The
-//! builder's own earlier changes go in the base, since they cannot be undone without undoing the
-//! build.
+//! A writer that missed the start of the capture has ended by B, and so is in the backfill whole.
+//! Any other sends all its changes, and the shards apply them on top unless B includes it. The
+//! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
+//! the build.
 
 use std::time::{Duration, Instant};
 
@@ -15,65 +15,66 @@ use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_schema::{IndexDefinition, Result};
 
 use super::connection::Connection;
-use super::edits::Built;
-use super::session::Session;
-use crate::catalogue::{self, Descriptor, Origin};
+use super::index_changes::BuiltGeneration;
+use super::session::BackendSession;
+use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{Identity, KeyCheck, Progress, Snapshot, Table};
-use crate::shape::Shape;
+use crate::pg::{BuildProgress, PrimaryKeyCheck, Snapshot, Table, TableIdentity};
+use crate::projection::Projection;
 use crate::wire::{Call, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What is to be built. The caller's lock keeps other builds and all `ALTER`s off the table.
-pub struct Build<'a> {
+/// The inputs of a build. The caller's lock keeps other builds and every `ALTER` off the table.
+pub struct IndexBuild<'a> {
     pub table: &'a Table,
     pub body: &'a str,
     pub definition: IndexDefinition,
-    pub shape: Shape,
+    pub projection: Projection,
     /// The generation that it replaces.
     pub retired: Option<Generation>,
-    /// Whether that gives the same answers, to everybody.
-    pub is_alike: bool,
+    /// Whether the retired generation gives the same answers as the new one, for every snapshot.
+    pub has_same_mapping: bool,
 }
 
-impl Build<'_> {
-    pub fn run(self, session: &mut Session) -> Result<()> {
-        let Build { table, body, definition, shape, retired, is_alike } = self;
-        let (generation, origin): (Generation, Origin) =
+impl IndexBuild<'_> {
+    pub fn run(self, session: &mut BackendSession) -> Result<()> {
+        let IndexBuild { table, body, definition, projection, retired, has_same_mapping } = self;
+        let (generation, feed_id): (Generation, FeedId) =
             session.begin_writing()?.call(Call::Create {
                 table: table.id(),
                 definition: definition.clone(),
-                shape: shape.clone(),
+                projection: projection.clone(),
                 is_superuser: transaction::is_superuser(),
             })?;
-        session.transaction.edits.note_begun(generation);
-        let progress = Progress::start(table.id());
+        session.transaction.index_changes.record_begun(generation);
+        let progress = BuildProgress::start(table.id());
         table.id().wait_for_writers();
         transaction::next_command();
 
         let snapshot = Snapshot::latest();
         let connection = session.connection()?;
-        send_base(connection, table, &snapshot, &shape, &progress)?;
-        let scanned = snapshot.seen();
-        let base: mvcc::Snapshot = connection.call(Call::CompleteBase(scanned.clone()))?;
-        let answers_since = is_alike.then(|| scanned.clone());
-        let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(base);
+        send_backfill(connection, table, &snapshot, &projection, &progress)?;
+        let scanned = snapshot.to_pg_snapshot();
+        let backfill: mvcc::Snapshot = connection.call(Call::CompleteBackfill(scanned.clone()))?;
+        let answers_since = has_same_mapping.then(|| scanned.clone());
+        let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(backfill);
         let name = definition.name.clone();
-        let built = Built { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
-        session.transaction.edits.note(table.id(), retired, Some(built));
-        session.transaction.captured.reset(table.id());
+        let built =
+            BuiltGeneration { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
+        session.transaction.index_changes.record(table.id(), retired, Some(built));
+        session.transaction.captured_counts.reset(table.id());
 
-        let identity = Identity::read(table.id(), &shape.places(), &snapshot);
-        let descriptor = Descriptor {
-            origin,
+        let identity = TableIdentity::read(table.id(), &projection.column_indexes(), &snapshot);
+        let descriptor = IndexDescriptor {
+            feed_id,
             table: table.id(),
             generation,
             builder: transaction::xid(),
             answers_since,
             definition: definition.into(),
-            shape,
+            projection,
             identity: identity.expect("the table is locked"),
         };
         catalogue::write(table.id(), Some((body, &descriptor)));
@@ -81,26 +82,26 @@ impl Build<'_> {
     }
 }
 
-fn send_base(
+fn send_backfill(
     connection: &mut Connection,
     table: &Table,
     snapshot: &Snapshot,
-    shape: &Shape,
-    progress: &Progress,
+    projection: &Projection,
+    progress: &BuildProgress,
 ) -> Result<()> {
     let mut scan = table.scan(snapshot);
     let pages = u64::from(table.pages());
     let mut rows = 0;
     let mut next_notice = Instant::now() + NOTICE_INTERVAL;
-    let mut keys = KeyCheck::new(table, shape.key_kind());
-    while let Some(cells) = scan.next() {
-        let row = shape.row(&cells)?;
-        keys.add(&cells, &row.key);
-        connection.queue(&Request::Base(shape.routing(&cells)?, row));
-        connection.keep_up()?;
+    let mut keys = PrimaryKeyCheck::new(table, projection.key_kind());
+    while let Some(tuple) = scan.next() {
+        let row = projection.row(&tuple)?;
+        keys.add(&tuple, &row.key);
+        connection.queue(&Request::BackfillRow(projection.routing(&tuple)?, row));
+        connection.flush_if_full()?;
         rows += 1;
         if rows % 256 == 0 {
-            let expected = rows * pages / (u64::from(cells.place().0) + 1);
+            let expected = rows * pages / (u64::from(tuple.tuple_id().0) + 1);
             progress.scanned(rows, expected);
             if Instant::now() >= next_notice {
                 progress.notify(rows, expected);
@@ -119,18 +120,19 @@ fn send_base(
     Ok(())
 }
 
-/// Whether the transaction has one snapshot, which is older than `base` and yet sees the same rows.
-fn is_as_transaction_sees(table: &Table, base: &Snapshot) -> bool {
+/// Whether the transaction has one snapshot, which is older than `backfill` and yet sees the same
+/// rows.
+fn is_as_transaction_sees(table: &Table, backfill: &Snapshot) -> bool {
     if transaction::isolation() == Isolation::ReadCommitted {
         return false;
     }
     let own = Snapshot::of_transaction();
-    if own.seen().covers(&base.seen()) {
+    if own.to_pg_snapshot().covers(&backfill.to_pg_snapshot()) {
         return false;
     }
-    let mut scans = [table.scan(&own), table.scan(base)];
+    let mut scans = [table.scan(&own), table.scan(backfill)];
     loop {
-        match scans.each_mut().map(|scan| scan.next().map(|cells| cells.place())) {
+        match scans.each_mut().map(|scan| scan.next().map(|tuple| tuple.tuple_id())) {
             [None, None] => return true,
             [ours, theirs] if ours != theirs => return false,
             _ => {}

@@ -1,7 +1,8 @@
 //! A backend's end of its socket to the relay.
 //!
-//! It blocks for a moment at a time, and between two moments the statement can be cancelled. What
-//! was half written or half read then stays in its buffer, so the connection is still good.
+//! It blocks for at most [`POLL_INTERVAL`] at a time, and the statement can be cancelled between
+//! two waits. Partly written or read data stays in the buffers, so the connection survives a
+//! cancellation.
 
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
@@ -15,18 +16,19 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::error::refuse;
-use crate::pg::shared::{self, Shared};
+use crate::pg::shared_memory::{self, SharedState};
 use crate::pg::transaction::{self, waiting};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
-const MAX_BRIEF_PATIENCE: Duration = Duration::from_secs(5);
-const MOMENT: Duration = Duration::from_millis(100);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// So much is gathered before it is written, unless something calls for it sooner.
+const MAX_SHORT_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Requests are buffered up to this size, unless a call needs them to be sent sooner.
 const BUFFER_BYTES: usize = 64 << 10;
 const SHORT_REPLY_BYTES: usize = 512;
-/// A long statement asks this often whether it is still of any use.
+/// After this many bytes, a long statement asks the relay whether its changes are still getting
+/// through.
 const CHECK_BYTES: u64 = 8 << 20;
 
 pub struct Connection {
@@ -40,20 +42,20 @@ pub struct Connection {
     is_broken: bool,
 }
 
-/// A place in all that has been queued on a connection.
+/// A byte offset in the stream of requests on a connection.
 #[derive(Clone, Copy)]
-pub struct Offset(u64);
+pub struct StreamOffset(u64);
 
 /// The shared memory, if this server can have a relay.
-pub fn shared() -> &'static Shared {
-    shared::get().unwrap_or_else(|| {
+pub fn shared() -> &'static SharedState {
+    shared_memory::get().unwrap_or_else(|| {
         refuse!(WRONG_STATE, "add snapdex to shared_preload_libraries, and restart PostgreSQL");
     })
 }
 
 /// How long to wait where the wait cannot be cancelled, or its failure is not reported.
-pub fn brief_patience() -> Duration {
-    settings::timeout().min(MAX_BRIEF_PATIENCE)
+pub fn short_timeout() -> Duration {
+    settings::timeout().min(MAX_SHORT_TIMEOUT)
 }
 
 /// How long a commit may wait. PostgreSQL stops the timer of `statement_timeout` before it commits,
@@ -64,14 +66,14 @@ pub fn commit_timeout() -> Duration {
 
 /// Whether a relay is serving this database just now.
 pub fn has_relay() -> bool {
-    shared::get().is_some_and(|shared| shared.incarnation().is_some())
+    shared_memory::get().is_some_and(|shared| shared.incarnation().is_some())
         && transaction::database_name() == settings::database()
 }
 
-/// The error for a writer whose relay has gone, and has taken its changes along.
+/// The error for a writer whose relay has stopped, and has lost the writer's changes.
 pub fn lost() -> Error {
     ErrorKind::Unavailable.because(
-        "this transaction has lost touch with the Snapdex relay; roll it back and try again",
+        "this transaction has lost its connection to the Snapdex relay; roll it back and try again",
     )
 }
 
@@ -79,7 +81,7 @@ impl Connection {
     /// Connects, waiting for a relay that is starting.
     pub fn open() -> Result<Connection> {
         let shared = shared();
-        let give_up = Instant::now() + settings::timeout();
+        let deadline = Instant::now() + settings::timeout();
         expect_relay();
         loop {
             if let Some(incarnation) = shared.incarnation()
@@ -87,11 +89,11 @@ impl Connection {
             {
                 return Ok(connection);
             }
-            if Instant::now() >= give_up {
+            if Instant::now() >= deadline {
                 return Err(ErrorKind::Unavailable
                     .because("the Snapdex relay is not running; PostgreSQL's log says why"));
             }
-            transaction::pause(RETRY_PAUSE);
+            transaction::pause(RETRY_DELAY);
         }
     }
 
@@ -111,11 +113,12 @@ impl Connection {
         Some(connection)
     }
 
-    /// Tells the relay something without waiting. If that fails, hanging up tells it as much.
+    /// Sends a request without waiting for an answer. If that fails it disconnects, which has the
+    /// same effect.
     pub fn tell(&mut self, request: &Request) {
         self.queue(request);
         if self.flush(Instant::now()).is_err() {
-            self.break_off();
+            self.disconnect();
         }
     }
 
@@ -123,13 +126,13 @@ impl Connection {
         self.incarnation
     }
 
-    /// Whether its relay may still be there.
-    pub fn is_sound(&self) -> bool {
+    /// Whether the connection is unbroken, and its incarnation is still being served.
+    pub fn is_usable(&self) -> bool {
         !self.is_broken && shared().incarnation() == Some(self.incarnation)
     }
 
-    /// Hangs up, so that the relay closes this session's tokens and aborts its writer.
-    pub fn break_off(&mut self) -> Error {
+    /// Disconnects, so that the relay closes this session's tokens and aborts its writer.
+    pub fn disconnect(&mut self) -> Error {
         let _ = self.socket.shutdown(std::net::Shutdown::Both);
         self.is_broken = true;
         lost()
@@ -143,18 +146,20 @@ impl Connection {
     }
 
     /// Where the next request will be.
-    pub fn offset(&self) -> Offset {
-        Offset(self.written_bytes + self.outgoing.len() as u64)
+    pub fn offset(&self) -> StreamOffset {
+        StreamOffset(self.written_bytes + self.outgoing.len() as u64)
     }
 
-    /// Takes back all from `offset` on, if none of it has been written.
-    pub fn retract(&mut self, offset: Offset) -> bool {
+    /// Removes the queued requests from `offset` on, unless some have been sent. Returns whether it
+    /// did.
+    pub fn retract(&mut self, offset: StreamOffset) -> bool {
         let kept = offset.0.checked_sub(self.written_bytes);
         kept.inspect(|&kept| self.outgoing.truncate(kept as usize)).is_some()
     }
 
-    /// Writes what is queued if that is enough, and so waits if the cluster is behind.
-    pub fn keep_up(&mut self) -> Result<()> {
+    /// Sends the buffer if it is full. This blocks if the cluster is behind, which gives
+    /// backpressure.
+    pub fn flush_if_full(&mut self) -> Result<()> {
         if self.outgoing.len() < BUFFER_BYTES {
             Ok(())
         } else if self.written_bytes < self.checked_bytes + CHECK_BYTES {
@@ -164,41 +169,37 @@ impl Connection {
         }
     }
 
-    /// Asks, and waits for the answer. `T` must be what the call names.
+    /// Sends a call and waits for its reply. `T` must be the reply type that the call documents.
     pub fn call<T: DeserializeOwned>(&mut self, call: Call) -> Result<T> {
         self.call_within(call, settings::timeout())
     }
 
-    pub fn call_within<T: DeserializeOwned>(
-        &mut self,
-        call: Call,
-        patience: Duration,
-    ) -> Result<T> {
-        let give_up = Instant::now() + patience;
+    pub fn call_within<T: DeserializeOwned>(&mut self, call: Call, timeout: Duration) -> Result<T> {
+        let deadline = Instant::now() + timeout;
         let start = self.offset();
         self.last_call += 1;
         if self.queue(&Request::Call(self.last_call, call)).len() > MAX_FRAME_BYTES {
             self.retract(start);
             return Err(ErrorKind::Invalid.because("the body is too large"));
         }
-        self.flush(give_up)?;
+        self.flush(deadline)?;
         self.checked_bytes = self.written_bytes;
         loop {
             let Some((frame, rest)) = wire::split(&self.incoming) else {
-                self.receive(give_up)?;
+                self.receive(deadline)?;
                 continue;
             };
             let reply = postcard::take_from_bytes::<u64>(frame).and_then(|(number, reply)| {
                 (number == self.last_call).then(|| postcard::from_bytes(reply)).transpose()
             });
             self.incoming = rest.to_vec();
-            if let Some(reply) = reply.map_err(|_| self.break_off())? {
+            if let Some(reply) = reply.map_err(|_| self.disconnect())? {
                 return reply;
             }
         }
     }
 
-    pub fn flush(&mut self, give_up: Instant) -> Result<()> {
+    pub fn flush(&mut self, deadline: Instant) -> Result<()> {
         while !self.outgoing.is_empty() {
             // The buffer is brought up to date before anything can interrupt us.
             let outcome = waiting(|| {
@@ -207,33 +208,33 @@ impl Connection {
                 self.written_bytes += count as u64;
                 Ok(count)
             });
-            self.judge(outcome, give_up)?;
+            self.check_io_result(outcome, deadline)?;
         }
         self.outgoing.shrink_to(2 * BUFFER_BYTES);
         Ok(())
     }
 
-    fn receive(&mut self, give_up: Instant) -> Result<()> {
+    fn receive(&mut self, deadline: Instant) -> Result<()> {
         let mut buffer = vec![0; self.incoming.len().clamp(SHORT_REPLY_BYTES, 4 * BUFFER_BYTES)];
         let outcome = waiting(|| {
             // A read that blocked would also be woken, for nothing, when the relay read our
             // request.
             let readable = PollFd::new(self.socket.as_fd(), PollFlags::POLLIN);
-            if poll(&mut [readable], MOMENT.as_millis() as u16)? == 0 {
+            if poll(&mut [readable], POLL_INTERVAL.as_millis() as u16)? == 0 {
                 return Err(io::ErrorKind::WouldBlock.into());
             }
             let count = self.socket.read(&mut buffer)?;
             self.incoming.extend(&buffer[..count]);
             Ok(count)
         });
-        self.judge(outcome, give_up)
+        self.check_io_result(outcome, deadline)
     }
 
-    fn judge(&mut self, outcome: io::Result<usize>, give_up: Instant) -> Result<()> {
+    fn check_io_result(&mut self, outcome: io::Result<usize>, deadline: Instant) -> Result<()> {
         use io::ErrorKind::{Interrupted, WouldBlock};
         match outcome.map_err(|error| error.kind()) {
             Ok(1..) => Ok(()),
-            Err(Interrupted | WouldBlock) if Instant::now() < give_up => {
+            Err(Interrupted | WouldBlock) if Instant::now() < deadline => {
                 transaction::pause(Duration::ZERO);
                 Ok(())
             }
@@ -241,7 +242,7 @@ impl Connection {
                 "the search cluster did not answer within snapdex.timeout, or at a commit within \
                  statement_timeout; run `snapdex status` to see which nodes are down",
             )),
-            _ => Err(self.break_off()),
+            _ => Err(self.disconnect()),
         }
     }
 }
@@ -273,7 +274,7 @@ fn expect_relay() {
 /// With a timeout set, a signal ends a wait whatever its handler's flags.
 fn connect() -> io::Result<UnixStream> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-    socket.set_write_timeout(Some(MOMENT))?;
+    socket.set_write_timeout(Some(POLL_INTERVAL))?;
     socket.connect(&SockAddr::unix(wire::SOCKET)?)?;
     Ok(socket.into())
 }

@@ -1,91 +1,94 @@
 //! Creating, rebuilding and dropping indexes, and what commands on their tables do to them.
 //!
-//! No list of harmful commands is kept. After any command, each indexed table that the transaction
-//! has locked strongly enough to have changed is described afresh. If its index would no longer be
-//! the same, the command is refused; unless it rewrote the table or replaced its primary key, and
-//! then the index is rebuilt too.
+//! There is no list of harmful commands. After any command, we describe again each indexed table
+//! that the transaction has locked strongly enough to alter. If the index's definition would
+//! change, the command is refused. If the command rewrote the table or replaced its primary key,
+//! the index is rebuilt instead.
 //!
 //! None of this is needed for an answer to be right. If a command goes unnoticed here, the table no
-//! longer has the [`Identity`] that its index recorded, and the index is stale.
+//! longer has the [`TableIdentity`] that its index recorded, and the index is stale.
 
 use snapdex_mvcc::Generation;
 use snapdex_schema::IndexDefinition;
 
-use super::build::Build;
-use super::edits::Edits;
-use super::session::Session;
-use super::{expect_named, fitter, note_edit, note_writing, with_session};
-use crate::catalogue::{self, Descriptor, Entry};
+use super::build::IndexBuild;
+use super::index_changes::IndexChanges;
+use super::session::BackendSession;
+use super::{expect_named, record_catalogue_change, record_write, trigger_installer, with_session};
+use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::error::{OrRaise, no_index, raise, refuse};
-use crate::pg::triggers::{self, Fitting};
-use crate::pg::{self, Identity, Lock, Snapshot, Table, TableId, transaction};
-use crate::shape::Shape;
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity, transaction};
+use crate::projection::Projection;
 
 pub fn create(name: &str, body: &str) {
     let id = find_own(name, "snapdex.create_index");
-    let table = fit(id, name, |table| {
-        expect_no_namesake(table);
+    let table = lock_for_build(id, name, |table| {
+        expect_unique_name(table);
         describe(table, body);
     });
     build(&table, body, None, |_| false);
 }
 
-/// Builds a new generation beside the old, of which it needs nothing but the body.
+/// Builds a new generation beside the old one. Only the old one's body is needed, so it may be
+/// stale.
 pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
-    let is_untouched = !id.is_locked(Lock::Write);
+    let is_untouched = !id.is_locked(LockMode::Write);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
-    let table = fit(id, name, |table| {
+    let table = lock_for_build(id, name, |table| {
         entry();
         describe(table, &body());
     });
     let old = entry();
-    let is_alike = |new: &IndexDefinition| {
+    let has_same_mapping = |new: &IndexDefinition| {
         old.descriptor.as_ref().is_some_and(|old| old.definition.mapping == new.mapping)
     };
     let retired = live_generation(&old);
-    build(&table, &body(), retired, |new| is_untouched && retired.is_some() && is_alike(new));
+    build(&table, &body(), retired, |new| {
+        is_untouched && retired.is_some() && has_same_mapping(new)
+    });
 }
 
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
 pub fn drop(name: &str) {
     let id = find_own(name, "snapdex.drop_index");
-    let table = Table::open(id, Lock::Exclusive).unwrap_or_else(|| raise(no_index(name)));
+    let table = Table::open(id, LockMode::Exclusive).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_owned(id, name);
     match catalogue::find(id) {
         Some(entry) => forget(&entry),
         // A first build that failed has left its triggers.
-        None if triggers::fitting(&table) != Fitting::Absent => {}
+        None if triggers::state(&table) != TriggerState::Absent => {}
         None => raise(no_index(name)),
     }
     triggers::remove(&table);
 }
 
-/// Makes every index stale, and begins a feed that the cluster will hear whatever it has heard
-/// before.
+/// Makes every index stale, and begins a new feed that the cluster accepts regardless of earlier
+/// feeds.
 pub fn start_over() {
     if !transaction::is_superuser() {
         refuse!(NO_PRIVILEGE, "only a superuser may call snapdex.start_over");
     }
-    with_session(Session::start_over).or_raise();
+    with_session(BackendSession::start_over).or_raise();
 }
 
 /// Replaces the index of a table that has just been emptied, or copied from an SQL index.
 pub fn replaced(id: TableId) {
-    let table = Table::open(id, Lock::Held).expect("its command has locked it");
+    let table = Table::open(id, LockMode::Held).expect("its command has locked it");
     match catalogue::find(id) {
         Some(entry) => renew(&table, &entry),
         None => settle(id),
     }
 }
 
-/// Looks over what a command has just done.
+/// Checks the indexed tables that a DDL command may just have changed.
 pub fn altered() {
     for entry in catalogue::read(&Snapshot::latest()) {
-        if entry.table.is_locked(Lock::Manage) {
-            match Table::open(entry.table, Lock::Held) {
+        if entry.table.is_locked(LockMode::ShareUpdateExclusive) {
+            match Table::open(entry.table, LockMode::Held) {
                 Some(table) => review(&table, &entry),
                 None => forget(&entry),
             }
@@ -95,50 +98,53 @@ pub fn altered() {
 
 /// Records the new storage of the tables whose rows the committing transaction has moved.
 pub fn record_moves() {
-    if !with_session(|session| session.transaction.edits.has_moves()) {
+    if !with_session(|session| session.transaction.index_changes.has_moves()) {
         return;
     }
-    for Entry { descriptor, .. } in catalogue::read(&Snapshot::latest()) {
+    for CatalogueRow { descriptor, .. } in catalogue::read(&Snapshot::latest()) {
         let Some(old) = descriptor else { continue };
-        let identity = with_session(|session| expected_identity(&old, &session.transaction.edits));
+        let identity =
+            with_session(|session| expected_identity(&old, &session.transaction.index_changes));
         update_identity(&old, identity);
     }
 }
 
-/// The generations whose tables this transaction has changed without their following. The relay
-/// cannot see such a change until it commits.
-pub fn outdated(edits: &Edits) -> Vec<Descriptor> {
+/// The generations whose tables this transaction has altered in a way that they did not follow. The
+/// relay cannot see such a change until it commits.
+pub fn outdated(index_changes: &IndexChanges) -> Vec<IndexDescriptor> {
     let snapshot = Snapshot::latest();
     let descriptors = catalogue::read(&snapshot).into_iter().filter_map(|entry| entry.descriptor);
     descriptors
-        .filter(|it| it.table.is_locked(Lock::Manage))
-        .filter(|it| it.identity_at(&snapshot) != Some(expected_identity(it, edits)))
+        .filter(|it| it.table.is_locked(LockMode::ShareUpdateExclusive))
+        .filter(|it| it.identity_at(&snapshot) != Some(expected_identity(it, index_changes)))
         .collect()
 }
 
 /// The recorded identity, brought up to date with the moves that this transaction has made.
-fn expected_identity(descriptor: &Descriptor, edits: &Edits) -> Identity {
+fn expected_identity(descriptor: &IndexDescriptor, index_changes: &IndexChanges) -> TableIdentity {
     let mut identity = descriptor.identity.clone();
-    identity.storage = edits.follow_moves(descriptor.table, identity.storage);
+    identity.storage = index_changes.follow_moves(descriptor.table, identity.storage);
     identity
 }
 
-fn update_identity(old: &Descriptor, identity: Identity) {
+fn update_identity(old: &IndexDescriptor, identity: TableIdentity) {
     if identity != old.identity {
-        note_edit();
+        record_catalogue_change();
         let body = catalogue::body(old.table);
-        catalogue::write(old.table, Some((&body, &Descriptor { identity, ..old.clone() })));
+        catalogue::write(old.table, Some((&body, &IndexDescriptor { identity, ..old.clone() })));
     }
 }
 
-fn review(table: &Table, entry: &Entry) {
+fn review(table: &Table, entry: &CatalogueRow) {
     // A table that is being restored from a dump has its row, and no index to spoil.
-    let fitting = triggers::fitting(table);
-    let Some(old) = entry.descriptor.as_ref().filter(|_| fitting != Fitting::Absent) else {
+    let trigger_state = triggers::state(table);
+    let Some(old) = entry.descriptor.as_ref().filter(|_| trigger_state != TriggerState::Absent)
+    else {
         return settle(table.id());
     };
     let found = old.identity_at(&Snapshot::latest()).expect("the table is locked");
-    let mut expected = with_session(|session| expected_identity(old, &session.transaction.edits));
+    let mut expected =
+        with_session(|session| expected_identity(old, &session.transaction.index_changes));
     let is_rewritten = found.storage != expected.storage;
     if is_replaced(table) && !is_rewritten {
         // This command was run by the one that is rewriting the table, which has yet to finish.
@@ -148,22 +154,30 @@ fn review(table: &Table, entry: &Entry) {
     // and not yet the rows, so the build must wait for its end.
     let has_new_key =
         found.key_constraint != expected.key_constraint && !pg::is_nested_in_alteration();
-    let problem = match (table.obstacle(), Shape::parse(table, &catalogue::body(entry.table))) {
-        (Some(obstacle), _) => format!("the table then {obstacle}"),
-        _ if fitting == Fitting::Partial => "it needs all its triggers, always enabled".into(),
-        (_, Err(error)) => error.reason,
-        (_, Ok(_)) if is_rewritten => return renew(table, entry),
-        (_, Ok((definition, shape))) if definition == *old.definition && shape == old.shape => {
-            if has_new_key {
-                return renew(table, entry);
+    // The table must still be indexable, and the index's body must still mean the same columns.
+    // After a rewrite the columns may differ, because the index is rebuilt anyway.
+    let problem =
+        match (table.unsupported_reason(), Projection::parse(table, &catalogue::body(entry.table)))
+        {
+            (Some(unsupported_reason), _) => format!("the table then {unsupported_reason}"),
+            _ if trigger_state == TriggerState::Partial => {
+                "it needs all its triggers, always enabled".into()
             }
-            // A column may have another type that is stored in the same way, as `varchar` and
-            // `text` are. Any other difference remains, and makes the index stale.
-            expected.columns = found.columns;
-            return update_identity(old, expected);
-        }
-        _ => "the table's name, its key or a mapped column would change".into(),
-    };
+            (_, Err(error)) => error.reason,
+            (_, Ok(_)) if is_rewritten => return renew(table, entry),
+            (_, Ok((definition, projection)))
+                if definition == *old.definition && projection == old.projection =>
+            {
+                if has_new_key {
+                    return renew(table, entry);
+                }
+                // A column may have another type that is stored in the same way, as `varchar` and
+                // `text` are. Any other difference remains, and makes the index stale.
+                expected.columns = found.columns;
+                return update_identity(old, expected);
+            }
+            _ => "the table's name, its key or a mapped column would change".into(),
+        };
     let name = &old.definition.name;
     refuse!(
         NOT_SUPPORTED,
@@ -173,22 +187,22 @@ fn review(table: &Table, entry: &Entry) {
 }
 
 fn is_replaced(table: &Table) -> bool {
-    with_session(|session| session.transaction.edits.replaced().any(|it| it == table.id()))
+    with_session(|session| session.transaction.index_changes.replaced().any(|it| it == table.id()))
 }
 
-/// Rebuilds the index of a table that nobody else can use just now. A stale one stays stale.
-fn renew(table: &Table, entry: &Entry) {
+/// Rebuilds the index of a table that is locked exclusively. A stale index stays stale.
+fn renew(table: &Table, entry: &CatalogueRow) {
     if let Some(retired) = live_generation(entry) {
         build(table, &catalogue::body(entry.table), Some(retired), |_| false);
     }
     settle(table.id());
 }
 
-/// Notes that the table's index has followed the running command, or need not.
+/// Records that the table's index has been rebuilt for the running command, or does not need to be.
 fn settle(table: TableId) {
     with_session(|session| {
-        session.transaction.edits.settle(table);
-        session.transaction.captured.reset(table);
+        session.transaction.index_changes.settle(table);
+        session.transaction.captured_counts.reset(table);
     });
 }
 
@@ -196,10 +210,17 @@ fn build(
     table: &Table,
     body: &str,
     retired: Option<Generation>,
-    is_alike: impl FnOnce(&IndexDefinition) -> bool,
+    has_same_mapping: impl FnOnce(&IndexDefinition) -> bool,
 ) {
-    let (definition, shape) = describe(table, body);
-    let build = Build { table, body, is_alike: is_alike(&definition), definition, shape, retired };
+    let (definition, projection) = describe(table, body);
+    let build = IndexBuild {
+        table,
+        body,
+        has_same_mapping: has_same_mapping(&definition),
+        definition,
+        projection,
+        retired,
+    };
     with_session(|session| build.run(session)).or_raise();
     // The nodes find an index by its name alone, and a table may have been renamed since its last
     // build. This check comes last because the relay refuses only a name that is still being built.
@@ -211,15 +232,15 @@ fn build(
     }
 }
 
-fn forget(entry: &Entry) {
+fn forget(entry: &CatalogueRow) {
     let retired = entry.descriptor.as_ref().map(|descriptor| descriptor.generation);
-    with_session(|session| session.transaction.edits.note(entry.table, retired, None));
+    with_session(|session| session.transaction.index_changes.record(entry.table, retired, None));
     settle(entry.table);
     catalogue::write(entry.table, None);
 }
 
 /// The entry's generation, unless it is stale.
-fn live_generation(entry: &Entry) -> Option<Generation> {
+fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
     let generation = entry.descriptor.as_ref()?.generation;
     let captures = with_session(|session| session.captures(entry.table)).or_raise();
     captures.iter().any(|capture| capture.generation == generation).then_some(generation)
@@ -227,31 +248,32 @@ fn live_generation(entry: &Entry) -> Option<Generation> {
 
 /// Locks the table for a build, with its triggers in place. It must pass `check` before anything is
 /// done to it, and again once it is locked.
-fn fit(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
+fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
     Table::peek(id, &check);
     with_session(|session| session.connection().map(|_| ())).or_raise();
-    fitter::send_for(id);
-    let table = Table::open(id, Lock::Manage).unwrap_or_else(|| {
+    trigger_installer::install_triggers(id);
+    let table = Table::open(id, LockMode::ShareUpdateExclusive).unwrap_or_else(|| {
         refuse!(UNDEFINED_TABLE, "the table has just been dropped");
     });
     expect_named(id, name);
     expect_owned(id, name);
-    if is_replaced(&table) || (pg::is_altering_or_truncating() && id.is_locked(Lock::Exclusive)) {
+    if is_replaced(&table) || (pg::is_altering_or_truncating() && id.is_locked(LockMode::Exclusive))
+    {
         // Its rows may still be the old ones, even if its columns already have their new types.
         refuse!(
             NOT_SUPPORTED,
             "cannot build an index while a command alters or truncates its table"
         );
     }
-    // A row that is yet to be captured would be in the base, and then be sent again.
-    with_session(|session| session.transaction.captured.expect_all(&table));
+    // A row that is yet to be captured would be in the backfill, and then be sent again.
+    with_session(|session| session.transaction.captured_counts.expect_all(&table));
     check(&table);
-    triggers::fit(&table);
+    triggers::install(&table);
     table
 }
 
 /// Fails if some index has the table's name, in whatever schema.
-fn expect_no_namesake(table: &Table) {
+fn expect_unique_name(table: &Table) {
     let name = table.name();
     let entries = catalogue::read(&Snapshot::latest());
     if entries.iter().any(|it| it.table.name().as_ref() == Some(&name)) {
@@ -262,19 +284,23 @@ fn expect_no_namesake(table: &Table) {
     }
 }
 
-fn describe(table: &Table, body: &str) -> (IndexDefinition, Shape) {
-    if let Some(obstacle) = table.obstacle() {
-        refuse!(NOT_SUPPORTED, "cannot index \"{}\", because it {obstacle}", table.name());
+fn describe(table: &Table, body: &str) -> (IndexDefinition, Projection) {
+    if let Some(unsupported_reason) = table.unsupported_reason() {
+        refuse!(
+            NOT_SUPPORTED,
+            "cannot index \"{}\", because it {unsupported_reason}",
+            table.name()
+        );
     }
     if !transaction::has_unicode() {
         refuse!(NOT_SUPPORTED, "only a database in UTF-8 can be indexed");
     }
-    Shape::parse(table, body).or_raise()
+    Projection::parse(table, body).or_raise()
 }
 
 fn find_own(name: &str, function: &str) -> TableId {
     transaction::expect_writable(function);
-    note_writing();
+    record_write();
     let Some(id) = TableId::find(name) else {
         refuse!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
     };

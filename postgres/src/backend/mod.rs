@@ -1,50 +1,52 @@
-//! What a session's own process does: capturing, searching, building, and committing.
+//! The code that runs in a session's backend: capturing changes, searching, building and
+//! committing.
 //!
 //! ```text
-//!   last change ─► close tokens ─► shards have the changes ─► fence ─► note ─► PostgreSQL commits
+//!   last change ─► close tokens ─► shards have the changes ─► fence ─► WAL record ─► commit
 //! ```
 //!
-//! Any failure before the last step is an abort, which needs nothing from anybody: a writer with no
-//! commit in the WAL is invisible for ever. A backend starts no thread, and each of its waits is
-//! bounded and can be cancelled. One that touches no indexed table never waits at all.
+//! Any failure before the last step is an abort, which needs no cleanup: a writer with no commit in
+//! the WAL stays invisible. A backend starts no threads, and each of its waits has a timeout and
+//! can be cancelled. A backend that touches no indexed table never waits for Snapdex.
 
-pub mod audit;
 mod build;
 pub mod capture;
-mod captured;
-mod commands;
+pub mod capture_audit;
+mod captured_counts;
+mod command_numbering;
+mod concurrent_overwrites;
 mod connection;
-mod edits;
-pub mod fitter;
+mod index_changes;
 pub mod indexes;
-mod overwrites;
 pub mod searches;
 mod session;
+pub mod trigger_installer;
 
 use std::cell::{Cell, RefCell};
 
-use self::session::Session;
+use self::session::BackendSession;
 use crate::error::{OrRaise, refuse};
-use crate::pg::shared::{self, Editing, Fence};
+use crate::pg::shared_memory::{self, CatalogueEditGuard, CommitFence};
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::triggers::{self, Fitting};
-use crate::pg::{Cid, Ending, Lock, Storage, Table, TableId};
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{CommandId, LockMode, Table, TableId, TableStorage, TransactionEvent};
 use crate::{catalogue, spool};
 
 thread_local! {
-    static SESSION: RefCell<Session> = RefCell::default();
-    /// Apart from the session, because a process that is told to end does so without unwinding,
-    /// and must let go of these even if the session is borrowed.
-    static HELD: Cell<(Option<Fence>, Option<Editing>)> = const { Cell::new((None, None)) };
+    static SESSION: RefCell<BackendSession> = RefCell::default();
+    /// These guards are not in the session. A process that is told to terminate exits without
+    /// unwinding, and must release them even if the session is borrowed.
+    static COMMIT_GUARDS: Cell<(Option<CommitFence>, Option<CatalogueEditGuard>)> =
+        const { Cell::new((None, None)) };
 }
 
-fn with_session<T>(work: impl FnOnce(&mut Session) -> T) -> T {
+fn with_session<T>(work: impl FnOnce(&mut BackendSession) -> T) -> T {
     SESSION.with_borrow_mut(work)
 }
 
-/// For when the transaction is aborting, perhaps from within `with_session`. The process is then
-/// ending, and the relay will hear of that.
-fn with_session_if_free(work: impl FnOnce(&mut Session)) {
+/// Used during an abort, which can happen inside `with_session`. In that case the process is
+/// exiting, so `work` is skipped and the relay cleans up when the socket closes.
+fn with_session_if_free(work: impl FnOnce(&mut BackendSession)) {
     let _ = SESSION.try_with(|session| session.try_borrow_mut().map(|mut it| work(&mut it)));
 }
 
@@ -55,20 +57,20 @@ fn expect_named(table: TableId, name: &str) {
     }
 }
 
-pub fn ending(ending: Ending) {
-    if ending == Ending::Ended {
-        let has_edited = HELD.try_with(|held| held.take().1.is_some()).unwrap_or(false);
-        with_session_if_free(Session::end);
+pub fn ending(ending: TransactionEvent) {
+    if ending == TransactionEvent::Ended {
+        let has_edited = COMMIT_GUARDS.try_with(|held| held.take().1.is_some()).unwrap_or(false);
+        with_session_if_free(BackendSession::end);
         if has_edited {
             session::await_catalogue_read();
         }
         return;
     }
-    audit::before_commit();
+    capture_audit::before_commit();
     indexes::record_moves();
     with_session(|session| {
-        let has_edits = session.transaction.edits.are_made();
-        if has_edits && ending == Ending::BeforePrepare {
+        let has_index_changes = session.transaction.index_changes.has_any();
+        if has_index_changes && ending == TransactionEvent::BeforePrepare {
             refuse!(
                 NOT_SUPPORTED,
                 "cannot PREPARE a transaction that has built, moved or dropped a Snapdex index, as \
@@ -76,9 +78,12 @@ pub fn ending(ending: Ending) {
             );
         }
         let fence = session.prepare(ending).or_raise();
-        if fence.is_some() || has_edits {
+        if fence.is_some() || has_index_changes {
             transaction::commit_synchronously();
-            HELD.set((fence, shared::get().filter(|_| has_edits).map(|shared| shared.edit())));
+            COMMIT_GUARDS.set((
+                fence,
+                shared_memory::get().filter(|_| has_index_changes).map(|shared| shared.edit()),
+            ));
         }
     });
 }
@@ -94,34 +99,38 @@ pub fn committing_prepared(name: &str) {
         && !transaction::is_in_subtransaction()
         && let Some(xid) = transaction::prepared_xid(name).filter(|&xid| spool::path(xid).exists())
     {
-        HELD.set((Some(with_session(|session| session.resume(xid)).or_raise()), None));
+        COMMIT_GUARDS.set((Some(with_session(|session| session.resume(xid)).or_raise()), None));
     }
 }
 
-/// Notes a command that may send nothing. Rolling it back still closes the tokens that include it.
-pub fn note_writing() {
-    with_session(|it| it.transaction.commands.number(Cid(0), transaction::subtransaction()));
+/// Records a command that may send no change. Rolling it back must still close the tokens that
+/// include it.
+pub fn record_write() {
+    with_session(|it| it.transaction.commands.number(CommandId(0), transaction::subtransaction()));
 }
 
-/// Notes that the catalogue is changed by other means than ours.
-pub fn note_edit() {
-    with_session(|session| session.transaction.edits.note_other());
+/// Records that `snapdex.indexes` changes without an index being built or dropped.
+pub fn record_catalogue_change() {
+    with_session(|session| session.transaction.index_changes.record_other());
 }
 
-pub fn note_moved(table: TableId, from: Storage, to: Storage) {
-    with_session(|session| session.transaction.edits.note_moved(table, from, to));
+pub fn record_moved(table: TableId, from: TableStorage, to: TableStorage) {
+    with_session(|session| session.transaction.index_changes.record_moved(table, from, to));
 }
 
 pub fn between_commands() {
-    with_session_if_free(|session| session.transaction.edits.forget_abandoned_replacements());
+    with_session_if_free(|session| {
+        session.transaction.index_changes.forget_abandoned_replacements()
+    });
 }
 
-/// Notes that the running command truncates or rewrites a table.
-pub fn note_replaced(table: TableId) {
-    // Without the triggers there is no index to follow, and nothing would take the note back.
-    let has_triggers = |table: Table| triggers::fitting(&table) != Fitting::Absent;
-    if Table::open(table, Lock::Held).is_some_and(has_triggers) && catalogue::find(table).is_some()
+/// Records that the running command truncates or rewrites a table.
+pub fn record_replaced(table: TableId) {
+    // Without the triggers there is no index, and nothing would settle this replacement.
+    let has_triggers = |table: Table| triggers::state(&table) != TriggerState::Absent;
+    if Table::open(table, LockMode::Held).is_some_and(has_triggers)
+        && catalogue::find(table).is_some()
     {
-        with_session(|session| session.transaction.edits.note_replaced(table));
+        with_session(|session| session.transaction.index_changes.record_replaced(table));
     }
 }

@@ -1,4 +1,4 @@
-//! Searching at the calling statement's snapshot, and lending that to others.
+//! Searching at the calling statement's snapshot, and exporting and importing snapshots as tokens.
 
 use serde::Deserialize;
 use snapdex_link::Token;
@@ -7,13 +7,13 @@ use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
-use super::connection::{brief_patience, has_relay};
-use super::session::Session;
-use super::{commands, expect_named, indexes, with_session};
+use super::connection::{has_relay, short_timeout};
+use super::session::BackendSession;
+use super::{command_numbering, expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{self, Backend, ImportError, Lock, Snapshot, Table, TableId};
-use crate::wire::{Call, Request, Target, View};
+use crate::pg::{self, BackendTransaction, ImportError, LockMode, Snapshot, Table, TableId};
+use crate::wire::{Call, Request, SearchTarget, StatementSnapshot};
 use crate::xid::PgSnapshot;
 
 /// The response's JSON.
@@ -33,7 +33,7 @@ pub fn search(name: &str, body: &str) -> String {
             format!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
         raise(ErrorKind::Invalid.because(reason));
     }
-    let table = Table::open(id, Lock::Read).unwrap_or_else(|| raise(no_index(name)));
+    let table = Table::open(id, LockMode::Read).unwrap_or_else(|| raise(no_index(name)));
     expect_named(id, name);
     expect_readable(id, name);
     with_session(|session| ask(session, &table, body)).or_raise()
@@ -49,7 +49,7 @@ fn expect_readable(id: TableId, name: &str) {
 /// Each hit's key and score.
 pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
     #[derive(Deserialize)]
-    struct Within<T> {
+    struct HasHits<T> {
         hits: T,
     }
     #[derive(Deserialize)]
@@ -57,7 +57,7 @@ pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
         _id: String,
         _score: Option<f64>,
     }
-    let response: Within<Within<Vec<Hit>>> =
+    let response: HasHits<HasHits<Vec<Hit>>> =
         serde_json::from_str(&search(name, body)).expect("every response has hits");
     response.hits.hits.into_iter().map(|hit| (hit._id, hit._score)).collect()
 }
@@ -67,15 +67,16 @@ pub fn export() -> String {
     let token = with_session(|session| -> Result<Token> {
         let snapshot = Snapshot::executing();
         let view = view(session, &snapshot, None);
-        session.transaction.captured.expect_all_tables();
-        let edits = &session.transaction.edits;
-        let mut own_drops: Vec<_> = edits.retired().collect();
+        session.transaction.captured_counts.expect_all_tables();
+        let index_changes = &session.transaction.index_changes;
+        let mut own_drops: Vec<_> = index_changes.retired().collect();
         if pg::has_altered_a_table() {
-            own_drops.extend(indexes::outdated(edits).iter().map(|it| it.generation));
+            own_drops.extend(indexes::outdated(index_changes).iter().map(|it| it.generation));
         }
-        let own_indexes = edits.built().filter(|built| !own_drops.contains(&built.generation));
+        let own_indexes =
+            index_changes.built().filter(|built| !own_drops.contains(&built.generation));
         let own_indexes = own_indexes.map(|built| {
-            let answers = built.answers(&view.seen, snapshot.cid());
+            let answers = built.answers(&view.pg_snapshot, snapshot.cid());
             CatalogueEntry {
                 name: built.name.clone(),
                 generation: built.generation,
@@ -84,7 +85,7 @@ pub fn export() -> String {
             }
         });
         let own_indexes = own_indexes.collect();
-        session.transaction.guard_token(&snapshot, view.seen.xmin);
+        session.transaction.guard_token(&snapshot, view.pg_snapshot.xmin);
         let unseen = view.command;
         session.transaction.has_holds = true;
         let token = session.connection()?.call(Call::Export { view, own_indexes, own_drops })?;
@@ -102,9 +103,9 @@ pub fn import(token: &str) {
             "a transaction that takes a token's snapshot must be REPEATABLE READ"
         );
     }
-    let find = |session: &mut Session| -> Result<(PgSnapshot, Option<i32>)> {
+    let find = |session: &mut BackendSession| -> Result<(PgSnapshot, Option<i32>)> {
         session.transaction.has_holds = true;
-        session.connection()?.call(Call::Import(token.into(), Backend::current()))
+        session.connection()?.call(Call::Import(token.into(), BackendTransaction::current()))
     };
     match pg::import_snapshot(|| with_session(find).or_raise()) {
         // This backend's own `xmin` now holds `VACUUM` back, so the relay need not.
@@ -128,55 +129,71 @@ pub fn import(token: &str) {
 /// find.
 pub fn imported() {
     if has_relay() {
-        let register = Call::Register(Snapshot::of_transaction().seen(), Backend::current());
-        let _ = with_session(|it| it.connection()?.call_within::<()>(register, brief_patience()));
+        let register = Call::Register(
+            Snapshot::of_transaction().to_pg_snapshot(),
+            BackendTransaction::current(),
+        );
+        let _ = with_session(|it| it.connection()?.call_within::<()>(register, short_timeout()));
     }
 }
 
-fn ask(session: &mut Session, table: &Table, body: &str) -> Result<String> {
+fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String> {
     let snapshot = Snapshot::executing();
     let mut view = view(session, &snapshot, Some(table.id()));
     // Without a strong lock, this transaction cannot have changed the table's definition.
-    if table.id().is_locked(Lock::Manage)
-        && indexes::outdated(&session.transaction.edits).iter().any(|it| it.table == table.id())
+    if table.id().is_locked(LockMode::ShareUpdateExclusive)
+        && indexes::outdated(&session.transaction.index_changes)
+            .iter()
+            .any(|it| it.table == table.id())
     {
         return Err(stale(&table.name()));
     }
-    session.transaction.captured.expect_all(table);
-    let target = match session.transaction.edits.of(table.id()) {
-        None => Target::Committed(table.id(), table.name()),
+    session.transaction.captured_counts.expect_all(table);
+    let target = match session.transaction.index_changes.of(table.id()) {
+        None => SearchTarget::Committed(table.id(), table.name()),
         Some(edit) => {
             let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
-            let instead =
-                built.answers(&view.seen, snapshot.cid()).ok_or_else(|| too_early(&built.name))?;
+            let instead = built
+                .answers(&view.pg_snapshot, snapshot.cid())
+                .ok_or_else(|| too_early(&built.name))?;
             view.instead = instead.cloned();
-            Target::Own(built.generation)
+            SearchTarget::Own(built.generation)
         }
     };
     session.connection()?.call(Call::Search { target, view, body: body.into() })
 }
 
-/// What a snapshot sees of one table, or with none, of all.
-fn view(session: &mut Session, snapshot: &Snapshot, table: Option<TableId>) -> View {
+/// What a snapshot sees of one table, or of all tables if `table` is `None`.
+fn view(
+    session: &mut BackendSession,
+    snapshot: &Snapshot,
+    table: Option<TableId>,
+) -> StatementSnapshot {
     let is_asked = |changed| table.is_none_or(|table| table == changed);
-    if session.transaction.overwrites.seen_by(snapshot).any(is_asked) {
+    if session.transaction.concurrent_overwrites.seen_by(snapshot).any(is_asked) {
         refuse!(
             SERIALIZATION_FAILURE,
             "could not search, because this statement has changed a row that a concurrent \
              transaction had just changed; try again, or search in a statement of its own"
         );
     }
-    if session.transaction.edits.replaced().next().is_some() {
+    if session.transaction.index_changes.replaced().next().is_some() {
         refuse!(
             NOT_SUPPORTED,
             "a trigger cannot search while its command truncates or rewrites an indexed table"
         );
     }
     let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
-    commands::expect_short(&hidden).or_raise();
-    let seen = snapshot.seen();
+    command_numbering::expect_short(&hidden).or_raise();
+    let pg_snapshot = snapshot.to_pg_snapshot();
     // A foreign key's action, and any trigger that it fires, can have a later one.
     let is_only = transaction::isolation() != Isolation::ReadCommitted
-        && Snapshot::of_transaction().seen() == seen;
-    View { seen, only_of: is_only.then(Backend::current), instead: None, command, hidden }
+        && Snapshot::of_transaction().to_pg_snapshot() == pg_snapshot;
+    StatementSnapshot {
+        pg_snapshot,
+        only_snapshot_of: is_only.then(BackendTransaction::current),
+        instead: None,
+        command,
+        hidden,
+    }
 }

@@ -1,7 +1,7 @@
-//! One backend's dealings with the relay, and its transaction's state.
+//! A backend's connection to the relay, and the state of its current transaction.
 //!
-//! A writer is bound to the connection on which it began. If that is lost, so are its changes, and
-//! all that it can do is abort. Between writers, a lost connection is simply made again.
+//! A writer is bound to the connection on which it began. If that connection is lost, its changes
+//! are lost too, and it can only abort. Between writers, a lost connection is simply reopened.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -11,47 +11,49 @@ use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
-use super::captured::Captured;
-use super::commands::{self, Commands};
-use super::connection::{Connection, Offset, brief_patience, commit_timeout, lost, shared};
-use super::edits::Edits;
-use super::overwrites::Overwrites;
+use super::captured_counts::CapturedCounts;
+use super::command_numbering::{self, CommandNumbering};
+use super::concurrent_overwrites::ConcurrentOverwrites;
+use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
+use super::index_changes::IndexChanges;
 use crate::error::refuse;
-use crate::note::Note;
-use crate::pg::shared::Fence;
+use crate::pg::shared_memory::CommitFence;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Ending, Invalidated, Snapshot, SnapshotGuard, TableId, wal};
+use crate::pg::{
+    CommandId, InvalidatedTables, Snapshot, SnapshotGuard, TableId, TransactionEvent, wal,
+};
 use crate::spool::Spool;
-use crate::wire::{Call, Capture, Change, Request};
+use crate::wal_record::WalRecord;
+use crate::wire::{Call, CaptureTarget, Change, Request};
 use crate::xid::Xid;
 
 const CATALOGUE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Session {
+pub struct BackendSession {
     connection: Option<Connection>,
-    /// What the relay has said of each table, and when.
-    captures: BTreeMap<TableId, Rc<[Capture]>>,
+    /// A cache of each table's capture targets. It is valid for the version in `captures_as_of`.
+    captures: BTreeMap<TableId, Rc<[CaptureTarget]>>,
     captures_as_of: (Incarnation, u64),
-    pub transaction: Transaction,
+    pub transaction: TransactionState,
 }
 
 #[derive(Default)]
-pub struct Transaction {
-    stage: Stage,
-    pub commands: Commands,
-    pub edits: Edits,
+pub struct TransactionState {
+    stage: WriterState,
+    pub commands: CommandNumbering,
+    pub index_changes: IndexChanges,
     /// Its open tokens, each with the first command that it does not see.
     pub tokens: Vec<(Command, Token)>,
     /// Whether it has asked the relay to hold any snapshot.
     pub has_holds: bool,
     /// Keeps `VACUUM` away from what its tokens see. It has the least `xmin` among them.
     token_guard: Option<(Xid, SnapshotGuard)>,
-    pub overwrites: Overwrites,
-    pub captured: Captured,
+    pub concurrent_overwrites: ConcurrentOverwrites,
+    pub captured_counts: CapturedCounts,
 }
 
-impl Transaction {
+impl TransactionState {
     /// Keeps `VACUUM` away from the rows that a token's snapshot sees, until the transaction ends.
     pub fn guard_token(&mut self, snapshot: &Snapshot, xmin: Xid) {
         if self.token_guard.as_ref().is_none_or(|(guarded, _)| xmin < *guarded)
@@ -63,24 +65,24 @@ impl Transaction {
 }
 
 #[derive(Default)]
-enum Stage {
+enum WriterState {
     #[default]
     Reading,
     Writing {
         xid: Xid,
-        start: Offset,
+        start: StreamOffset,
         spool: Option<Spool>,
     },
-    /// It is committing, and the outcome is the WAL's to tell.
-    Sealed,
+    /// The transaction is committing, and the WAL decides its outcome.
+    Committing,
 }
 
-impl Session {
+impl BackendSession {
     /// Every write, build, search and token needs this.
     pub fn connection(&mut self) -> Result<&mut Connection> {
         transaction::expect_no_lazy_vacuum();
-        if !self.connection.as_ref().is_some_and(Connection::is_sound) {
-            if matches!(self.transaction.stage, Stage::Writing { .. }) {
+        if !self.connection.as_ref().is_some_and(Connection::is_usable) {
+            if matches!(self.transaction.stage, WriterState::Writing { .. }) {
                 return Err(lost());
             }
             self.connection = Some(Connection::open()?);
@@ -88,10 +90,10 @@ impl Session {
         self.connection.as_mut().ok_or_else(lost)
     }
 
-    /// The generations that must hear of changes to `table`, which the caller has locked.
-    pub fn captures(&mut self, table: TableId) -> Result<Rc<[Capture]>> {
+    /// The generations that need the changes to `table`, which the caller has locked.
+    pub fn captures(&mut self, table: TableId) -> Result<Rc<[CaptureTarget]>> {
         // The index of a table that has changed may be stale, and so may want no more changes.
-        if let Some(invalidated) = Invalidated::take() {
+        if let Some(invalidated) = InvalidatedTables::take() {
             self.captures.retain(|&cached, _| !invalidated.any(|table| table == cached));
         }
         let now = (self.connection()?.incarnation(), shared().captures_version());
@@ -101,7 +103,7 @@ impl Session {
         if let Some(captures) = self.captures.get(&table) {
             return Ok(captures.clone());
         }
-        let captures: Rc<[Capture]> = self.connection()?.call(Call::Captures(table))?;
+        let captures: Rc<[CaptureTarget]> = self.connection()?.call(Call::Captures(table))?;
         self.captures.insert(table, captures.clone());
         Ok(captures)
     }
@@ -109,16 +111,16 @@ impl Session {
     /// Makes the transaction a writer, if it is not one.
     pub fn begin_writing(&mut self) -> Result<&mut Connection> {
         match self.transaction.stage {
-            Stage::Reading => {
+            WriterState::Reading => {
                 let xid = transaction::xid();
                 let connection = self.connection()?;
                 let start = connection.offset();
                 connection.queue(&Request::Begin(xid));
                 let spool = transaction::can_prepare().then(|| Spool::new(xid));
-                self.transaction.stage = Stage::Writing { xid, start, spool };
+                self.transaction.stage = WriterState::Writing { xid, start, spool };
             }
-            Stage::Writing { .. } => {}
-            Stage::Sealed => {
+            WriterState::Writing { .. } => {}
+            WriterState::Committing => {
                 refuse!(NOT_SUPPORTED, "an indexed table cannot be written during a commit");
             }
         }
@@ -126,50 +128,51 @@ impl Session {
     }
 
     /// Sends a change that the command `cid` made.
-    pub fn send(&mut self, generation: Generation, cid: Cid, change: Change) -> Result<()> {
+    pub fn send(&mut self, generation: Generation, cid: CommandId, change: Change) -> Result<()> {
         self.begin_writing()?;
         let command = self.transaction.commands.stamp(cid, transaction::subtransaction());
         let connection = self.connection.as_mut().ok_or_else(lost)?;
         let frame = connection.queue(&Request::Change(generation, command, change));
-        if let Stage::Writing { spool: Some(spool), .. } = &mut self.transaction.stage {
+        if let WriterState::Writing { spool: Some(spool), .. } = &mut self.transaction.stage {
             spool.push(frame);
         }
-        connection.keep_up()
+        connection.flush_if_full()
     }
 
-    /// Does all that must precede the commit's record. If the transaction is a writer, the fence
-    /// must be kept until that has been written.
-    pub fn prepare(&mut self, ending: Ending) -> Result<Option<Fence>> {
+    /// Does everything that must precede the commit record: closes the tokens, waits until the
+    /// shards have the changes, and writes our WAL record. If the transaction is a writer, the
+    /// caller must keep the returned fence until the commit record has been written.
+    pub fn prepare(&mut self, ending: TransactionEvent) -> Result<Option<CommitFence>> {
         let timeout = commit_timeout();
         let began = Instant::now();
         self.close(None, Vec::new(), timeout);
         if let Some((_, guard)) = self.transaction.token_guard.take() {
             guard.release();
         }
-        let Stage::Writing { xid, .. } = self.transaction.stage else {
-            self.transaction.stage = Stage::Sealed;
+        let WriterState::Writing { xid, .. } = self.transaction.stage else {
+            self.transaction.stage = WriterState::Committing;
             return Ok(None);
         };
         let rolled_back = self.transaction.commands.rolled_back();
-        commands::expect_short(&rolled_back)?;
+        command_numbering::expect_short(&rolled_back)?;
         let connection = self.connection()?;
         let commit: Option<Commit> = connection
             .call_within(Call::Prepare(rolled_back), timeout.saturating_sub(began.elapsed()))?;
         let incarnation = connection.incarnation();
-        if let Stage::Writing { spool: Some(spool), .. } =
-            std::mem::replace(&mut self.transaction.stage, Stage::Sealed)
-            && ending == Ending::BeforePrepare
+        if let WriterState::Writing { spool: Some(spool), .. } =
+            std::mem::replace(&mut self.transaction.stage, WriterState::Committing)
+            && ending == TransactionEvent::BeforePrepare
             && let Err(error) = spool.keep()
         {
             refuse!(IO_ERROR, "cannot keep this transaction's changes to indexed tables: {error}");
         }
         let fence = shared().fence(incarnation).ok_or_else(lost)?;
-        wal::write(&Note::IfCommitted(xid, commit));
+        wal::write(&WalRecord::IfCommitted(xid, commit));
         Ok(Some(fence))
     }
 
-    /// As [`Session::prepare`], for a transaction that was prepared earlier.
-    pub fn resume(&mut self, xid: Xid) -> Result<Fence> {
+    /// As [`BackendSession::prepare`], for a transaction that was prepared earlier.
+    pub fn resume(&mut self, xid: Xid) -> Result<CommitFence> {
         let connection = self.connection()?;
         connection.call::<()>(Call::Resume(xid))?;
         shared().fence(connection.incarnation()).ok_or_else(lost)
@@ -178,19 +181,25 @@ impl Session {
     /// Ends the relay's feed, and waits for the next relay.
     pub fn start_over(&mut self) -> Result<()> {
         let connection = self.connection()?;
-        wal::flush(wal::write(&Note::StartOver));
-        // The clerk reads the note before it does any job, so the only answer is a closed socket.
+        wal::flush(wal::write(&WalRecord::StartOver));
+        // The relay reads the WAL before it runs any job, so the only answer is a closed socket.
         let _ = connection.call::<()>(Call::Close { tokens: vec![], builds: vec![] });
         self.connection().map(|_| ())
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
-        let Transaction { commands, edits, overwrites, captured, .. } = &mut self.transaction;
-        captured.roll_back(subtransaction);
-        overwrites.roll_back(subtransaction);
+        let TransactionState {
+            commands,
+            index_changes,
+            concurrent_overwrites,
+            captured_counts,
+            ..
+        } = &mut self.transaction;
+        captured_counts.roll_back(subtransaction);
+        concurrent_overwrites.roll_back(subtransaction);
         let from = commands.roll_back(subtransaction);
-        let builds = edits.roll_back(subtransaction);
-        if self.close(Some(from), builds, brief_patience())
+        let builds = index_changes.roll_back(subtransaction);
+        if self.close(Some(from), builds, short_timeout())
             && let Some(connection) = &mut self.connection
         {
             connection.queue(&Request::RolledBack(from));
@@ -199,14 +208,15 @@ impl Session {
 
     /// Forgets the transaction. If it is still a writer, then it has aborted.
     pub fn end(&mut self) {
-        self.close(None, Vec::new(), brief_patience());
-        let Transaction { stage, edits, has_holds, .. } = std::mem::take(&mut self.transaction);
-        // The relay takes a moment to notice an aborted build, whose columns may be gone already.
-        if edits.are_made() {
+        self.close(None, Vec::new(), short_timeout());
+        let TransactionState { stage, index_changes, has_holds, .. } =
+            std::mem::take(&mut self.transaction);
+        // The relay takes some time to notice an aborted build, whose columns may be gone already.
+        if index_changes.has_any() {
             self.captures.clear();
         }
         let mut is_heard = |start| self.connection.as_mut().is_some_and(|it| !it.retract(start));
-        if matches!(stage, Stage::Writing { start, .. } if is_heard(start)) {
+        if matches!(stage, WriterState::Writing { start, .. } if is_heard(start)) {
             self.tell(&Request::Abort);
         } else if has_holds {
             self.tell(&Request::Release);
@@ -214,38 +224,34 @@ impl Session {
     }
 
     pub fn tell(&mut self, request: &Request) {
-        if let Some(connection) = self.connection.as_mut().filter(|it| it.is_sound()) {
+        if let Some(connection) = self.connection.as_mut().filter(|it| it.is_usable()) {
             connection.tell(request);
         }
     }
 
-    /// Closes some builds, and the tokens that include `from` or a later command; with none, all.
-    /// Returns whether there were any. Failing that it hangs up, which does the same later.
-    fn close(
-        &mut self,
-        from: Option<Command>,
-        builds: Vec<Generation>,
-        patience: Duration,
-    ) -> bool {
-        let goes = |unseen: Command| Some(unseen) > from;
-        let closing = self.transaction.tokens.iter().filter(|(unseen, _)| goes(*unseen));
+    /// Closes `builds`, and the tokens that include `from` or a later command (all tokens if `from`
+    /// is `None`). Returns whether there was anything to close. If the relay does not answer, this
+    /// disconnects, which makes the relay close them later.
+    fn close(&mut self, from: Option<Command>, builds: Vec<Generation>, timeout: Duration) -> bool {
+        let should_remove = |unseen: Command| Some(unseen) > from;
+        let closing = self.transaction.tokens.iter().filter(|(unseen, _)| should_remove(*unseen));
         let tokens: Vec<_> = closing.map(|(_, token)| *token).collect();
         let are_any = !tokens.is_empty() || !builds.is_empty();
         if let Some(main) = self.connection.as_mut().filter(|_| are_any) {
             // A writer's own connection may be stuck behind changes that no shard is taking.
-            let is_writing = matches!(self.transaction.stage, Stage::Writing { .. });
+            let is_writing = matches!(self.transaction.stage, WriterState::Writing { .. });
             let mut aside = is_writing.then(|| Connection::to(main.incarnation())).flatten();
             let close = Call::Close { tokens, builds };
-            if aside.as_mut().unwrap_or(main).call_within::<()>(close, patience).is_err() {
-                main.break_off();
+            if aside.as_mut().unwrap_or(main).call_within::<()>(close, timeout).is_err() {
+                main.disconnect();
             }
         }
-        self.transaction.tokens.retain(|(unseen, _)| !goes(*unseen));
+        self.transaction.tokens.retain(|(unseen, _)| !should_remove(*unseen));
         are_any
     }
 }
 
-/// Gives the relay a moment to read the catalogue, which this session has just changed. The next
+/// Waits briefly for the relay to read the catalogue, which this session has just changed. The next
 /// command could otherwise lock the relay out first, as a `VACUUM FULL` of the database does.
 pub fn await_catalogue_read() {
     if let Some(mut connection) = shared().incarnation().and_then(Connection::to) {

@@ -1,4 +1,5 @@
-//! Being called by PostgreSQL: as transactions end, around some commands, and from triggers.
+//! The hooks through which PostgreSQL calls us: at the end of transactions, around commands, and
+//! from triggers.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -9,13 +10,15 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 use pgrx::{is_a, pg_guard};
 
 use super::transaction::{self, Subtransaction};
-use super::triggers::{self, Fitting};
-use super::{Lock, RowCounts, Storage, Table, TableId, c_string, elements, planner, string};
+use super::triggers::{self, TriggerState};
+use super::{
+    LockMode, RowCounts, Table, TableId, TableStorage, c_string, elements, planner, string,
+};
 use crate::error::refuse;
 
-/// What to call.
+/// The backend's callbacks.
 pub struct Hooks {
-    pub ending: fn(Ending),
+    pub ending: fn(TransactionEvent),
     /// A subtransaction, with all that began within it, has aborted. This must not fail.
     pub rolled_back: fn(Subtransaction),
     /// A subtransaction has changed rows of some table, or is about to.
@@ -26,7 +29,7 @@ pub struct Hooks {
     pub committing_prepared: fn(&str),
     /// `SET TRANSACTION SNAPSHOT` was given something that PostgreSQL did not export.
     pub importing: fn(&str),
-    /// It was given something that PostgreSQL did, and has succeeded.
+    /// `SET TRANSACTION SNAPSHOT` has imported a snapshot that PostgreSQL exported.
     pub imported: fn(),
     /// A command may be about to replace this table's rows. `TRUNCATE` has yet to lock it, and by
     /// then the name may mean another table.
@@ -36,23 +39,24 @@ pub struct Hooks {
     /// A utility command is about to begin or has succeeded. [`command_depth`] does not count it.
     pub between_commands: fn(),
     /// A table with our triggers has had its rows moved, unchanged, from one storage to another.
-    pub moved: fn(TableId, Storage, Storage),
+    pub moved: fn(TableId, TableStorage, TableStorage),
     pub dropping_extension: fn(),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
+pub enum TransactionEvent {
     /// The transaction has made its last change. An error still aborts it, and so may others later.
     BeforeCommit,
     BeforePrepare,
-    /// It has committed, been prepared or aborted, and holds its locks yet. This must not fail.
+    /// The transaction has committed, been prepared or aborted, and still holds its locks. The
+    /// callback must not fail.
     Ended,
 }
 
 /// A call of one of our SQL functions.
-pub struct Invocation(pg_sys::FunctionCallInfo);
+pub struct FunctionCall(pg_sys::FunctionCallInfo);
 
-struct Installed {
+struct InstalledHooks {
     hooks: Hooks,
     next_utility: pg_sys::ProcessUtility_hook_type,
     next_access: pg_sys::object_access_hook_type,
@@ -70,7 +74,7 @@ struct RunningCommand {
     copied_by_index: Option<TableId>,
 }
 
-static INSTALLED: OnceLock<Installed> = OnceLock::new();
+static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
 
 thread_local! {
     /// The outermost is first. One that fails stays here until its (sub)transaction aborts.
@@ -82,7 +86,7 @@ pub fn is_preloading() -> bool {
     unsafe { pg_sys::process_shared_preload_libraries_in_progress }
 }
 
-/// Has PostgreSQL refuse settings with this prefix that we have not defined.
+/// Makes PostgreSQL refuse settings with this prefix that we have not defined.
 pub fn reserve_settings(prefix: &CStr) {
     // SAFETY: it copies the string.
     unsafe { pg_sys::MarkGUCPrefixReserved(prefix.as_ptr()) }
@@ -96,7 +100,7 @@ pub fn install_hooks(hooks: Hooks) {
         let next_finish = pg_sys::ExecutorFinish_hook;
         let next_permissions = pg_sys::ExecutorCheckPerms_hook;
         let installed =
-            Installed { hooks, next_utility, next_access, next_finish, next_permissions };
+            InstalledHooks { hooks, next_utility, next_access, next_finish, next_permissions };
         if INSTALLED.set(installed).is_ok() {
             pg_sys::ExecutorCheckPerms_hook = Some(on_permissions);
             pg_sys::ProcessUtility_hook = Some(on_utility);
@@ -140,11 +144,11 @@ pub fn rewritten_table() -> TableId {
     TableId(oid.unwrap_or_default().to_u32())
 }
 
-impl Invocation {
+impl FunctionCall {
     /// # Safety
     /// `call` is that of the function that is running.
-    pub unsafe fn new(call: pg_sys::FunctionCallInfo) -> Invocation {
-        Invocation(call)
+    pub unsafe fn new(call: pg_sys::FunctionCallInfo) -> FunctionCall {
+        FunctionCall(call)
     }
 
     /// Fails unless the call is the condition of one of the triggers that we add. Every writer
@@ -192,7 +196,7 @@ impl Invocation {
     }
 }
 
-fn installed() -> &'static Installed {
+fn installed() -> &'static InstalledHooks {
     INSTALLED.get().expect("it is set before any hook")
 }
 
@@ -208,10 +212,10 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
         RowCounts::keep_by_default();
     }
     (installed().hooks.ending)(match event {
-        XACT_EVENT_PRE_COMMIT => Ending::BeforeCommit,
-        XACT_EVENT_PRE_PREPARE => Ending::BeforePrepare,
+        XACT_EVENT_PRE_COMMIT => TransactionEvent::BeforeCommit,
+        XACT_EVENT_PRE_PREPARE => TransactionEvent::BeforePrepare,
         XACT_EVENT_PARALLEL_PRE_COMMIT => return,
-        _ => Ending::Ended,
+        _ => TransactionEvent::Ended,
     });
 }
 
@@ -243,7 +247,7 @@ unsafe extern "C-unwind" fn on_access(
     argument: *mut c_void,
 ) {
     if let Some(next) = installed().next_access {
-        // SAFETY: it is given what we were.
+        // SAFETY: the next hook gets our own arguments.
         unsafe {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next(access, class, object, part, argument))
         };
@@ -275,11 +279,11 @@ unsafe extern "C-unwind" fn on_access(
 /// The executor and `COPY` both call this with their tables locked, before they touch a row.
 #[pg_guard]
 unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise: bool) -> bool {
-    // SAFETY: the list is a range table, and the next in line is given what we were.
+    // SAFETY: the list is a range table, and the next hook gets our own arguments.
     unsafe {
         for entry in elements::<pg_sys::RangeTblEntry>(tables) {
             if (*entry).rtekind == pg_sys::RTEKind::RTE_RELATION
-                && (*entry).rellockmode == Lock::Write as c_int
+                && (*entry).rellockmode == LockMode::Write as c_int
             {
                 (installed().hooks.before_writing)(TableId((*entry).relid.to_u32()));
             }
@@ -292,19 +296,19 @@ unsafe extern "C-unwind" fn on_permissions(tables: *mut pg_sys::List, must_raise
 /// The command has changed the table's row in `pg_class`, but still sees the old storage.
 fn report_move(id: TableId) {
     let is_cluster = with_innermost(|it| it.kind == NodeTag::T_ClusterStmt) == Some(true);
-    let Some(table) = Table::open(id, Lock::Held) else { return };
+    let Some(table) = Table::open(id, LockMode::Held) else { return };
     let scanned = is_cluster.then(|| planner::index_that_cluster_scans(&table)).flatten();
     if let Some(index) = &scanned {
         planner::expect_pinned_rows_kept(&table, index);
     }
-    if triggers::fitting(&table) == Fitting::Absent {
+    if triggers::state(&table) == TriggerState::Absent {
         return;
     }
     if scanned.is_some() {
         // A damaged SQL index loses or repeats versions, so this copy counts as a rewrite.
         (installed().hooks.replacing)(id);
         with_innermost(|it| it.copied_by_index = Some(id));
-    } else if let Some((from, to)) = Storage::before_and_after(id) {
+    } else if let Some((from, to)) = TableStorage::before_and_after(id) {
         (installed().hooks.moved)(id, from, to);
     }
 }
@@ -314,7 +318,7 @@ fn with_innermost<T>(work: impl FnOnce(&mut RunningCommand) -> T) -> Option<T> {
     COMMANDS.try_with(|all| all.borrow_mut().last_mut().map(work)).ok().flatten()
 }
 
-/// Notes that a command begins, and returns how many were running before.
+/// Records that a command begins, and returns how many were running before.
 #[pg_guard]
 unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     // SAFETY: each node's type is checked before it is used, and an ALTER TABLE has a list of
@@ -343,15 +347,15 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     })
 }
 
-/// Notes that a command has succeeded. `depth` is what [`begin_command`] returned for it.
+/// Records that a command has succeeded. `depth` is what [`begin_command`] returned for it.
 #[pg_guard]
 unsafe extern "C-unwind" fn end_command(depth: usize) {
     COMMANDS.with_borrow_mut(|all| all.truncate(depth));
     (installed().hooks.between_commands)();
 }
 
-/// Not guarded as a whole, so that other commands' errors pass through it untouched. It has nothing
-/// to drop by the time that it runs them.
+/// This has no `pg_guard`, so that the errors of other commands pass through it unchanged. That is
+/// safe because it has no values to drop while it runs them.
 unsafe extern "C-unwind" fn on_utility(
     planned: *mut pg_sys::PlannedStmt,
     text: *const c_char,
@@ -362,7 +366,7 @@ unsafe extern "C-unwind" fn on_utility(
     destination: *mut pg_sys::DestReceiver,
     completion: *mut pg_sys::QueryCompletion,
 ) {
-    // SAFETY: the next in line is given what we were.
+    // SAFETY: the next hook gets our own arguments.
     unsafe {
         if !intercept((*planned).utilityStmt) {
             let depth = begin_command((*planned).utilityStmt);
@@ -382,21 +386,21 @@ unsafe extern "C-unwind" fn on_utility(
     }
 }
 
-/// Not guarded as a whole either.
+/// Like [`on_utility`], this has no `pg_guard`, so that errors pass through it unchanged.
 unsafe extern "C-unwind" fn on_finish(query: *mut pg_sys::QueryDesc) {
-    // SAFETY: the query has run, and the next in line is given it.
+    // SAFETY: the query has run, and the next hook gets it.
     unsafe {
         let has_rows = (*query).operation != pg_sys::CmdType::CMD_SELECT
             && (*(*query).estate).es_processed > 0;
         if has_rows || (*(*query).plannedstmt).hasModifyingCTE {
-            note_writing();
+            record_write();
         }
         installed().next_finish.unwrap_or(standard_ExecutorFinish)(query);
     }
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn note_writing() {
+unsafe extern "C-unwind" fn record_write() {
     if transaction::is_in_subtransaction() {
         (installed().hooks.writing)();
     }
@@ -431,7 +435,7 @@ unsafe extern "C-unwind" fn intercept(command: *mut pg_sys::Node) -> bool {
         } else if is_a(command, NodeTag::T_TruncateStmt)
             || (is_a(command, NodeTag::T_CopyStmt) && (*command.cast::<pg_sys::CopyStmt>()).is_from)
         {
-            note_writing();
+            record_write();
         } else if is_a(command, NodeTag::T_VariableSetStmt) {
             let command = &*command.cast::<pg_sys::VariableSetStmt>();
             if command.kind == pg_sys::VariableSetKind::VAR_SET_MULTI

@@ -1,7 +1,7 @@
 //! What the system catalogues say about an indexed table, as far as its index depends on it.
 //!
-//! An index records its table's [`Identity`] when it is built, and is stale whenever the table has
-//! another. This does not depend on hearing of the command that made the difference.
+//! An index records its table's [`TableIdentity`] when it is built, and is stale whenever the table
+//! has another. This does not depend on our noticing the command that made the difference.
 //!
 //! An identity is read from the catalogues' rows with a given MVCC snapshot, and not from the
 //! caches. It therefore agrees with `snapdex.indexes` as the same snapshot sees that, and reading
@@ -10,7 +10,7 @@
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
-use super::{Lock, Snapshot, TableId, string};
+use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
 const PG_INHERITS: u32 = 2611;
@@ -43,11 +43,11 @@ pub struct DatabaseId(pub u32);
 
 /// Everything about a table that must stay the same for its index to stay exact.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Identity {
+pub struct TableIdentity {
     /// A copy of a database has the same table OIDs and file numbers as the original.
     database: DatabaseId,
     /// Truncating or rewriting a table gives it new storage.
-    pub storage: Storage,
+    pub storage: TableStorage,
     /// The columns that the index reads.
     pub columns: Vec<ColumnIdentity>,
     name: String,
@@ -69,7 +69,7 @@ pub struct Identity {
 
 /// The file that has a table's rows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Storage {
+pub struct TableStorage {
     tablespace: u32,
     relfilenode: u32,
 }
@@ -91,19 +91,23 @@ impl DatabaseId {
     }
 }
 
-impl Identity {
-    /// The table's identity at `snapshot`, for an index that reads the columns at these places.
+impl TableIdentity {
+    /// The table's identity at `snapshot`, for an index that reads the columns with these indexes.
     /// There is none if the snapshot sees no such table.
-    pub fn read(table: TableId, places: &[u16], snapshot: &Snapshot) -> Option<Identity> {
+    pub fn read(
+        table: TableId,
+        column_indexes: &[u16],
+        snapshot: &Snapshot,
+    ) -> Option<TableIdentity> {
         let class = class(table, snapshot.0)?;
         let is_related = |index, column| {
             !scan(PG_INHERITS.into(), index, column, table.oid(), snapshot.0, |_| Some(()))
                 .is_empty()
         };
-        Some(Identity {
+        Some(TableIdentity {
             database: DatabaseId::current(),
-            storage: Storage::of(&class),
-            columns: columns(table, places, snapshot),
+            storage: TableStorage::of(&class),
+            columns: columns(table, column_indexes, snapshot),
             // SAFETY: a name ends with a NUL.
             name: unsafe { string(class.relname.data.as_ptr()) }?,
             kind: class.relkind as u8,
@@ -119,17 +123,17 @@ impl Identity {
     }
 }
 
-impl Storage {
+impl TableStorage {
     /// The table's storage before and after the running command's change to its row in
     /// `pg_class`. Call it from the hook that follows that change.
-    pub(super) fn before_and_after(table: TableId) -> Option<(Storage, Storage)> {
+    pub(super) fn before_and_after(table: TableId) -> Option<(TableStorage, TableStorage)> {
         let before = class(table, Snapshot::latest().0)?;
         let after = class(table, &raw mut pg_sys::SnapshotSelfData)?;
-        Some((Storage::of(&before), Storage::of(&after)))
+        Some((TableStorage::of(&before), TableStorage::of(&after)))
     }
 
-    fn of(class: &pg_sys::FormData_pg_class) -> Storage {
-        Storage {
+    fn of(class: &pg_sys::FormData_pg_class) -> TableStorage {
+        TableStorage {
             tablespace: class.reltablespace.to_u32(),
             relfilenode: class.relfilenode.to_u32(),
         }
@@ -139,7 +143,7 @@ impl Storage {
 /// Locks the system catalogues that the relay reads, until the transaction ends. It gives up and
 /// returns false instead of waiting, as it would have to behind a `VACUUM FULL`.
 pub fn try_lock_system_catalogues() -> bool {
-    RELAY_READS.into_iter().flatten().all(|&oid| TableId(oid).try_lock(Lock::Read))
+    RELAY_READS.into_iter().flatten().all(|&oid| TableId(oid).try_lock(LockMode::Read))
 }
 
 fn class(table: TableId, snapshot: pg_sys::Snapshot) -> Option<pg_sys::FormData_pg_class> {
@@ -150,11 +154,13 @@ fn class(table: TableId, snapshot: pg_sys::Snapshot) -> Option<pg_sys::FormData_
         .pop()
 }
 
-fn columns(table: TableId, places: &[u16], snapshot: &Snapshot) -> Vec<ColumnIdentity> {
+fn columns(table: TableId, column_indexes: &[u16], snapshot: &Snapshot) -> Vec<ColumnIdentity> {
     // SAFETY: the tuple is a row of `pg_attribute`, and a name ends with a NUL.
     let read = |tuple| unsafe {
         let column = &*form::<pg_sys::FormData_pg_attribute>(tuple);
-        u16::try_from(column.attnum - 1).ok().filter(|place| places.contains(place))?;
+        u16::try_from(column.attnum - 1)
+            .ok()
+            .filter(|column_index| column_indexes.contains(column_index))?;
         Some(ColumnIdentity {
             number: column.attnum,
             name: string(column.attname.data.as_ptr())?,
@@ -267,7 +273,7 @@ fn scan<T>(
         let equals = pg_sys::BTEqualStrategyNumber as _;
         let operator = pg_sys::F_OIDEQ.into();
         pg_sys::ScanKeyInit(&mut key, column as _, equals, operator, object.into());
-        let relation = pg_sys::table_open(catalogue, Lock::Read as _);
+        let relation = pg_sys::table_open(catalogue, LockMode::Read as _);
         let scan = pg_sys::systable_beginscan(relation, index.into(), true, snapshot, 1, &mut key);
         loop {
             let tuple = pg_sys::systable_getnext(scan);
@@ -277,7 +283,7 @@ fn scan<T>(
             found.extend(read(tuple));
         }
         pg_sys::systable_endscan(scan);
-        pg_sys::table_close(relation, Lock::Read as _);
+        pg_sys::table_close(relation, LockMode::Read as _);
     }
     found
 }
@@ -285,6 +291,6 @@ fn scan<T>(
 /// # Safety
 /// The tuple is a row of the system catalogue whose form is `T`.
 unsafe fn form<T>(tuple: HeapTuple) -> *const T {
-    // SAFETY: the caller's word.
+    // SAFETY: the caller guarantees this.
     unsafe { pg_sys::GETSTRUCT(tuple).cast() }
 }

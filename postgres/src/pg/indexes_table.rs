@@ -1,14 +1,15 @@
 //! Reading and writing `snapdex.indexes` directly, as PostgreSQL does its own catalogues: with no
 //! privileges, search path or isolation level to get in the way.
 //!
-//! A descriptor is stored behind the id of the transaction that wrote it, and counts only if that
-//! is its row's `xmin`. So one that was restored from a dump, or copied by SQL, describes no index.
+//! A descriptor is stored with the id of the transaction that wrote it, and is valid only if that
+//! is its row's `xmin`. So a row that was restored from a dump, or copied by SQL, describes no
+//! index.
 
 use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, Oid};
 
-use super::cells::{Cells, bytes};
-use super::{Lock, Snapshot, Table, TableId, is_in_extension, transaction};
+use super::tuple::{Tuple, bytes};
+use super::{LockMode, Snapshot, Table, TableId, is_in_extension, transaction};
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
@@ -16,17 +17,18 @@ const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOI
 pub struct IndexesTable(Table);
 
 impl IndexesTable {
-    /// Lends it to `work`, if the extension has been created. As with a system catalogue, a reader
-    /// does not keep its lock, or every open transaction that ran DDL would hold `VACUUM FULL` up.
+    /// Calls `work` with the table, if the extension has been created. As with a system catalogue,
+    /// a reader does not keep its lock. Otherwise every open transaction that ran DDL would block
+    /// `VACUUM FULL`.
     pub fn with<T>(work: impl FnOnce(&IndexesTable) -> T) -> Option<T> {
         let id = IndexesTable::find()?;
-        let table = IndexesTable(Table::open(id, Lock::Read)?);
-        let is_sound =
+        let table = IndexesTable(Table::open(id, LockMode::Read)?);
+        let is_usable =
             table.0.is_heap() && table.0.forms().iter().map(|column| column.atttypid).eq(COLUMNS);
-        let outcome = is_sound.then(|| work(&table));
+        let outcome = is_usable.then(|| work(&table));
         drop(table);
         // SAFETY: we took that lock just now.
-        unsafe { pg_sys::UnlockRelationOid(id.oid(), Lock::Read as _) };
+        unsafe { pg_sys::UnlockRelationOid(id.oid(), LockMode::Read as _) };
         outcome
     }
 
@@ -52,37 +54,38 @@ impl IndexesTable {
 
     /// Each row's table and descriptor. A descriptor that does not count is empty.
     pub fn descriptors(&self, snapshot: &Snapshot) -> Vec<(TableId, Vec<u8>)> {
-        self.rows(snapshot, |cells| Some((table_of(cells)?, descriptor_of(cells)?)))
+        self.rows(snapshot, |tuple| Some((table_of(tuple)?, descriptor_of(tuple)?)))
     }
 
     /// The body in the table's row that has a descriptor, or else in its last.
     pub fn body(&self, table: TableId, snapshot: &Snapshot) -> Option<String> {
-        let bodies = self.rows(snapshot, |cells| {
-            table_of(cells).filter(|&other| other == table)?;
+        let bodies = self.rows(snapshot, |tuple| {
+            table_of(tuple).filter(|&other| other == table)?;
             // SAFETY: that is the column's type.
-            let body = String::from_utf8(unsafe { bytes(cells.raw(1)?) }).ok()?;
-            Some((!descriptor_of(cells)?.is_empty(), body))
+            let body = String::from_utf8(unsafe { bytes(tuple.raw(1)?) }).ok()?;
+            Some((!descriptor_of(tuple)?.is_empty(), body))
         });
         bodies.into_iter().max_by_key(|(has_descriptor, _)| *has_descriptor).map(|(_, body)| body)
     }
 
-    fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Cells) -> Option<T>) -> Vec<T> {
+    fn rows<T>(&self, snapshot: &Snapshot, read: impl Fn(&Tuple) -> Option<T>) -> Vec<T> {
         let mut scan = self.0.scan(snapshot);
         let mut rows = Vec::new();
-        while let Some(cells) = scan.next() {
-            rows.extend(read(&cells));
+        while let Some(tuple) = scan.next() {
+            rows.extend(read(&tuple));
         }
         rows
     }
 
     /// Deletes a table's rows. A restored dump can have left several.
     pub fn delete(&self, table: TableId) {
-        let (_locked, snapshot) = (Table::open(self.0.id(), Lock::Write), Snapshot::latest());
+        let _locked = Table::open(self.0.id(), LockMode::Write);
+        let snapshot = Snapshot::latest();
         let mut scan = self.0.scan(&snapshot);
-        while let Some(cells) = scan.next() {
-            if table_of(&cells) == Some(table) {
+        while let Some(tuple) = scan.next() {
+            if table_of(&tuple) == Some(table) {
                 // SAFETY: the row is this heap's, which has no index to keep up.
-                unsafe { pg_sys::simple_heap_delete(self.0.0, &mut cells.tid()) };
+                unsafe { pg_sys::simple_heap_delete(self.0.0, &mut tuple.tid()) };
             }
         }
         transaction::next_command();
@@ -97,8 +100,8 @@ impl IndexesTable {
         let _snapshot = Snapshot::latest();
         let datums =
             [table.oid().into_datum(), body.into_datum(), stored.into_datum(), name.into_datum()];
-        let (mut datums, mut nulls) =
-            (datums.map(|datum| datum.expect("none is null")), [false; 4]);
+        let mut datums = datums.map(|datum| datum.expect("none is null"));
+        let mut nulls = [false; 4];
         // SAFETY: the datums have the columns' types.
         unsafe {
             let descriptor = self.0.relation().rd_att;
@@ -113,21 +116,24 @@ impl IndexesTable {
 /// Locks a table for reading, with the TOAST table that has its long values and that one's indexes.
 /// `REINDEX` locks only the last. It gives up and returns false instead of waiting.
 fn try_lock_with_toast(id: TableId) -> bool {
-    let open = |id: TableId| id.try_lock(Lock::Read).then(|| Table::open(id, Lock::Held)).flatten();
+    let open = |id: TableId| {
+        id.try_lock(LockMode::Read).then(|| Table::open(id, LockMode::Held)).flatten()
+    };
     let Some(table) = open(id) else { return false };
     table.toast().is_none_or(|toast| {
-        open(toast).is_some_and(|it| it.indexes().iter().all(|index| index.try_lock(Lock::Read)))
+        open(toast)
+            .is_some_and(|it| it.indexes().iter().all(|index| index.try_lock(LockMode::Read)))
     })
 }
 
-fn table_of(cells: &Cells) -> Option<TableId> {
-    Some(TableId(cells.raw(0)?.value() as u32))
+fn table_of(tuple: &Tuple) -> Option<TableId> {
+    Some(TableId(tuple.raw(0)?.value() as u32))
 }
 
-fn descriptor_of(cells: &Cells) -> Option<Vec<u8>> {
+fn descriptor_of(tuple: &Tuple) -> Option<Vec<u8>> {
     // SAFETY: that is the column's type.
-    let stored = unsafe { bytes(cells.raw(2)?) };
+    let stored = unsafe { bytes(tuple.raw(2)?) };
     // SAFETY: the scan has the row's page pinned.
-    let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(cells.header()) });
+    let xmin = u32::from(unsafe { pg_sys::HeapTupleHeaderGetRawXmin(tuple.header()) });
     Some(stored.strip_prefix(&xmin.to_le_bytes()).unwrap_or_default().to_vec())
 }

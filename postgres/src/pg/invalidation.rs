@@ -10,41 +10,41 @@ use std::cell::{Cell, RefCell};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 
-use super::{Backend, Lock, TableId, triggers};
+use super::{BackendTransaction, LockMode, TableId, triggers};
 
-/// Beyond so many tables, any table counts as changed.
+/// Beyond this many tables, any table counts as changed.
 const MAX_TABLES: usize = 256;
 
 /// The tables whose entries in the relation cache have been invalidated.
-pub enum Invalidated {
+pub enum InvalidatedTables {
     Tables(Vec<TableId>),
     All,
 }
 
 thread_local! {
-    static PENDING: RefCell<Option<Invalidated>> = const { RefCell::new(None) };
+    static PENDING: RefCell<Option<InvalidatedTables>> = const { RefCell::new(None) };
     /// The last transaction that had a strong lock on a table when that was invalidated.
-    static ALTERER: Cell<Option<Backend>> = const { Cell::new(None) };
+    static ALTERER: Cell<Option<BackendTransaction>> = const { Cell::new(None) };
 }
 
-impl Invalidated {
+impl InvalidatedTables {
     /// What has been invalidated since the last call, if anything has.
-    pub fn take() -> Option<Invalidated> {
+    pub fn take() -> Option<InvalidatedTables> {
         PENDING.take()
     }
 
     /// Whether some table that may have changed passes the test.
     pub fn any(&self, test: impl Fn(TableId) -> bool) -> bool {
         match self {
-            Invalidated::Tables(tables) => tables.iter().copied().any(test),
-            Invalidated::All => true,
+            InvalidatedTables::Tables(tables) => tables.iter().copied().any(test),
+            InvalidatedTables::All => true,
         }
     }
 }
 
 /// Whether this transaction may have changed the definition of some table.
 pub fn has_altered_a_table() -> bool {
-    ALTERER.get() == Some(Backend::current())
+    ALTERER.get() == Some(BackendTransaction::current())
 }
 
 pub fn listen_for_invalidations() {
@@ -57,20 +57,20 @@ extern "C-unwind" fn on_invalidation(_argument: Datum, relation: Oid) {
     let table = TableId(relation.to_u32());
     triggers::forget((relation != Oid::INVALID).then_some(table));
     // SAFETY: it reads this process's own state.
-    if unsafe { pg_sys::IsTransactionState() } && table.is_locked(Lock::Manage) {
-        ALTERER.set(Some(Backend::current()));
+    if unsafe { pg_sys::IsTransactionState() } && table.is_locked(LockMode::ShareUpdateExclusive) {
+        ALTERER.set(Some(BackendTransaction::current()));
     }
     // The variable is gone only while the process exits.
     let _ = PENDING.try_with(|pending| {
         let mut pending = pending.borrow_mut();
-        match pending.get_or_insert(Invalidated::Tables(Vec::new())) {
-            Invalidated::Tables(tables) if tables.contains(&table) => {}
-            Invalidated::Tables(tables)
+        match pending.get_or_insert(InvalidatedTables::Tables(Vec::new())) {
+            InvalidatedTables::Tables(tables) if tables.contains(&table) => {}
+            InvalidatedTables::Tables(tables)
                 if relation != Oid::INVALID && tables.len() < MAX_TABLES =>
             {
                 tables.push(table);
             }
-            other => *other = Invalidated::All,
+            other => *other = InvalidatedTables::All,
         }
     });
 }

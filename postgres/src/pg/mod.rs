@@ -1,6 +1,6 @@
 //! PostgreSQL's internals, behind safe functions.
 //!
-//! Three things hold throughout, and the `SAFETY` comments take them as read:
+//! Three rules hold throughout this module, and the `SAFETY` comments assume them:
 //!
 //! - All of this runs on a process's first thread. pgrx checks that at each call into PostgreSQL.
 //!   The exception is [`shared`], whose atomics any thread may use.
@@ -11,22 +11,22 @@
 //!
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
-mod cells;
 mod hooks;
 mod identity;
 mod indexes_table;
 mod invalidation;
-mod key_check;
 mod planner;
+mod primary_key_check;
 mod progress;
+mod replication_slot;
 mod row_counts;
-pub mod shared;
-mod shortcut;
-mod slot;
+pub mod shared_memory;
 mod snapshot;
 mod table;
 pub mod transaction;
+mod trigger_fast_path;
 pub mod triggers;
+mod tuple;
 pub mod wal;
 pub mod worker;
 
@@ -34,24 +34,25 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-pub use self::cells::{Cells, Column, Kind, Tid};
 pub use self::hooks::{
-    Ending, Hooks, Invocation, command_depth, install_hooks, is_altering_or_truncating,
+    FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
 };
-pub use self::identity::{DatabaseId, Identity, Storage, try_lock_system_catalogues};
+pub use self::identity::{DatabaseId, TableIdentity, TableStorage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
-pub use self::invalidation::{Invalidated, has_altered_a_table, listen_for_invalidations};
-pub use self::key_check::{KeyCheck, is_only_row_with_key};
+pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
 pub use self::planner::install_planner_hook;
-pub use self::progress::Progress;
+pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
+pub use self::progress::BuildProgress;
+pub use self::replication_slot::ReplicationSlot;
 pub use self::row_counts::RowCounts;
-pub use self::shortcut::{Written, install_shortcut};
-pub use self::slot::Slot;
 pub use self::snapshot::{
-    Backend, Cid, ImportError, Process, Snapshot, SnapshotGuard, import_snapshot, processes,
+    BackendProcess, BackendTransaction, CommandId, ImportError, Snapshot, SnapshotGuard,
+    import_snapshot, processes,
 };
-pub use self::table::{Attribute, Lock, Table, TableId};
+pub use self::table::{Attribute, LockMode, Table, TableId};
+pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
+pub use self::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
 
 /// Whether an object is a member of the extension. A name in its schema proves nothing, because
 /// the schema can be renamed, and any role that may create schemas can then make another.
@@ -75,7 +76,7 @@ fn c_string(text: &str) -> CString {
 /// # Safety
 /// `text` is null, or ends with a NUL.
 unsafe fn string(text: *const c_char) -> Option<String> {
-    // SAFETY: the caller's word.
+    // SAFETY: the caller guarantees this.
     (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
 }
 
@@ -84,7 +85,7 @@ unsafe fn string(text: *const c_char) -> Option<String> {
 /// # Safety
 /// `list` is null, or a list of pointers to `T`.
 unsafe fn elements<T>(list: *mut pg_sys::List) -> Vec<*mut T> {
-    // SAFETY: the caller's word; a list has `length` cells.
+    // SAFETY: the caller guarantees this; a list has `length` cells.
     unsafe {
         let Some(list) = list.as_ref() else { return Vec::new() };
         (0..list.length as usize).map(|at| (*list.elements.add(at)).ptr_value.cast()).collect()

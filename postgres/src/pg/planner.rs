@@ -21,8 +21,10 @@ use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::triggers::{self, Fitting};
-use super::{Lock, Table, TableId, elements, extension, is_moving_rows, shared, transaction};
+use super::triggers::{self, TriggerState};
+use super::{
+    LockMode, Table, TableId, elements, extension, is_moving_rows, shared_memory, transaction,
+};
 use crate::error::refuse;
 
 static NEXT_HOOK: OnceLock<pg_sys::get_relation_info_hook_type> = OnceLock::new();
@@ -41,25 +43,25 @@ pub fn install_planner_hook() {
     }
 }
 
-/// Has the rest of this transaction use only the SQL indexes that are older than its snapshot.
+/// Makes the rest of this transaction use only the SQL indexes that are older than its snapshot.
 pub(super) fn avoid_newer_indexes() {
-    IMPORTER.set(super::Backend::current().transaction);
+    IMPORTER.set(super::BackendTransaction::current().transaction);
     // SAFETY: it only marks this process's cached plans, which may use any index, as invalid.
     unsafe { pg_sys::ResetPlanCache() }
 }
 
 /// A parallel worker cannot tell whether its leader's snapshot was imported.
 fn may_have_imported() -> bool {
-    IMPORTER.get() == super::Backend::current().transaction
+    IMPORTER.get() == super::BackendTransaction::current().transaction
         || (transaction::is_parallel_worker()
             && transaction::isolation() != transaction::Isolation::ReadCommitted)
 }
 
 /// If only the table's older SQL indexes may be used, the id that they must precede.
 fn index_horizon(table: TableId) -> Option<pg_sys::TransactionId> {
-    if is_moving_rows() && table.is_locked(Lock::Exclusive) && extension().is_some() {
-        if Table::open(table, Lock::Held)
-            .is_some_and(|it| triggers::fitting(&it) != Fitting::Absent)
+    if is_moving_rows() && table.is_locked(LockMode::Exclusive) && extension().is_some() {
+        if Table::open(table, LockMode::Held)
+            .is_some_and(|it| triggers::state(&it) != TriggerState::Absent)
         {
             // No id precedes this one.
             return Some(pg_sys::TransactionId::INVALID);
@@ -78,12 +80,12 @@ pub(super) fn index_that_cluster_scans(table: &Table) -> Option<Table> {
         let relation = index.relation();
         (*relation.rd_index).indisclustered && (*relation.rd_rel).relam != pg_sys::BTREE_AM_OID
     };
-    table.indexes().into_iter().filter_map(|id| Table::open(id, Lock::Read)).find(is_scanned)
+    table.indexes().into_iter().filter_map(|id| Table::open(id, LockMode::Read)).find(is_scanned)
 }
 
 /// Fails if `CLUSTER`, which has just scanned the index, may have left out rows that a pin sees.
 pub(super) fn expect_pinned_rows_kept(table: &Table, index: &Table) {
-    let Some(shared) = shared::get().filter(|_| extension().is_some()) else { return };
+    let Some(shared) = shared_memory::get().filter(|_| extension().is_some()) else { return };
     // SAFETY: both are open, and the second is an index.
     let may_lack_rows = unsafe {
         let horizon = pg_sys::GetOldestNonRemovableTransactionId(table.0);
@@ -119,13 +121,13 @@ unsafe extern "C-unwind" fn on_relation_info(
     is_parent: bool,
     info: *mut pg_sys::RelOptInfo,
 ) {
-    // SAFETY: the planner has locked each index in the list. The next in line is given what we were.
+    // SAFETY: the planner has locked each index in the list. The next hook gets our own arguments.
     unsafe {
         if let Some(horizon) = index_horizon(TableId(table.to_u32())) {
             for index in elements::<pg_sys::IndexOptInfo>((*info).indexlist) {
-                let relation = pg_sys::index_open((*index).indexoid, Lock::Held as _);
+                let relation = pg_sys::index_open((*index).indexoid, LockMode::Held as _);
                 let is_usable = is_older(relation, horizon);
-                pg_sys::index_close(relation, Lock::Held as _);
+                pg_sys::index_close(relation, LockMode::Held as _);
                 if !is_usable {
                     (*info).indexlist = pg_sys::list_delete_ptr((*info).indexlist, index.cast());
                     // A cached plan is then made again when `TransactionXmin` has changed.

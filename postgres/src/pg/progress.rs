@@ -5,11 +5,11 @@ use pgrx::pg_sys;
 use super::TableId;
 
 /// The row, until this is dropped or the transaction aborts.
-pub struct Progress(());
+pub struct BuildProgress(());
 
-impl Progress {
+impl BuildProgress {
     /// Begins by waiting for writers.
-    pub fn start(table: TableId) -> Progress {
+    pub fn start(table: TableId) -> BuildProgress {
         let command = pg_sys::ProgressCommandType::PROGRESS_COMMAND_CREATE_INDEX;
         // SAFETY: it writes this process's own entry.
         unsafe { pg_sys::pgstat_progress_start_command(command, table.oid()) };
@@ -18,7 +18,7 @@ impl Progress {
             pg_sys::PROGRESS_CREATEIDX_COMMAND_CREATE_CONCURRENTLY.into(),
         );
         set(pg_sys::PROGRESS_CREATEIDX_PHASE, pg_sys::PROGRESS_CREATEIDX_PHASE_WAIT_1.into());
-        Progress(())
+        BuildProgress(())
     }
 
     pub fn scanned(&self, rows: u64, expected_rows: u64) {
@@ -37,7 +37,7 @@ impl Progress {
     }
 }
 
-impl Drop for Progress {
+impl Drop for BuildProgress {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             // SAFETY: as above.

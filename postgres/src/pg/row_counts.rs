@@ -7,7 +7,7 @@ use std::ffi::c_int;
 
 use pgrx::pg_sys;
 
-use super::{Lock, Table, TableId, transaction};
+use super::{LockMode, Table, TableId, transaction};
 
 /// PostgreSQL's `PgStat_SubXactStatus`, for which pgrx has no binding.
 #[repr(C)]
@@ -81,14 +81,14 @@ impl RowCounts {
         table.relation().pgstat_enabled
     }
 
-    /// Has the table's changes counted, by turning `track_counts` on if need be.
+    /// Makes sure that the table's changes are counted, by turning `track_counts` on if need be.
     pub fn keep_for(table: &Table) {
         RowCounts::keep_by_default();
         if !RowCounts::are_kept_for(table) {
             // This is `SET LOCAL`, in case a superuser has turned it off for the session.
             track_counts(pg_sys::GucSource::PGC_S_SESSION, pg_sys::GucAction::GUC_ACTION_LOCAL);
             // PostgreSQL looks at the setting whenever a table is opened.
-            drop(Table::open(table.id(), Lock::Held));
+            drop(Table::open(table.id(), LockMode::Held));
         }
     }
 

@@ -10,7 +10,7 @@ use crate::xid::{PgSnapshot, Xid};
 
 /// PostgreSQL's number for a command. It is used again after a command that failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Cid(pub u32);
+pub struct CommandId(pub u32);
 
 /// A registered snapshot, whose rows `VACUUM` leaves alone.
 pub struct Snapshot(pub(super) pg_sys::Snapshot);
@@ -19,7 +19,7 @@ pub struct Snapshot(pub(super) pg_sys::Snapshot);
 /// It must be released before the transaction commits. An abort releases it anyway.
 pub struct SnapshotGuard {
     snapshot: pg_sys::Snapshot,
-    owner: Backend,
+    owner: BackendTransaction,
 }
 
 /// Why a snapshot was not imported.
@@ -34,30 +34,32 @@ pub enum ImportError {
 
 /// A process in one of its transactions.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Backend {
+pub struct BackendTransaction {
     pub pid: i32,
     /// The process's own number for it.
     pub transaction: u32,
 }
 
 /// Another process that is connected to this database.
-pub struct Process {
-    pub backend: Backend,
+pub struct BackendProcess {
+    pub backend: BackendTransaction,
     /// The least `xmin` of its snapshots, if it has any.
     pub xmin: Option<Xid>,
     pub waits_for_lock: bool,
 }
 
-impl Backend {
-    pub fn current() -> Backend {
+impl BackendTransaction {
+    pub fn current() -> BackendTransaction {
         // SAFETY: only this process writes these.
-        unsafe { Backend { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid } }
+        unsafe {
+            BackendTransaction { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid }
+        }
     }
 }
 
 impl SnapshotGuard {
     pub fn release(self) {
-        assert!(self.owner == Backend::current(), "a guard outlived its transaction");
+        assert!(self.owner == BackendTransaction::current(), "a guard outlived its transaction");
         // SAFETY: it was registered with this transaction's owner.
         unsafe {
             pg_sys::UnregisterSnapshotFromOwner(self.snapshot, pg_sys::TopTransactionResourceOwner)
@@ -66,7 +68,7 @@ impl SnapshotGuard {
 }
 
 impl Snapshot {
-    /// That of the query that is calling us, which for a cursor may be an old one.
+    /// The snapshot of the calling query. For a cursor, it may be an old one.
     pub fn executing() -> Snapshot {
         // SAFETY: the active snapshot is asked for only if there is one.
         unsafe {
@@ -83,7 +85,7 @@ impl Snapshot {
         Snapshot(unsafe { pg_sys::RegisterSnapshot(pg_sys::GetTransactionSnapshot()) })
     }
 
-    /// The present, whatever the isolation level.
+    /// A new snapshot, whatever the isolation level.
     pub fn latest() -> Snapshot {
         // SAFETY: as above. A parallel plan allows only catalogue snapshots, and one that is for no
         // cached catalogue is always new.
@@ -96,14 +98,14 @@ impl Snapshot {
     }
 
     /// It sees its own transaction's commands before this.
-    pub fn cid(&self) -> Cid {
+    pub fn cid(&self) -> CommandId {
         // SAFETY: it is registered.
-        Cid(unsafe { (*self.0).curcid })
+        CommandId(unsafe { (*self.0).curcid })
     }
 
     /// What it sees of other transactions. Subtransactions do not matter, as only whole
     /// transactions are in the feed.
-    pub fn seen(&self) -> PgSnapshot {
+    pub fn to_pg_snapshot(&self) -> PgSnapshot {
         // SAFETY: it is registered, and has `xcnt` ids.
         let (snapshot, listed, own) = unsafe {
             let snapshot = &*self.0;
@@ -132,7 +134,7 @@ impl Snapshot {
         // SAFETY: we are in a transaction, whose owner outlives its statements and savepoints.
         let snapshot =
             unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
-        SnapshotGuard { snapshot, owner: Backend::current() }
+        SnapshotGuard { snapshot, owner: BackendTransaction::current() }
     }
 
     pub(super) fn while_active<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -173,13 +175,13 @@ pub fn import_snapshot(
     if unsafe { pg_sys::old_snapshot_threshold } >= 0 {
         return Err(ImportError::RowsAreNotKept);
     }
-    let (seen, exporter) = find();
+    let (pg_snapshot, exporter) = find();
     let narrow = |xid: Xid| TransactionId::from(xid.0 as u32);
-    let mut running: Vec<_> = seen.running.iter().copied().map(narrow).collect();
+    let mut running: Vec<_> = pg_snapshot.running.iter().copied().map(narrow).collect();
     let mut snapshot = pg_sys::SnapshotData {
         snapshot_type: pg_sys::SnapshotType::SNAPSHOT_MVCC,
-        xmin: narrow(seen.xmin),
-        xmax: narrow(seen.xmax),
+        xmin: narrow(pg_snapshot.xmin),
+        xmax: narrow(pg_snapshot.xmax),
         xip: running.as_mut_ptr(),
         xcnt: running.len() as u32,
         // Subtransactions are then looked up by their parents.
@@ -208,7 +210,7 @@ pub fn import_snapshot(
 }
 
 /// The other processes that may search, at one instant.
-pub fn processes() -> Vec<Process> {
+pub fn processes() -> Vec<BackendProcess> {
     /// Its place in `lwlocknames.h`, which has been the same in every version.
     const PROC_ARRAY_LOCK: usize = 4;
     let next = next_xid();
@@ -223,8 +225,11 @@ pub fn processes() -> Vec<Process> {
             let xmin = (&raw const (*it).xmin).read_volatile();
             let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
             let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
-            (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| Process {
-                backend: Backend { pid, transaction: (&raw const (*it).lxid).read_volatile() },
+            (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| BackendProcess {
+                backend: BackendTransaction {
+                    pid,
+                    transaction: (&raw const (*it).lxid).read_volatile(),
+                },
                 xmin: (xmin != TransactionId::INVALID).then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
             })

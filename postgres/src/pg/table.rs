@@ -5,8 +5,8 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Cells, Column, Kind, Tid};
-use super::{Cid, Snapshot, c_string, string, triggers};
+use super::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
+use super::{CommandId, Snapshot, c_string, string, triggers};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -20,15 +20,15 @@ pub struct TableId(pub u32);
 /// PostgreSQL's lock modes, as far as we take them or ask about them.
 #[derive(Clone, Copy)]
 #[repr(u32)]
-pub enum Lock {
-    /// The caller has one already.
+pub enum LockMode {
+    /// The caller already holds a lock.
     Held = pg_sys::NoLock,
     Read = pg_sys::AccessShareLock,
     Write = pg_sys::RowExclusiveLock,
     /// Keeps out other builds and every `ALTER`, but not writers.
-    Manage = pg_sys::ShareUpdateExclusiveLock,
+    ShareUpdateExclusive = pg_sys::ShareUpdateExclusiveLock,
     /// Keeps out writers too.
-    AddTriggers = pg_sys::ShareRowExclusiveLock,
+    ShareRowExclusive = pg_sys::ShareRowExclusiveLock,
     Exclusive = pg_sys::AccessExclusiveLock,
 }
 
@@ -37,16 +37,16 @@ pub struct Table(pub(super) pg_sys::Relation);
 
 /// One of a table's columns.
 pub struct Attribute {
-    /// From 0, counting those that were dropped.
-    pub place: u16,
+    /// The column's index from 0, counting dropped columns.
+    pub column_index: u16,
     pub name: String,
     pub type_name: String,
     /// If an index can read it.
-    pub kind: Option<Kind>,
+    pub kind: Option<ColumnKind>,
 }
 
-/// A pass over the rows that a snapshot sees, in the order of their places.
-pub struct Scan<'a> {
+/// A sequential scan of the rows that a snapshot sees, in TID order.
+pub struct HeapScan<'a> {
     table: &'a Table,
     scan: pg_sys::TableScanDesc,
 }
@@ -62,7 +62,13 @@ impl TableId {
                     let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
                     let name = pg_sys::makeRangeVarFromNameList(parts);
                     let flags = pg_sys::RVROption::RVR_MISSING_OK;
-                    pg_sys::RangeVarGetRelidExtended(name, Lock::Held as _, flags, None, null_mut())
+                    pg_sys::RangeVarGetRelidExtended(
+                        name,
+                        LockMode::Held as _,
+                        flags,
+                        None,
+                        null_mut(),
+                    )
                 }
                 oid => oid,
             }
@@ -94,14 +100,14 @@ impl TableId {
     }
 
     /// Whether this transaction holds `lock` on it, or a stronger one.
-    pub fn is_locked(self, lock: Lock) -> bool {
+    pub fn is_locked(self, lock: LockMode) -> bool {
         // SAFETY: it only looks the tag up.
         let holds = |mode| unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) };
-        (lock as u32..=Lock::Exclusive as u32).any(holds)
+        (lock as u32..=LockMode::Exclusive as u32).any(holds)
     }
 
     /// Locks it until the transaction ends, unless that would mean waiting.
-    pub fn try_lock(self, lock: Lock) -> bool {
+    pub fn try_lock(self, lock: LockMode) -> bool {
         // SAFETY: any OID can be locked.
         unsafe { pg_sys::ConditionalLockRelationOid(self.oid(), lock as _) }
     }
@@ -125,25 +131,25 @@ impl TableId {
 }
 
 impl Attribute {
-    pub fn column(&self) -> Option<Column> {
-        Some(Column { place: self.place, kind: self.kind? })
+    pub fn column(&self) -> Option<MappedColumn> {
+        Some(MappedColumn { column_index: self.column_index, kind: self.kind? })
     }
 }
 
 impl Table {
     /// Opens it, unless it has been dropped.
-    pub fn open(id: TableId, lock: Lock) -> Option<Table> {
+    pub fn open(id: TableId, lock: LockMode) -> Option<Table> {
         // SAFETY: it returns null or an open relation.
         let relation = unsafe { pg_sys::try_relation_open(id.oid(), lock as _) };
         (!relation.is_null()).then(|| Table(relation))
     }
 
-    /// Looks at it, and keeps no lock.
+    /// Calls `look` with the table, and releases the lock afterwards.
     pub fn peek<T>(id: TableId, look: impl FnOnce(&Table) -> T) -> Option<T> {
-        let seen = look(&Table::open(id, Lock::Read)?);
+        let pg_snapshot = look(&Table::open(id, LockMode::Read)?);
         // SAFETY: we took that lock just now.
-        unsafe { pg_sys::UnlockRelationOid(id.oid(), Lock::Read as _) };
-        Some(seen)
+        unsafe { pg_sys::UnlockRelationOid(id.oid(), LockMode::Read as _) };
+        Some(pg_snapshot)
     }
 
     pub fn id(&self) -> TableId {
@@ -155,14 +161,15 @@ impl Table {
         unsafe { string(self.class().relname.data.as_ptr()) }.unwrap_or_default()
     }
 
-    /// What keeps an index on it from being exact, if anything does.
-    pub fn obstacle(&self) -> Option<&'static str> {
+    /// The reason why the table cannot be indexed, if there is one.
+    pub fn unsupported_reason(&self) -> Option<&'static str> {
         let class = self.class();
         let oid = self.id().oid();
         // SAFETY: these only read the catalogues.
         let inherits = || unsafe {
             pg_sys::ffi::pg_guard_ffi_boundary(|| {
-                has_superclass(oid) || !find_inheritance_children(oid, Lock::Held as _).is_null()
+                has_superclass(oid)
+                    || !find_inheritance_children(oid, LockMode::Held as _).is_null()
             })
         };
         if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE || class.relispartition {
@@ -171,7 +178,7 @@ impl Table {
             Some("is not an ordinary table")
         } else if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_PERMANENT {
             Some("is unlogged or temporary")
-        } else if self.key_place().is_none() {
+        } else if self.key_column_index().is_none() {
             Some("has no primary key of one column that is not DEFERRABLE")
         } else if class.relrowsecurity {
             Some("has row-level security, which a search would bypass")
@@ -183,20 +190,20 @@ impl Table {
     }
 
     pub fn attributes(&self) -> Vec<Attribute> {
-        let describe = |(place, it): (u16, &pg_sys::FormData_pg_attribute)| {
+        let describe = |(column_index, it): (u16, &pg_sys::FormData_pg_attribute)| {
             // SAFETY: both are strings.
             let (name, type_name) = unsafe {
                 (string(it.attname.data.as_ptr())?, string(pg_sys::format_type_be(it.atttypid))?)
             };
-            Some(Attribute { place, name, type_name, kind: Kind::of(it) })
+            Some(Attribute { column_index, name, type_name, kind: ColumnKind::of(it) })
         };
         // Looking a type up can rebuild the table's descriptor, so we work on a copy.
         let forms = self.forms().to_vec();
         (0..).zip(&forms).filter(|(_, it)| !it.attisdropped).filter_map(describe).collect()
     }
 
-    /// The place of the primary key, if that is one column and is checked row by row.
-    pub fn key_place(&self) -> Option<u16> {
+    /// The index of the primary key's column, if the key has one column and is not deferrable.
+    pub fn key_column_index(&self) -> Option<u16> {
         // SAFETY: the table is open, and the set is our own copy. It is empty for a deferrable key.
         unsafe {
             let kind = pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_PRIMARY_KEY;
@@ -214,47 +221,47 @@ impl Table {
     }
 
     /// A version that this transaction has just made, and the command that did.
-    pub fn made(&self, tid: Tid) -> (Cells<'_>, Cid) {
-        let cells = Cells::fetch(self, tid);
+    pub fn made(&self, tid: Tid) -> (Tuple<'_>, CommandId) {
+        let tuple = Tuple::fetch(self, tid);
         // SAFETY: its page is pinned. Only the transaction that wrote a command id can decode it.
         let cid = unsafe {
             // `COPY FREEZE` leaves only the raw `xmin` to say who made it.
-            let maker = pg_sys::HeapTupleHeaderGetRawXmin(cells.header());
-            assert!(pg_sys::TransactionIdIsCurrentTransactionId(maker), "another made this row");
-            Cid(pg_sys::HeapTupleHeaderGetCmin(cells.header()))
+            let inserter = pg_sys::HeapTupleHeaderGetRawXmin(tuple.header());
+            assert!(pg_sys::TransactionIdIsCurrentTransactionId(inserter), "another made this row");
+            CommandId(pg_sys::HeapTupleHeaderGetCmin(tuple.header()))
         };
         // Even the snapshot of the `COPY FREEZE` itself sees its rows.
-        let cid = if cells.is_frozen() { Cid(0) } else { cid };
-        (cells, cid)
+        let cid = if tuple.is_frozen() { CommandId(0) } else { cid };
+        (tuple, cid)
     }
 
     /// A version that this transaction has just ended, and the command that did.
-    pub fn ended(&self, tid: Tid) -> (Cells<'_>, Cid) {
-        let cells = Cells::fetch(self, tid);
+    pub fn ended(&self, tid: Tid) -> (Tuple<'_>, CommandId) {
+        let tuple = Tuple::fetch(self, tid);
         // SAFETY: as above. `xmax` is a multixact if others have a key-share lock on the row.
         let cid = unsafe {
-            let header = cells.header();
+            let header = tuple.header();
             let flags = u32::from((*header).t_infomask);
             let is_ended = flags & (pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY) == 0;
-            let ender = || match flags & pg_sys::HEAP_XMAX_IS_MULTI {
+            let deleter = || match flags & pg_sys::HEAP_XMAX_IS_MULTI {
                 0 => (*header).t_choice.t_heap.t_xmax,
                 _ => pg_sys::HeapTupleGetUpdateXid(header),
             };
-            let is_ours = is_ended && pg_sys::TransactionIdIsCurrentTransactionId(ender());
+            let is_ours = is_ended && pg_sys::TransactionIdIsCurrentTransactionId(deleter());
             assert!(is_ours, "this transaction has not ended this row");
-            Cid(pg_sys::HeapTupleHeaderGetCmax(header))
+            CommandId(pg_sys::HeapTupleHeaderGetCmax(header))
         };
-        (cells, cid)
+        (tuple, cid)
     }
 
-    pub fn scan<'a>(&'a self, snapshot: &'a Snapshot) -> Scan<'a> {
+    pub fn scan<'a>(&'a self, snapshot: &'a Snapshot) -> HeapScan<'a> {
         use pg_sys::ScanOptions::{SO_ALLOW_PAGEMODE, SO_ALLOW_STRAT, SO_TYPE_SEQSCAN};
         assert!(self.is_heap());
         let flags = SO_TYPE_SEQSCAN | SO_ALLOW_STRAT | SO_ALLOW_PAGEMODE;
         // SAFETY: the scan borrows both the heap and the snapshot.
         let scan =
             unsafe { pg_sys::heap_beginscan(self.0, snapshot.0, 0, null_mut(), null_mut(), flags) };
-        Scan { table: self, scan }
+        HeapScan { table: self, scan }
     }
 
     /// The table that has its long values, if there is one.
@@ -270,8 +277,8 @@ impl Table {
             let Some(list) = pg_sys::RelationGetIndexList(self.0).as_ref() else {
                 return Vec::new();
             };
-            let cells = std::slice::from_raw_parts(list.elements, list.length as usize);
-            cells.iter().map(|cell| TableId(cell.oid_value.to_u32())).collect()
+            let tuple = std::slice::from_raw_parts(list.elements, list.length as usize);
+            tuple.iter().map(|cell| TableId(cell.oid_value.to_u32())).collect()
         }
     }
 
@@ -304,24 +311,24 @@ impl Drop for Table {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             // SAFETY: we opened it.
-            unsafe { pg_sys::relation_close(self.0, Lock::Held as _) }
+            unsafe { pg_sys::relation_close(self.0, LockMode::Held as _) }
         }
     }
 }
 
-impl Scan<'_> {
-    pub fn next(&mut self) -> Option<Cells<'_>> {
+impl HeapScan<'_> {
+    pub fn next(&mut self) -> Option<Tuple<'_>> {
         pgrx::check_for_interrupts!();
         // SAFETY: the scan keeps the tuple's page pinned until it is next used.
         unsafe {
             let tuple =
                 pg_sys::heap_getnext(self.scan, pg_sys::ScanDirection::ForwardScanDirection);
-            tuple.as_ref().map(|tuple| Cells::of(self.table, *tuple, None))
+            tuple.as_ref().map(|tuple| Tuple::of(self.table, *tuple, None))
         }
     }
 }
 
-impl Drop for Scan<'_> {
+impl Drop for HeapScan<'_> {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             // SAFETY: we began it.

@@ -1,4 +1,4 @@
-//! The present transaction and session.
+//! The current transaction and session.
 
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -73,14 +73,14 @@ pub fn must_declare_reads() -> bool {
     isolation() == Isolation::Serializable && !is_safe()
 }
 
-/// Has later snapshots see what the transaction has done so far.
+/// Makes later snapshots see what the transaction has done so far.
 pub fn next_command() {
     // SAFETY: any function may do this in a transaction.
     unsafe { pg_sys::CommandCounterIncrement() }
 }
 
-/// Has the commit's record on disk before anybody sees the commit, whatever `synchronous_commit`
-/// is.
+/// Forces the commit record to disk before the commit becomes visible, whatever
+/// `synchronous_commit` is.
 pub fn commit_synchronously() {
     // SAFETY: it sets a flag.
     unsafe { pg_sys::ForceSyncCommit() }

@@ -18,12 +18,12 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Lock, Table, TableId, c_string, elements, identity, is_in_extension, transaction};
+use super::{LockMode, Table, TableId, c_string, elements, identity, is_in_extension, transaction};
 use crate::error::refuse;
 
-/// Begins each one's name.
+/// The prefix of each trigger's name.
 const PREFIX: &str = "!snapdex_";
-/// Each one's only argument. Unlike a name, a table's owner cannot change it.
+/// Each trigger's only argument. Unlike the trigger's name, a table's owner cannot change it.
 const ARGUMENT: &str = "snapdex";
 /// No SQL text gives a call of one of our functions this format, which only affects display.
 pub(super) const CALL_FORMAT: pg_sys::CoercionForm::Type = pg_sys::CoercionForm::COERCE_SQL_SYNTAX;
@@ -36,11 +36,11 @@ const TRIGGERS: [(&str, &str); 4] = [
 ];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Fitting {
+pub enum TriggerState {
     Absent,
     /// Some are missing or disabled.
     Partial,
-    Whole,
+    Complete,
 }
 
 thread_local! {
@@ -48,8 +48,8 @@ thread_local! {
     static IN_CATALOGUE: RefCell<BTreeMap<TableId, bool>> = const { RefCell::new(BTreeMap::new()) };
 }
 
-/// Whether the table has any of our triggers in `pg_trigger`, even if PostgreSQL does not fire them.
-/// The caller's lock on the table keeps other sessions from changing the answer.
+/// Whether the table has any of our triggers in `pg_trigger`, even if PostgreSQL does not fire
+/// them. The caller's lock on the table keeps other sessions from changing the answer.
 pub fn are_in_catalogue(table: TableId) -> bool {
     IN_CATALOGUE.with_borrow(|cache| cache.get(&table).copied()).unwrap_or_else(|| {
         let has_rows = identity::has_trigger_rows(table);
@@ -67,19 +67,21 @@ pub(super) fn forget(table: Option<TableId>) {
     });
 }
 
-pub fn fitting(table: &Table) -> Fitting {
+pub fn state(table: &Table) -> TriggerState {
     match ours(table) {
-        all if all.is_empty() => Fitting::Absent,
-        all if all.iter().filter(|(_, always)| *always).count() == TRIGGERS.len() => Fitting::Whole,
-        _ => Fitting::Partial,
+        all if all.is_empty() => TriggerState::Absent,
+        all if all.iter().filter(|(_, always)| *always).count() == TRIGGERS.len() => {
+            TriggerState::Complete
+        }
+        _ => TriggerState::Partial,
     }
 }
 
-/// Adds them, unless they are all there. That keeps writers out until the transaction ends.
-pub fn fit(table: &Table) {
+/// Creates the triggers, unless they all exist. That blocks writers until the transaction ends.
+pub fn install(table: &Table) {
     // This runs twice if `relhastriggers` was wrongly off, since adding a trigger then reveals the
     // old ones. With both sets, each change would be captured twice.
-    while fitting(table) != Fitting::Whole {
+    while state(table) != TriggerState::Complete {
         replace(table);
     }
 }
@@ -130,7 +132,7 @@ fn replace(table: &Table) {
     }
 }
 
-/// Removes them. That keeps everybody out until the transaction ends.
+/// Drops the triggers. That locks the table exclusively until the transaction ends.
 pub fn remove(table: &Table) {
     for (trigger, _) in ours(table) {
         let address = pg_sys::ObjectAddress {
@@ -156,10 +158,11 @@ pub fn remove(table: &Table) {
 pub(super) fn before_drop(trigger: Oid) {
     let Some(id) = identity::captured_table(trigger) else { return };
     transaction::expect_no_lazy_vacuum();
-    let Some(table) = Table::open(id, Lock::Exclusive) else { return };
-    let class = Table::open(TableId(pg_sys::RelationRelationId.to_u32()), Lock::Write);
+    let Some(table) = Table::open(id, LockMode::Exclusive) else { return };
+    let class = Table::open(TableId(pg_sys::RelationRelationId.to_u32()), LockMode::Write);
     let class = class.expect("pg_class exists");
-    // SAFETY: the table is locked exclusively, so nobody else changes its row, which we have copied.
+    // SAFETY: the table is locked exclusively, so nobody else changes its row, which we have
+    // copied.
     unsafe {
         let cache = pg_sys::SysCacheIdentifier::RELOID as _;
         let none = pg_sys::Datum::null();
@@ -175,11 +178,11 @@ pub(super) fn before_drop(trigger: Oid) {
 pub(super) fn has_earlier_condition(table: &Table) -> bool {
     let all = all(table);
     let last_of_ours = all.iter().rposition(is_ours).unwrap_or(0);
-    all.iter().enumerate().any(|(place, trigger)| {
+    all.iter().enumerate().any(|(index, trigger)| {
         // SAFETY: every trigger has a name.
         let name = unsafe { CStr::from_ptr(trigger.tgname) }.to_bytes();
         let is_earlier =
-            place < last_of_ours || name.iter().take(PREFIX.len()).le(PREFIX.as_bytes());
+            index < last_of_ours || name.iter().take(PREFIX.len()).le(PREFIX.as_bytes());
         let timing = trigger.tgtype as u32 & pg_sys::TRIGGER_TYPE_TIMING_MASK;
         is_earlier
             && timing == pg_sys::TRIGGER_TYPE_AFTER
@@ -206,7 +209,7 @@ fn expect_own_function(name: &str, arguments: &[Oid]) {
     }
 }
 
-/// Each one's id, and whether it always fires.
+/// The OID of each of our triggers, and whether it always fires.
 fn ours(table: &Table) -> Vec<(Oid, bool)> {
     let ours = all(table).iter().filter(|it| is_ours(it));
     ours.map(|it| (it.tgoid, it.tgenabled as u8 == pg_sys::TRIGGER_FIRES_ALWAYS)).collect()

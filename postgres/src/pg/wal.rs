@@ -1,7 +1,8 @@
-//! Writing notes to the WAL, and reading them back among the ends of transactions.
+//! Writing Snapdex records to the WAL, and reading them back among the ends of transactions.
 //!
-//! A note is the payload of a no-op record. Recovery, standbys and logical decoding all ignore
-//! those, with or without this library, and no SQL function can write one, so none can be forged.
+//! A Snapdex record is the payload of a no-op record. Recovery, standbys and logical decoding all
+//! ignore those, with or without this library, and no SQL function can write one, so none can be
+//! forged.
 //!
 //! Any role can write a record of a gigabyte or more, with `pg_logical_emit_message`. PostgreSQL's
 //! reader would copy all of it, or fail to allocate the memory, again after each restart. So a long
@@ -18,10 +19,10 @@ use serde::{Deserialize, Serialize};
 
 use super::transaction::next_xid;
 use super::{DatabaseId, string};
-use crate::note::Note;
+use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
-/// Begins each note, and has the number of their format.
+/// Begins each Snapdex record, and has the number of their format.
 const MAGIC: &[u8] = b"snapdex1";
 
 /// From `dbcommands_xlog.h`, which pgrx does not cover.
@@ -30,10 +31,10 @@ const XLOG_DBASE_DROP: u32 = 0x20;
 const PAGE_BYTES: u64 = pg_sys::XLOG_BLCKSZ as u64;
 /// Records up to this long are always read, so that PostgreSQL checks them.
 const MAX_SHORT_RECORD_BYTES: u32 = 64 << 10;
-/// The resource managers whose records [`Reader::decode`] looks at.
+/// The resource managers whose records [`WalReader::decode`] looks at.
 const MANAGERS: [u32; 3] = [RmgrIds::RM_XLOG_ID, RmgrIds::RM_XACT_ID, RmgrIds::RM_DBASE_ID];
 
-/// A place in the WAL.
+/// A log sequence number: a byte position in the WAL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
 
@@ -44,9 +45,9 @@ pub struct Timeline {
     number: u32,
 }
 
-/// The records that matter to us.
-pub enum Record {
-    Note(Note),
+/// The WAL records that the relay uses.
+pub enum DecodedRecord {
+    Snapdex(WalRecord),
     Prepared(Xid),
     Committed(Xid),
     Aborted(Xid),
@@ -55,16 +56,16 @@ pub enum Record {
 }
 
 /// Follows the WAL as far as it is on disk. It lasts as long as its process.
-pub struct Reader {
+pub struct WalReader {
     state: *mut pg_sys::XLogReaderState,
     progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate,
-    headers: Headers,
+    headers: HeaderReader,
     /// Where the next record is.
     next: Lsn,
 }
 
 /// Reads the headers of records and pages, without the rest.
-struct Headers {
+struct HeaderReader {
     /// It only keeps the segment's file open.
     state: *mut pg_sys::XLogReaderState,
     /// The part of one page that was on disk when it was read, and where that page begins.
@@ -75,7 +76,7 @@ struct Headers {
 }
 
 /// Why the end of a record was not reached.
-enum Incomplete {
+enum IncompleteRecord {
     NotFlushed,
     /// A crash cut the record short, and the WAL goes on from this page.
     Abandoned(Lsn),
@@ -93,9 +94,10 @@ unsafe extern "C-unwind" {
     fn wal_segment_close(state: *mut pg_sys::XLogReaderState);
 }
 
-/// Logs a note, and returns where it ends.
-pub fn write(note: &Note) -> Lsn {
-    let mut bytes = postcard::to_extend(note, MAGIC.to_vec()).expect("plain data always encodes");
+/// Logs a Snapdex record, and returns where it ends.
+pub fn write(wal_record: &WalRecord) -> Lsn {
+    let mut bytes =
+        postcard::to_extend(wal_record, MAGIC.to_vec()).expect("plain data always encodes");
     // SAFETY: the bytes outlive the insertion. It raises an error during recovery.
     unsafe {
         pg_sys::XLogBeginInsert();
@@ -126,19 +128,19 @@ pub fn timeline() -> Timeline {
     Timeline { system, number }
 }
 
-impl Reader {
+impl WalReader {
     /// Starts where a record begins or ends. Call it outside any transaction.
-    pub fn new(next: Lsn) -> Reader {
+    pub fn new(next: Lsn) -> WalReader {
         let (state, progress) = allocate_reader();
         // SAFETY: the reader has just been made.
         unsafe { pg_sys::XLogBeginRead(state, next.0) };
-        let headers = Headers {
+        let headers = HeaderReader {
             state: allocate_reader().0,
             page: Vec::new(),
             page_start: 0,
             crash_limit: end().0,
         };
-        Reader { state, progress, headers, next }
+        WalReader { state, progress, headers, next }
     }
 
     /// Everything before this has been read.
@@ -149,7 +151,7 @@ impl Reader {
     /// Reads every record that is wholly on disk by now. The error is PostgreSQL's, or `take`'s.
     pub fn read(
         &mut self,
-        mut take: impl FnMut(Record) -> Result<(), String>,
+        mut take: impl FnMut(DecodedRecord) -> Result<(), String>,
     ) -> Result<(), String> {
         // SAFETY: recovery is over.
         let flushed = Lsn(unsafe { pg_sys::GetFlushRecPtr(null_mut()) });
@@ -157,21 +159,21 @@ impl Reader {
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
-                    Ok(Some(next)) | Err(Incomplete::Abandoned(next)) => {
+                    Ok(Some(next)) | Err(IncompleteRecord::Abandoned(next)) => {
                         self.next = next;
                         // SAFETY: a record begins or ends there.
                         unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
                     }
                     Ok(None) if self.advance()? => self.decode(near)?.map_or(Ok(()), &mut take)?,
-                    Ok(None) | Err(Incomplete::NotFlushed) => break,
+                    Ok(None) | Err(IncompleteRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
             }
             Ok(())
         });
-        // Other errors may pass, so they end the process and the next one tries again. A file that
-        // `pg_resetwal` or an operator has removed will never come back.
-        in_lasting_memory(|| {
+        // Other errors may be temporary, so they end the process and the next one tries again. A
+        // file that `pg_resetwal` or an operator has removed will never come back.
+        in_top_memory_context(|| {
             PgTryBuilder::new(read_all)
                 .catch_when(PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, |_| {
                     Err("a file of the WAL that the relay needs has been removed".into())
@@ -198,7 +200,7 @@ impl Reader {
         Ok(false)
     }
 
-    fn decode(&self, near: Xid) -> Result<Option<Record>, String> {
+    fn decode(&self, near: Xid) -> Result<Option<DecodedRecord>, String> {
         // SAFETY: a record has just been read, and its kind says what its data is.
         unsafe {
             let record = &*(*self.state).record;
@@ -213,32 +215,32 @@ impl Reader {
             {
                 let bytes =
                     std::slice::from_raw_parts(data.cast::<u8>(), record.main_data_len as usize);
-                let note = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
-                return note
-                    .map(|it| it.map(Record::Note))
-                    .map_err(|error| format!("a note cannot be read: {error}"));
+                let wal_record = bytes.strip_prefix(MAGIC).map(postcard::from_bytes).transpose();
+                return wal_record
+                    .map(|it| it.map(DecodedRecord::Snapdex))
+                    .map_err(|error| format!("a Snapdex record cannot be read: {error}"));
             } else if manager == RmgrIds::RM_DBASE_ID
                 && u32::from(info) & pg_sys::XLR_RMGR_INFO_MASK == XLOG_DBASE_DROP
             {
                 // The record begins with the database's OID.
                 let database = DatabaseId(data.cast::<u32>().read_unaligned());
-                return Ok(Some(Record::DatabaseDropped(database)));
+                return Ok(Some(DecodedRecord::DatabaseDropped(database)));
             } else if manager != RmgrIds::RM_XACT_ID {
                 return Ok(None);
             }
             Ok(Some(match u32::from(info) & pg_sys::XLOG_XACT_OPMASK {
-                pg_sys::XLOG_XACT_PREPARE => Record::Prepared(own),
-                pg_sys::XLOG_XACT_COMMIT => Record::Committed(own),
-                pg_sys::XLOG_XACT_ABORT => Record::Aborted(own),
+                pg_sys::XLOG_XACT_PREPARE => DecodedRecord::Prepared(own),
+                pg_sys::XLOG_XACT_COMMIT => DecodedRecord::Committed(own),
+                pg_sys::XLOG_XACT_ABORT => DecodedRecord::Aborted(own),
                 pg_sys::XLOG_XACT_COMMIT_PREPARED => {
                     let mut parsed = Default::default();
                     pg_sys::ParseCommitRecord(info, data.cast(), &mut parsed);
-                    Record::Committed(widen(parsed.twophase_xid))
+                    DecodedRecord::Committed(widen(parsed.twophase_xid))
                 }
                 pg_sys::XLOG_XACT_ABORT_PREPARED => {
                     let mut parsed = Default::default();
                     pg_sys::ParseAbortRecord(info, data.cast(), &mut parsed);
-                    Record::Aborted(widen(parsed.twophase_xid))
+                    DecodedRecord::Aborted(widen(parsed.twophase_xid))
                 }
                 _ => return Ok(None),
             }))
@@ -246,9 +248,9 @@ impl Reader {
     }
 }
 
-impl Headers {
+impl HeaderReader {
     /// The end of the record at `record`, if it is a long one that does not concern us.
-    fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, Incomplete> {
+    fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, IncompleteRecord> {
         // Records are aligned, so the length, which comes first, is never split between pages.
         let start = record.0 + page_header_bytes(record.0);
         let length = u32::from_ne_bytes(self.read(start)?);
@@ -264,8 +266,8 @@ impl Headers {
         Ok((!MANAGERS.contains(&manager.into())).then_some(end))
     }
 
-    /// The place after the first `bytes` of the record at `start`. Pages' headers do not count.
-    fn walk(&mut self, start: u64, mut bytes: u64, flushed: Lsn) -> Result<u64, Incomplete> {
+    /// The position after the first `bytes` of the record at `start`. Pages' headers do not count.
+    fn walk(&mut self, start: u64, mut bytes: u64, flushed: Lsn) -> Result<u64, IncompleteRecord> {
         let mut at = start;
         loop {
             let page_end = (at / PAGE_BYTES + 1) * PAGE_BYTES;
@@ -273,28 +275,29 @@ impl Headers {
             at += step;
             bytes -= step;
             if at > flushed.0 {
-                return Err(Incomplete::NotFlushed);
+                return Err(IncompleteRecord::NotFlushed);
             } else if bytes == 0 {
                 return Ok(at);
             } else if at <= self.crash_limit {
                 let flags_at = at + offset_of!(pg_sys::XLogPageHeaderData, xlp_info) as u64;
                 let flags = u32::from(u16::from_ne_bytes(self.read(flags_at)?));
                 if flags & pg_sys::XLP_FIRST_IS_OVERWRITE_CONTRECORD != 0 {
-                    return Err(Incomplete::Abandoned(Lsn(at)));
+                    return Err(IncompleteRecord::Abandoned(Lsn(at)));
                 }
             }
             at += page_header_bytes(at);
         }
     }
 
-    /// The bytes at a place, which must all be on one page.
-    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], Incomplete> {
+    /// The bytes at a position, which must all be on one page.
+    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], IncompleteRecord> {
         let offset = (at % PAGE_BYTES) as usize;
         let page_start = at - offset as u64;
         if self.page_start != page_start || self.page.len() < offset + N {
             self.page.resize(PAGE_BYTES as usize, 0);
             let buffer = self.page.as_mut_ptr().cast();
-            // SAFETY: the buffer has room for a page. It returns how much of that is on disk, or -1.
+            // SAFETY: the buffer has room for a page. It returns how much of that is on disk, or
+            // -1.
             let valid_bytes = unsafe {
                 pg_sys::ffi::pg_guard_ffi_boundary(|| {
                     read_local_xlog_page_no_wait(
@@ -309,12 +312,12 @@ impl Headers {
             self.page.truncate(valid_bytes.try_into().unwrap_or(0));
             self.page_start = page_start;
         }
-        let bytes = self.page.get(offset..offset + N).ok_or(Incomplete::NotFlushed)?;
+        let bytes = self.page.get(offset..offset + N).ok_or(IncompleteRecord::NotFlushed)?;
         Ok(bytes.try_into().expect("there are N of them"))
     }
 }
 
-/// The length of the page's header that is at this place, or 0 if no page begins there.
+/// The length of the page's header that is at this position, or 0 if no page begins there.
 fn page_header_bytes(at: u64) -> u64 {
     // SAFETY: it is set at startup.
     let segment_bytes = unsafe { pg_sys::wal_segment_size } as u64;
@@ -338,7 +341,7 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
         segment_close: Some(wal_segment_close),
     };
     // SAFETY: the routine is copied, and `progress` is never freed.
-    let state = in_lasting_memory(|| unsafe {
+    let state = in_top_memory_context(|| unsafe {
         pg_sys::XLogReaderAllocate(pg_sys::wal_segment_size, null(), &mut routine, progress.cast())
     });
     assert!(!state.is_null(), "there is no memory to read the WAL with");
@@ -346,7 +349,7 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
 }
 
 /// A reader allocates its buffers as it goes, and they must outlive the transaction of the moment.
-fn in_lasting_memory<T>(work: impl FnOnce() -> T) -> T {
+fn in_top_memory_context<T>(work: impl FnOnce() -> T) -> T {
     // SAFETY: both contexts exist. If `work` fails, the process ends.
     let before = unsafe { pg_sys::MemoryContextSwitchTo(pg_sys::TopMemoryContext) };
     let outcome = work();

@@ -1,4 +1,4 @@
-//! Background workers: the relay, and the fitter that adds a table's triggers.
+//! Background workers: the relay, and the trigger installer that adds a table's triggers.
 
 use std::ffi::{CStr, c_int};
 use std::panic::AssertUnwindSafe;
@@ -9,41 +9,49 @@ use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::{TableId, c_string, shared};
+use super::{TableId, c_string, shared_memory};
 
-const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 unsafe extern "C-unwind" {
     fn die(signal: c_int);
     fn SignalHandlerForConfigReload(signal: c_int);
 }
 
-/// Has the relay started once the server takes writes, and again whenever it stops.
+/// Registers the relay, which PostgreSQL starts once the server takes writes, and again whenever it
+/// stops.
 pub fn register_relay() {
-    builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_PAUSE)).load();
+    builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_DELAY)).load();
 }
 
-/// Runs the fitter for `table` to its end, with so much patience for locks. Returns false if there
-/// is no room for another worker.
-pub fn run_fitter(table: TableId, patience: Duration) -> bool {
+/// Runs the trigger installer for `table` with this lock timeout, and waits for it to exit. Returns
+/// false if no worker slot is free.
+pub fn run_trigger_installer(table: TableId, timeout: Duration) -> bool {
     // SAFETY: these are set when the session begins.
     let (database, pid) = unsafe { (pg_sys::MyDatabaseId.to_u32(), pg_sys::MyProcPid) };
-    let task = format!("{database} {} {}", table.0, patience.as_millis());
-    let fitter = builder("snapdex fitter", "snapdex_fitter").set_extra(&task).set_notify_pid(pid);
-    let has_run = fitter.load_dynamic().is_ok_and(|fitter| fitter.wait_for_shutdown().is_ok());
-    // SAFETY: any function may. Taking a lock that we have already would not bring this news.
+    let task = format!("{database} {} {}", table.0, timeout.as_millis());
+    let trigger_installer = builder("snapdex trigger installer", "snapdex_trigger_installer")
+        .set_extra(&task)
+        .set_notify_pid(pid);
+    let has_run = trigger_installer
+        .load_dynamic()
+        .is_ok_and(|trigger_installer| trigger_installer.wait_for_shutdown().is_ok());
+    // SAFETY: any function may. Taking a lock that we have already would not process them.
     unsafe { pg_sys::AcceptInvalidationMessages() };
     has_run
 }
 
-/// The fitter's life: one transaction, which ends quietly if a lock cannot be had in time.
-pub fn be_fitter(work: fn(TableId)) {
+/// The trigger installer's main function. It runs one transaction, which ends quietly on a lock
+/// timeout.
+pub fn trigger_installer_main(work: fn(TableId)) {
     let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
-    let [database, table, patience_ms] = task[..] else { unreachable!("run_fitter wrote those") };
-    take_signals();
+    let [database, table, timeout_ms] = task[..] else {
+        unreachable!("run_trigger_installer wrote those")
+    };
+    install_signal_handlers();
     // SAFETY: this is a worker that has not connected yet.
     unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
-    set(c"lock_timeout", &c_string(&patience_ms.to_string()));
+    set(c"lock_timeout", &c_string(&timeout_ms.to_string()));
     // This is how soon an autovacuum is told to make way.
     set(c"deadlock_timeout", c"100ms");
     set(c"synchronous_commit", c"local");
@@ -58,9 +66,9 @@ pub fn be_fitter(work: fn(TableId)) {
 /// and nor do any that they start.
 pub fn begin_relay(database: &str) {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
-        shared::get().inspect(|shared| shared.set_incarnation(None));
+        shared_memory::get().inspect(|shared| shared.set_incarnation(None));
     }
-    take_signals();
+    install_signal_handlers();
     // SAFETY: this is a worker that has not connected yet, and the strings are copied.
     unsafe {
         pg_sys::BackgroundWorkerInitializeConnection(c_string(database).as_ptr(), null(), 0);
@@ -72,7 +80,7 @@ pub fn begin_relay(database: &str) {
 
 /// Does what signals have asked for since the last call. The process ends here if it was told to,
 /// or if the postmaster has died.
-pub fn attend_to_signals() {
+pub fn handle_signals() {
     let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
     // SAFETY: this is a worker's main loop, outside any transaction.
     unsafe {
@@ -98,7 +106,7 @@ fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
         .enable_spi_access()
 }
 
-fn take_signals() {
+fn install_signal_handlers() {
     // SAFETY: these handlers only set flags, and signals are blocked until they are in place.
     unsafe {
         pg_sys::pqsignal(pg_sys::SIGTERM as _, Some(die));

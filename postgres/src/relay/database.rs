@@ -12,7 +12,7 @@ use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, TableVersion
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 
 use super::Relay;
-use crate::note::Note;
+use crate::wal_record::WalRecord;
 
 /// A report lists no more snapshots than this, oldest first.
 const MAX_REPORTED_SNAPSHOTS: usize = 1000;
@@ -28,7 +28,7 @@ impl Database for Relay {
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
-        Ok(self.grant(|clerk| clerk.fresh()).await?)
+        Ok(self.grant(|main_thread| main_thread.fresh()).await?)
     }
 
     async fn resolve(
@@ -37,18 +37,24 @@ impl Database for Relay {
         keep_alive: Option<Duration>,
     ) -> Result<SearchSnapshot, DatabaseError> {
         let token = token.to_owned();
-        Ok(self.grant(move |clerk| clerk.resolve(&token, keep_alive.unwrap_or_default())).await?)
+        Ok(self
+            .grant(move |main_thread| main_thread.resolve(&token, keep_alive.unwrap_or_default()))
+            .await?)
     }
 
     async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError> {
         let index = index.to_owned();
-        let pin = self.grant(move |clerk| {
-            let grant = clerk.fresh()?;
+        let pin = self.grant(move |main_thread| {
+            let grant = main_thread.fresh()?;
             grant.generation(&index)?;
-            let token =
-                clerk.holds.pin(clerk.present.clone(), grant.snapshot, index, keep_alive)?;
-            clerk.hold_vacuum();
-            clerk.relay.shared.note_pin(clerk.present.xmin);
+            let token = main_thread.holds.pin(
+                main_thread.latest.clone(),
+                grant.snapshot,
+                index,
+                keep_alive,
+            )?;
+            main_thread.hold_vacuum();
+            main_thread.relay.shared.record_pin(main_thread.latest.xmin);
             Ok(token.to_string())
         });
         Ok(pin.await?)
@@ -56,34 +62,41 @@ impl Database for Relay {
 
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {
         let tokens: HashSet<_> = tokens.iter().filter_map(|text| Token::parse(text)).collect();
-        self.ask(move |clerk| clerk.holds.unpin(|token, _| tokens.contains(&token))).await;
+        self.ask(move |main_thread| main_thread.holds.unpin(|token, _| tokens.contains(&token)))
+            .await;
         Ok(())
     }
 
     async fn list_pins(&self) -> Result<Vec<PinStatus>, DatabaseError> {
-        Ok(self.ask(|clerk| clerk.holds.pins()).await)
+        Ok(self.ask(|main_thread| main_thread.holds.pins()).await)
     }
 
     async fn release_pin(&self, id: u64) -> Result<(), DatabaseError> {
-        self.ask(move |clerk| clerk.holds.unpin(|_, pin| pin == id)).await;
+        self.ask(move |main_thread| main_thread.holds.unpin(|_, pin| pin == id)).await;
         Ok(())
     }
 
     async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError> {
         self.leases.renew(lease, Instant::now());
         Ok(self
-            .ask(|clerk| LeaseReply { present: clerk.settled(), cleanup: clerk.cleanup_status() })
+            .ask(|main_thread| LeaseReply {
+                present: main_thread.settled(),
+                cleanup: main_thread.cleanup_status(),
+            })
             .await)
     }
 
     async fn settle_horizon(&self) -> Result<Position, DatabaseError> {
-        self.leases.reach(self.ask(|clerk| clerk.log.chronicle.last_change).await).await;
-        self.ask(|clerk| clerk.advance_horizon()).await;
+        self.leases
+            .reach(self.ask(|main_thread| main_thread.log.wal_state.last_change).await)
+            .await;
+        self.ask(|main_thread| main_thread.advance_horizon()).await;
         Ok(self.feed.head())
     }
 
     async fn set_cleanup(&self, automatic: bool) -> Result<(), DatabaseError> {
-        self.ask(move |clerk| clerk.note(&Note::SetCleanup { automatic })).await;
+        self.ask(move |main_thread| main_thread.write_record(&WalRecord::SetCleanup { automatic }))
+            .await;
         Ok(())
     }
 
@@ -109,16 +122,16 @@ impl Database for Relay {
             membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
         let lost_generations = self.link.get().map_or(Vec::new(), |link| link.lost_generations());
-        self.ask(|clerk| {
-            let processes = clerk.survey_backends();
-            let mut snapshots: Vec<_> = clerk.open_snapshots().collect();
+        self.ask(|main_thread| {
+            let processes = main_thread.poll_backends();
+            let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
             snapshots.sort_by_key(|snapshot| snapshot.position);
             snapshots.truncate(MAX_REPORTED_SNAPSHOTS);
             StoreReport {
                 group,
-                present: clerk.fresh().ok(),
+                present: main_thread.fresh().ok(),
                 snapshots,
-                cleanup: Some(clerk.cleanup_status()),
+                cleanup: Some(main_thread.cleanup_status()),
                 lost_generations,
                 versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
                 lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()

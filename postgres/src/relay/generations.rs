@@ -1,8 +1,8 @@
-//! Which generation serves each table, and which want to hear of its changes.
+//! Which generation serves each table, and which need its changes.
 //!
-//! This follows the catalogue, as of the clerk's latest snapshot. A generation captures from before
-//! its base is scanned until no row names it and its builder has ended, or until its table no
-//! longer has the identity that the row records.
+//! This follows the catalogue, as of the main thread's latest snapshot. A generation captures from
+//! before its backfill is scanned until no row names it and its builder has ended, or until its
+//! table no longer has the identity that the row records.
 
 use std::ops::RangeInclusive;
 
@@ -10,64 +10,65 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::CatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::catalogue::{Descriptor, Entry};
+use crate::catalogue::{CatalogueRow, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
 use crate::pg::{Snapshot, TableId};
-use crate::wire::Capture;
+use crate::wire::CaptureTarget;
 use crate::xid::{PgSnapshot, Xid};
 
 /// No cluster has this one, so the nodes report a stale index as lost.
 const NO_GENERATION: Generation = Generation(0);
 
 #[derive(Default)]
-pub struct Generations {
-    served: Vec<Descriptor>,
+pub struct GenerationRegistry {
+    served: Vec<IndexDescriptor>,
     /// The tables whose rows are stale, with their names.
     stale: Vec<(TableId, String)>,
-    builds: Vec<Build>,
+    builds: Vec<PendingBuild>,
 }
 
 /// A generation that an open transaction has made.
-pub struct Build {
+pub struct PendingBuild {
     pub builder: Xid,
     pub table: TableId,
     pub name: String,
-    pub capture: Capture,
-    pub base: Base,
+    pub capture: CaptureTarget,
+    pub backfill: BackfillSnapshot,
 }
 
-/// What cleanup must keep for a build. A REPEATABLE READ builder may search at the base in place of
-/// its own snapshot, which is older.
-pub enum Base {
-    /// Its snapshot is yet to be placed, and includes every commit up to here.
+/// What cleanup must keep for a build. A REPEATABLE READ builder may search at the backfill in
+/// place of its own snapshot, which is older.
+pub enum BackfillSnapshot {
+    /// Its snapshot is yet to be mapped to the feed, and includes every commit up to here.
     After(Position),
     /// Its snapshot has this span.
     At(RangeInclusive<Position>),
 }
 
-impl Generations {
-    pub fn served(&self) -> &[Descriptor] {
+impl GenerationRegistry {
+    pub fn served(&self) -> &[IndexDescriptor] {
         &self.served
     }
 
     /// Whether some builder has ended, so that the catalogue must be read again.
-    pub fn awaits_catalogue(&self, present: &PgSnapshot) -> bool {
-        self.builds.iter().any(|build| present.includes(build.builder))
+    pub fn awaits_catalogue(&self, latest: &PgSnapshot) -> bool {
+        self.builds.iter().any(|build| latest.includes(build.builder))
     }
 
-    /// Takes in the catalogue as `present` sees it. Only a generation that `is_unbroken`, having
-    /// heard of every change, can serve. Call [`Generations::verify`] before using the result.
+    /// Applies the catalogue as `latest` sees it. Only a generation that `has_every_change`, having
+    /// received every change, can serve. Call [`GenerationRegistry::verify`] before using the
+    /// result.
     pub fn follow(
         &mut self,
-        entries: Vec<Entry>,
-        present: &PgSnapshot,
-        is_unbroken: impl Fn(&Descriptor) -> bool,
+        entries: Vec<CatalogueRow>,
+        latest: &PgSnapshot,
+        has_every_change: impl Fn(&IndexDescriptor) -> bool,
     ) {
         self.served.clear();
         self.stale.clear();
-        self.builds.retain(|build| !present.includes(build.builder));
-        for Entry { table, descriptor, .. } in entries {
-            match descriptor.filter(&is_unbroken) {
+        self.builds.retain(|build| !latest.includes(build.builder));
+        for CatalogueRow { table, descriptor, .. } in entries {
+            match descriptor.filter(&has_every_change) {
                 Some(descriptor) => self.served.push(descriptor),
                 None => self.stale.extend(table.name().map(|name| (table, name))),
             }
@@ -76,8 +77,9 @@ impl Generations {
 
     /// Calls every index stale whose table, at `snapshot`, is not the one that it was built for.
     pub fn verify(&mut self, snapshot: &Snapshot) {
-        let differs = |it: &mut Descriptor| it.identity_at(snapshot).as_ref() != Some(&it.identity);
-        for Descriptor { table, .. } in self.served.extract_if(.., differs) {
+        let differs =
+            |it: &mut IndexDescriptor| it.identity_at(snapshot).as_ref() != Some(&it.identity);
+        for IndexDescriptor { table, .. } in self.served.extract_if(.., differs) {
             self.stale.extend(table.name().map(|name| (table, name)));
         }
     }
@@ -87,8 +89,8 @@ impl Generations {
     }
 
     /// Starts capturing for a build, unless another table's index has its name.
-    pub fn begin(&mut self, build: Build) -> Result<()> {
-        let is_rival = |other: &Build| {
+    pub fn begin(&mut self, build: PendingBuild) -> Result<()> {
+        let is_rival = |other: &PendingBuild| {
             other.name == build.name && other.table != build.table && other.builder != build.builder
         };
         if self.builds.iter().any(is_rival) {
@@ -99,27 +101,28 @@ impl Generations {
         Ok(())
     }
 
-    /// Notes where a build's base is in the feed.
-    pub fn place_base(&mut self, generation: Generation, span: RangeInclusive<Position>) {
+    /// Records where a build's backfill is in the feed.
+    pub fn set_backfill_span(&mut self, generation: Generation, span: RangeInclusive<Position>) {
         if let Some(build) = self.builds.iter_mut().find(|it| it.capture.generation == generation) {
-            build.base = Base::At(span);
+            build.backfill = BackfillSnapshot::At(span);
         }
     }
 
-    /// Everything from here on must be kept, for the bases that are being scanned.
+    /// Cleanup must keep everything from this position on, for the backfills that are being
+    /// scanned.
     pub fn floor(&self) -> Option<Position> {
-        let floor = |build: &Build| match build.base {
-            Base::After(position) => Some(position),
-            Base::At(_) => None,
+        let floor = |build: &PendingBuild| match build.backfill {
+            BackfillSnapshot::After(position) => Some(position),
+            BackfillSnapshot::At(_) => None,
         };
         self.builds.iter().filter_map(floor).min()
     }
 
-    /// The spans of the other bases whose builders are still open.
+    /// The spans of the other backfills whose builders are still open.
     pub fn spans(&self) -> impl Iterator<Item = RangeInclusive<Position>> {
-        self.builds.iter().filter_map(|build| match &build.base {
-            Base::After(_) => None,
-            Base::At(span) => Some(span.clone()),
+        self.builds.iter().filter_map(|build| match &build.backfill {
+            BackfillSnapshot::After(_) => None,
+            BackfillSnapshot::At(span) => Some(span.clone()),
         })
     }
 
@@ -128,30 +131,37 @@ impl Generations {
         self.builds.retain(|build| build.capture.generation != generation);
     }
 
-    pub fn captures(&self, table: TableId) -> Vec<Capture> {
+    pub fn captures(&self, table: TableId) -> Vec<CaptureTarget> {
         let served = self.served.iter().filter(|it| it.table == table);
-        let served =
-            served.map(|it| Capture { generation: it.generation, shape: it.shape.clone() });
+        let served = served.map(|it| CaptureTarget {
+            generation: it.generation,
+            projection: it.projection.clone(),
+        });
         let builds = self.builds.iter().filter(|build| build.table == table);
         served.chain(builds.map(|build| build.capture.clone())).collect()
     }
 
     /// The generation that shows `table` as a statement sees it.
-    pub fn serving(&self, table: TableId, name: &str, seen: &PgSnapshot) -> Result<Generation> {
+    pub fn serving(
+        &self,
+        table: TableId,
+        name: &str,
+        pg_snapshot: &PgSnapshot,
+    ) -> Result<Generation> {
         match self.served.iter().find(|it| it.table == table) {
-            Some(it) if it.answers(seen) => Ok(it.generation),
+            Some(it) if it.answers(pg_snapshot) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
             None if self.stale.iter().any(|(it, _)| *it == table) => Err(stale(name)),
             None => Err(no_index(name)),
         }
     }
 
-    /// The indexes, as nodes hear of them with a snapshot.
-    pub fn entries(&self, seen: &PgSnapshot) -> impl Iterator<Item = CatalogueEntry> {
+    /// The indexes, as the nodes receive them with a snapshot.
+    pub fn entries(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = CatalogueEntry> {
         let served = self.served.iter().map(|it| CatalogueEntry {
             name: it.definition.name.clone(),
             generation: it.generation,
-            since: Position(if it.answers(seen) { 0 } else { u64::MAX }),
+            since: Position(if it.answers(pg_snapshot) { 0 } else { u64::MAX }),
             instead: None,
         });
         let stale = |(_, name): &(_, String)| CatalogueEntry {

@@ -1,27 +1,27 @@
-//! The background worker that holds the link. Each of its lives is an incarnation.
+//! The background worker that holds the link. Each run of it is an incarnation.
 //!
 //! ```text
 //!   backends ──► session: one each ──► the link ──► the shards
 //!                   │
-//!   nodes ─────► clerk: snapshots, tokens, pins, generations, the horizon
+//!   nodes ─────► main thread: snapshots, tokens, pins, generations, the horizon
 //!                   │
-//!                log: the WAL, applied to the feed; checkpoints
+//!                feed log: the WAL, applied to the feed; checkpoints
 //! ```
 //!
-//! The clerk is the process's first thread. The others are Tokio's, and never call PostgreSQL.
+//! Only the main thread calls PostgreSQL. The other threads belong to Tokio.
 
-mod backends;
-mod chronicle;
-mod clerk;
+mod backend_snapshots;
+mod commit_order;
 mod database;
-mod disk;
-mod frames;
+mod disk_space;
+mod feed_log;
+mod frame_reader;
 mod generations;
-mod history;
-mod holds;
+mod held_snapshots;
 mod horizons;
-mod log;
+mod main_thread;
 mod session;
+mod wal_state;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -44,23 +44,24 @@ use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use self::clerk::{Clerk, Job};
-use self::log::Log;
-use crate::pg::shared::{self, Shared};
+use self::feed_log::FeedLog;
+use self::main_thread::{MainThread, MainThreadJob};
+use crate::pg::shared_memory::{self, SharedState};
 use crate::pg::{Snapshot, worker};
 use crate::xid::Xid;
 use crate::{catalogue, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
 const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
 pub struct Relay {
     incarnation_start: IncarnationStart,
-    shared: &'static Shared,
+    shared: &'static SharedState,
     runtime: Handle,
-    /// Backends decide how large the answers to their searches are, so those have threads of their own.
+    /// Backends decide how large the answers to their searches are, so those have threads of their
+    /// own.
     search_runtime: Handle,
     network: Network,
     feed: Arc<Feed>,
@@ -70,43 +71,45 @@ pub struct Relay {
     committing: Mutex<BTreeMap<Xid, Transaction>>,
     /// Held while a prepared transaction is sent again.
     resuming: tokio::sync::Mutex<()>,
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::Sender<MainThreadJob>,
 }
 
 impl Relay {
-    /// Has the clerk do something in its next round, whether or not the answer is waited for.
+    /// Queues a job for the main thread's next round. It runs even if the returned future is
+    /// dropped.
     fn ask<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
-        F: FnOnce(&mut Clerk) -> T + Send + 'static,
+        F: FnOnce(&mut MainThread) -> T + Send + 'static,
     {
         let (done, answer) = oneshot::channel();
-        let _ = self.jobs.send(Box::new(move |clerk| _ = done.send(job(clerk))));
+        let _ = self.jobs.send(Box::new(move |main_thread| _ = done.send(job(main_thread))));
         async {
             match answer.await {
                 Ok(answer) => answer,
-                // The clerk has failed, so the process is ending.
+                // The main thread has failed, so the process is ending.
                 Err(_) => std::future::pending().await,
             }
         }
     }
 
-    /// As [`Relay::ask`], for a job that grants a search. It waits for a round in which the clerk
-    /// knows which indexes are exact.
+    /// As [`Relay::ask`], for a job that gives out a snapshot to search at. It waits for a round in
+    /// which the main thread knows which indexes are exact.
     async fn grant<T, F>(&self, mut job: F) -> snapdex_schema::Result<T>
     where
         T: Send + 'static,
-        F: FnOnce(&mut Clerk) -> snapdex_schema::Result<T> + Send + 'static,
+        F: FnOnce(&mut MainThread) -> snapdex_schema::Result<T> + Send + 'static,
     {
         let deadline = Instant::now() + CATALOGUE_LOCK_TIMEOUT;
         while Instant::now() < deadline {
-            let attempt =
-                move |clerk: &mut Clerk| if clerk.is_current { Ok(job(clerk)) } else { Err(job) };
+            let attempt = move |main_thread: &mut MainThread| {
+                if main_thread.is_current { Ok(job(main_thread)) } else { Err(job) }
+            };
             match self.ask(attempt).await {
                 Ok(outcome) => return outcome,
                 Err(not_run) => job = not_run,
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(RETRY_DELAY).await;
         }
         Err(ErrorKind::Unavailable.because(
             "an indexed table has changed, and a lock on snapdex.indexes or a system catalogue \
@@ -115,7 +118,7 @@ impl Relay {
     }
 }
 
-/// The relay's life. If it fails, PostgreSQL starts another.
+/// The relay's main function. If it fails, PostgreSQL starts another relay.
 pub fn run() {
     match settings::cluster().map(|cluster| serve(&cluster)) {
         Ok(Err(error)) => pgrx::error!("the Snapdex relay cannot start: {error}"),
@@ -129,7 +132,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     Priority::Urgent.adopt();
     let threads = std::thread::available_parallelism()
         .map_or(1, |cores| (cores.get() / 2).clamp(1, MAX_THREADS));
-    // They are never shut down, as that could wait for the clerk.
+    // They are never shut down, as that could wait for the main thread.
     let start_runtime = |name| {
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
@@ -147,11 +150,11 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).try_init();
     worker::begin_relay(&settings::database());
 
-    let shared = shared::get().expect("the library was preloaded");
+    let shared = shared_memory::get().expect("the library was preloaded");
     shared.set_incarnation(None);
     while shared.is_fenced() {
-        std::thread::sleep(RETRY_PAUSE);
-        worker::attend_to_signals();
+        std::thread::sleep(RETRY_DELAY);
+        worker::handle_signals();
     }
     let me = cluster.stores[0].clone();
     let address = settings::listen().unwrap_or(me.address.clone());
@@ -160,21 +163,22 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
-    let log =
-        Log::open(worker::in_transaction(|| !catalogue::read(&Snapshot::executing()).is_empty()))?;
+    let log = FeedLog::open(worker::in_transaction(|| {
+        !catalogue::read(&Snapshot::executing()).is_empty()
+    }))?;
 
-    let (network, (jobs, queue)) =
-        (Network::with_search_runtime(cluster, search_runtime.handle().clone()), mpsc::channel());
+    let network = Network::with_search_runtime(cluster, search_runtime.handle().clone());
+    let (jobs, queue) = mpsc::channel();
     let directory = NodeDiscovery::open(Path::new("snapdex"), network.clone());
     let relay = Arc::new(Relay {
-        incarnation_start: log.chronicle.incarnation_start,
+        incarnation_start: log.wal_state.incarnation_start,
         shared,
         runtime: runtime.handle().clone(),
         search_runtime: search_runtime.handle().clone(),
         feed: log.feed.clone(),
         leases: HorizonLeases::inherit(
             &network.nodes(),
-            log.chronicle.horizon.position(),
+            log.wal_state.horizon.position(),
             Instant::now(),
         ),
         network,
@@ -183,17 +187,18 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         resuming: Default::default(),
         jobs,
     });
-    let clerk = Clerk::new(relay.clone(), log);
+    let main_thread = MainThread::new(relay.clone(), log);
     let router = snapdex_link::routes(directory.routes(Router::of(me.id()), None), relay.clone());
     let monitor = FailureDetector::new(me.id(), directory.clone());
-    let router = monitor.routes(router, || true).request(async |CheckDisk| disk::report().await);
+    let router =
+        monitor.routes(router, || true).request(async |CheckDisk| disk_space::report().await);
     runtime.spawn(monitor.run(()));
     runtime.spawn(router.request(async |VouchForSurvivors| ()).serve(peers, cluster));
     runtime.spawn(directory.run());
     runtime.spawn(accept(relay.clone(), backends));
     shared.set_incarnation(Some(relay.incarnation_start.incarnation));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
-    clerk.run(&queue)
+    main_thread.run(&queue)
 }
 
 async fn accept(relay: Arc<Relay>, backends: UnixListener) {
@@ -202,7 +207,7 @@ async fn accept(relay: Arc<Relay>, backends: UnixListener) {
             Ok((socket, _)) => _ = tokio::spawn(session::serve(relay.clone(), socket)),
             Err(error) => {
                 tracing::warn!("cannot take a backend's connection: {error}");
-                tokio::time::sleep(100 * RETRY_PAUSE).await;
+                tokio::time::sleep(100 * RETRY_DELAY).await;
             }
         }
     }

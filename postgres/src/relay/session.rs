@@ -16,23 +16,23 @@ use tokio::net::UnixStream;
 use tokio::task::JoinSet;
 
 use super::Relay;
-use super::clerk::Clerk;
-use super::frames::Frames;
-use super::generations::{Base, Build};
-use super::holds::{Hold, Holder};
+use super::frame_reader::FrameReader;
+use super::generations::{BackfillSnapshot, PendingBuild};
+use super::held_snapshots::{HeldSnapshot, SnapshotOwner};
+use super::main_thread::MainThread;
 use super::writer::{self, Writer};
-use crate::catalogue::Origin;
-use crate::note::Note;
-use crate::pg::{Backend, DatabaseId, TableId};
-use crate::shape::Shape;
-use crate::wire::{self, Call, Capture, Request, Target, View};
+use crate::catalogue::FeedId;
+use crate::pg::{BackendTransaction, DatabaseId, TableId};
+use crate::projection::Projection;
+use crate::wal_record::WalRecord;
+use crate::wire::{self, Call, CaptureTarget, Request, SearchTarget, StatementSnapshot};
 use crate::xid::{PgSnapshot, Xid};
 
 const MAX_TOKENS: usize = 10_000;
 /// A transaction gets this many even when others have used up the memory for tokens.
 const GUARANTEED_TOKENS: usize = 16;
 
-struct Session {
+struct RelaySession {
     relay: Arc<Relay>,
     pid: i32,
     /// Its tokens, each with the first command that it does not see.
@@ -40,13 +40,13 @@ struct Session {
     xid: Xid,
     /// Its writer, once that has changed something; or why a change could not be passed on.
     writer: Result<Option<Writer>>,
-    /// The build whose base it is sending, or why that failed.
-    base: Result<Option<(Index, BackfillSender)>>,
+    /// The build whose backfill it is sending, or why that failed.
+    backfill: Result<Option<(Index, BackfillSender)>>,
 }
 
 pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let (requests, mut replies) = socket.into_split();
-    let mut requests = Frames::new(requests);
+    let mut requests = FrameReader::new(requests);
     let pid = match requests.next().await {
         Ok(Some(Request::Hello { incarnation, pid }))
             if incarnation == relay.incarnation_start.incarnation =>
@@ -55,8 +55,14 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         }
         _ => return,
     };
-    let mut session =
-        Session { relay, pid, tokens: Vec::new(), xid: Xid(0), writer: Ok(None), base: Ok(None) };
+    let mut session = RelaySession {
+        relay,
+        pid,
+        tokens: Vec::new(),
+        xid: Xid(0),
+        writer: Ok(None),
+        backfill: Ok(None),
+    };
     // A backend that has given a call up may write instead of reading, so we never only write.
     let mut unsent = VecDeque::new();
     let mut overtaking = None;
@@ -89,7 +95,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     }
 }
 
-impl Session {
+impl RelaySession {
     async fn take(&mut self, request: Request) {
         match request {
             Request::Begin(xid) => (self.xid, self.writer) = (xid, Ok(None)),
@@ -103,21 +109,21 @@ impl Session {
                     self.writer = Err(error);
                 }
             }
-            Request::Base(routing, row) => {
-                if let Ok(Some((_, base))) = &mut self.base
-                    && let Err(error) = base.send(&routing, row).await
+            Request::BackfillRow(routing, row) => {
+                if let Ok(Some((_, backfill))) = &mut self.backfill
+                    && let Err(error) = backfill.send(&routing, row).await
                 {
-                    self.base = Err(error);
+                    self.backfill = Err(error);
                 }
             }
             Request::RolledBack(from) => {
                 self.release(Some(from));
-                self.base = Ok(None);
+                self.backfill = Ok(None);
             }
             Request::Release => self.release(None),
             Request::Abort => {
                 self.release(None);
-                (self.writer, self.base) = (Ok(None), Ok(None));
+                (self.writer, self.backfill) = (Ok(None), Ok(None));
             }
             Request::Hello { .. } | Request::Call(..) => {}
         }
@@ -127,7 +133,8 @@ impl Session {
     async fn answer(&mut self, number: u64, call: Call) -> Vec<u8> {
         match call {
             Call::Captures(table) => {
-                let captures = self.relay.ask(move |clerk| clerk.generations.captures(table));
+                let captures =
+                    self.relay.ask(move |main_thread| main_thread.generations.captures(table));
                 frame(number, Ok(captures.await))
             }
             Call::Check => frame(number, self.check()),
@@ -138,27 +145,29 @@ impl Session {
                 answer.unwrap_or_else(|error| frame::<String>(number, Err(error)))
             }
             Call::Export { view, own_indexes, own_drops } => {
-                let holder = Holder::Transaction { pid: self.pid, own_indexes, own_drops };
+                let holder = SnapshotOwner::Transaction { pid: self.pid, own_indexes, own_drops };
                 frame(number, self.export(view, holder).await)
             }
             Call::Import(token, backend) => frame(number, self.import(token, backend).await),
-            Call::Register(seen, backend) => {
-                let register = move |clerk: &mut Clerk| clerk.place_for(&seen, Some(backend));
+            Call::Register(pg_snapshot, backend) => {
+                let register = move |main_thread: &mut MainThread| {
+                    main_thread.map_backend_snapshot(&pg_snapshot, Some(backend))
+                };
                 frame(number, self.relay.ask(register).await.map(drop))
             }
             Call::Close { tokens, builds } => {
                 close(&self.relay, tokens, builds).await;
                 frame(number, Ok(()))
             }
-            Call::Create { table, definition, shape, is_superuser } => {
-                frame(number, self.create(table, definition, shape, is_superuser).await)
+            Call::Create { table, definition, projection, is_superuser } => {
+                frame(number, self.create(table, definition, projection, is_superuser).await)
             }
-            Call::CompleteBase(scanned) => frame(number, self.complete_backfill(scanned).await),
+            Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
         }
     }
 
     fn check(&self) -> Result<()> {
-        self.writer.as_ref().and(self.base.as_ref()).map(|_| ()).map_err(Error::clone)
+        self.writer.as_ref().and(self.backfill.as_ref()).map(|_| ()).map_err(Error::clone)
     }
 
     async fn prepare(&mut self, rolled_back: RolledBackCommands) -> Result<Option<Commit>> {
@@ -168,45 +177,53 @@ impl Session {
         }
     }
 
-    /// Works out, in the clerk's round, the snapshot at which the cluster shows what `view` sees.
-    fn locate(&self, view: &View) -> Result<impl FnOnce(&mut Clerk) -> Result<Snapshot> + use<>> {
-        let View { seen, only_of, instead, command, hidden } = view.clone();
+    /// Works out, in the main thread's round, the snapshot at which the cluster shows what `view`
+    /// sees.
+    fn locate(
+        &self,
+        view: &StatementSnapshot,
+    ) -> Result<impl FnOnce(&mut MainThread) -> Result<Snapshot> + use<>> {
+        let StatementSnapshot { pg_snapshot, only_snapshot_of, instead, command, hidden } =
+            view.clone();
         let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
         let own = writer.and_then(|writer| writer.own(command, hidden));
-        Ok(move |clerk: &mut Clerk| {
-            let placed = instead.map_or_else(|| clerk.place_for(&seen, only_of), Ok)?;
-            Ok(Snapshot { own, ..placed })
+        Ok(move |main_thread: &mut MainThread| {
+            let feed_snapshot = instead.map_or_else(
+                || main_thread.map_backend_snapshot(&pg_snapshot, only_snapshot_of),
+                Ok,
+            )?;
+            Ok(Snapshot { own, ..feed_snapshot })
         })
     }
 
-    /// Returns the frame of the answer to call `number`. If a rebuild takes over meanwhile, the search
-    /// starts again on the new generation.
+    /// Returns the frame of the answer to call `number`. If a rebuild takes over meanwhile, the
+    /// search starts again on the new generation.
     async fn search(
         &self,
         number: u64,
-        target: Target,
-        view: View,
+        target: SearchTarget,
+        view: StatementSnapshot,
         body: Arc<str>,
     ) -> Result<Vec<u8>> {
         let mut lost = None;
-        let mut has_doubted = false;
+        let mut has_reread_catalogue = false;
         loop {
             let locate = self.locate(&view)?;
             let target = target.clone();
-            let seen = view.seen.clone();
-            let found = self.relay.grant(move |clerk| {
-                let snapshot = locate(clerk)?;
+            let pg_snapshot = view.pg_snapshot.clone();
+            let found = self.relay.grant(move |main_thread| {
+                let snapshot = locate(main_thread)?;
                 match target {
-                    Target::Committed(table, name) => {
-                        Ok((clerk.generations.serving(table, &name, &seen)?, snapshot))
+                    SearchTarget::Committed(table, name) => {
+                        Ok((main_thread.generations.serving(table, &name, &pg_snapshot)?, snapshot))
                     }
-                    Target::Own(generation) => Ok((generation, snapshot)),
+                    SearchTarget::Own(generation) => Ok((generation, snapshot)),
                 }
             });
             let (generation, snapshot) = match found.await {
-                Err(error) if error.kind == ErrorKind::NoIndex && !has_doubted => {
-                    self.relay.ask(Clerk::doubt_catalogue).await;
-                    has_doubted = true;
+                Err(error) if error.kind == ErrorKind::NoIndex && !has_reread_catalogue => {
+                    self.relay.ask(MainThread::request_catalogue_read).await;
+                    has_reread_catalogue = true;
                     continue;
                 }
                 found => found?,
@@ -230,39 +247,46 @@ impl Session {
         }
     }
 
-    async fn export(&mut self, view: View, holder: Holder) -> Result<Token> {
+    async fn export(&mut self, view: StatementSnapshot, holder: SnapshotOwner) -> Result<Token> {
         let locate = self.locate(&view)?;
         let token = self.new_token(view.command)?;
         let is_guaranteed = self.tokens.len() <= GUARANTEED_TOKENS;
-        let hold = move |clerk: &mut Clerk| {
+        let hold = move |main_thread: &mut MainThread| {
             if !is_guaranteed {
-                clerk.holds.expect_room()?;
+                main_thread.holds.expect_room()?;
             }
-            let placed = locate(clerk)?;
-            clerk.holds.add(token, view.seen, placed, holder);
+            let feed_snapshot = locate(main_thread)?;
+            main_thread.holds.add(token, view.pg_snapshot, feed_snapshot, holder);
             Ok(token)
         };
         self.relay.ask(hold).await.inspect_err(|_| _ = self.tokens.pop())
     }
 
-    /// A token's snapshot, and the pid of the backend that keeps `VACUUM` away from it, if any does.
+    /// A token's snapshot, and the pid of the backend that keeps `VACUUM` away from it, if any
+    /// does.
     async fn import(
         &mut self,
         theirs: String,
-        backend: Backend,
+        backend: BackendTransaction,
     ) -> Result<(PgSnapshot, Option<i32>)> {
         let ours = self.new_token(Command(0))?;
-        let import = move |clerk: &mut Clerk| {
-            let Hold { seen, placed, holder, .. } = clerk.holds.find(&theirs, Duration::ZERO)?;
-            let seen = seen.clone();
-            let placed = Snapshot { own: None, ..placed.clone() };
-            clerk.backends.register(backend, &seen, &placed);
-            if let Holder::Transaction { pid, .. } = holder {
-                return Ok((seen, Some(*pid)));
+        let import = move |main_thread: &mut MainThread| {
+            let HeldSnapshot { pg_snapshot, feed_snapshot, holder, .. } =
+                main_thread.holds.find(&theirs, Duration::ZERO)?;
+            let pg_snapshot = pg_snapshot.clone();
+            let feed_snapshot = Snapshot { own: None, ..feed_snapshot.clone() };
+            main_thread.backends.register(backend, &pg_snapshot, &feed_snapshot);
+            if let SnapshotOwner::Transaction { pid, .. } = holder {
+                return Ok((pg_snapshot, Some(*pid)));
             }
             // The pin could be released before the importer has set its own `xmin`.
-            clerk.holds.add(ours, seen.clone(), placed, Holder::Importer { pid: backend.pid });
-            Ok((seen, None))
+            main_thread.holds.add(
+                ours,
+                pg_snapshot.clone(),
+                feed_snapshot,
+                SnapshotOwner::Importer { pid: backend.pid },
+            );
+            Ok((pg_snapshot, None))
         };
         self.relay.ask(import).await
     }
@@ -275,8 +299,8 @@ impl Session {
         Token::random().inspect(|&token| self.tokens.push((command, token)))
     }
 
-    /// Closes its tokens that include `from` or a later command; with none, all. The backend has
-    /// seen to those that it knows of, if it could.
+    /// Closes the session's tokens that include `from` or a later command (all of them if `from` is
+    /// `None`). The backend has normally closed them already.
     fn release(&mut self, from: Option<Command>) {
         let closed = self.tokens.extract_if(.., |(unseen, _)| Some(*unseen) > from);
         let closed: Vec<_> = closed.map(|(_, token)| token).collect();
@@ -289,38 +313,47 @@ impl Session {
         &mut self,
         table: TableId,
         definition: IndexDefinition,
-        shape: Shape,
+        projection: Projection,
         is_superuser: bool,
-    ) -> Result<(Generation, Origin)> {
-        let link = self.relay.ask(move |clerk| clerk.adopt(is_superuser)).await?;
+    ) -> Result<(Generation, FeedId)> {
+        let link = self.relay.ask(move |main_thread| main_thread.adopt(is_superuser)).await?;
         let name = definition.name.clone();
         let index = link.create_generation(definition).await?;
         let generation = index.generation();
-        self.base = Ok(Some((index.clone(), index.backfill_sender())));
+        self.backfill = Ok(Some((index.clone(), index.backfill_sender())));
         let builder = self.xid;
-        let capture = Capture { generation, shape };
-        let begin = move |clerk: &mut Clerk| {
-            let base = Base::After(clerk.settled());
-            let begun = clerk.generations.begin(Build { builder, table, name, capture, base });
-            begun.inspect_err(|_| clerk.drop_generations(&[generation]))?;
-            clerk.note(&Note::CaptureStarted(generation, DatabaseId::current()));
-            clerk.relay.shared.captures_changed();
-            Ok((generation, clerk.log.chronicle.origin))
+        let capture = CaptureTarget { generation, projection };
+        let begin = move |main_thread: &mut MainThread| {
+            let backfill = BackfillSnapshot::After(main_thread.settled());
+            let begun = main_thread.generations.begin(PendingBuild {
+                builder,
+                table,
+                name,
+                capture,
+                backfill,
+            });
+            begun.inspect_err(|_| main_thread.drop_generations(&[generation]))?;
+            main_thread.write_record(&WalRecord::CaptureStarted(generation, DatabaseId::current()));
+            main_thread.relay.shared.captures_changed();
+            Ok((generation, main_thread.log.wal_state.feed_id))
         };
         self.relay.ask(begin).await
     }
 
     async fn complete_backfill(&mut self, scanned: PgSnapshot) -> Result<Snapshot> {
-        let Some((index, base)) = std::mem::replace(&mut self.base, Ok(None))? else {
+        let Some((index, backfill)) = std::mem::replace(&mut self.backfill, Ok(None))? else {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
-        base.finish().await?;
+        backfill.finish().await?;
         let generation = index.generation();
-        let place = move |clerk: &mut Clerk| {
-            let placed = clerk.history.place_base(&scanned, &clerk.present);
-            placed.inspect(|placed| clerk.generations.place_base(generation, placed.span()))
+        let map_snapshot = move |main_thread: &mut MainThread| {
+            let feed_snapshot =
+                main_thread.commit_order.backfill_snapshot(&scanned, &main_thread.latest);
+            feed_snapshot.inspect(|feed_snapshot| {
+                main_thread.generations.set_backfill_span(generation, feed_snapshot.span())
+            })
         };
-        let snapshot = self.relay.ask(place).await?;
+        let snapshot = self.relay.ask(map_snapshot).await?;
         index.complete_backfill(&snapshot).await.map(|()| snapshot)
     }
 
@@ -329,22 +362,23 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for RelaySession {
     fn drop(&mut self) {
         self.release(None);
     }
 }
 
-/// It takes effect whether or not it is waited for, and before any job that is asked later.
+/// Closes tokens and abandons builds. This happens even if the future is dropped, and before any
+/// later job.
 fn close(
     relay: &Relay,
     tokens: Vec<Token>,
     builds: Vec<Generation>,
 ) -> impl Future<Output = ()> + use<> {
-    relay.ask(move |clerk| {
-        tokens.into_iter().for_each(|token| clerk.holds.close(token));
-        builds.iter().for_each(|&generation| clerk.generations.abandon(generation));
-        clerk.drop_generations(&builds);
+    relay.ask(move |main_thread| {
+        tokens.into_iter().for_each(|token| main_thread.holds.close(token));
+        builds.iter().for_each(|&generation| main_thread.generations.abandon(generation));
+        main_thread.drop_generations(&builds);
     })
 }
 

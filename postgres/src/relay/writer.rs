@@ -10,9 +10,9 @@ use tokio::io::AsyncReadExt;
 use tokio::task::block_in_place;
 
 use super::Relay;
-use super::frames::Frames;
-use crate::note::Note;
+use super::frame_reader::FrameReader;
 use crate::spool;
+use crate::wal_record::WalRecord;
 use crate::wire::{Change, Request};
 use crate::xid::Xid;
 
@@ -51,13 +51,13 @@ impl Writer {
         }
     }
 
-    /// Its view of itself.
+    /// The writer's own changes that a snapshot at `command` sees.
     pub fn own(&self, command: Command, hidden: RolledBackCommands) -> Option<OwnChanges> {
         self.transaction.own(command).map(|own| OwnChanges { rolled_back: hidden, ..own })
     }
 
-    /// Waits until its changes are durable, and returns what the feed is to say of it. From then on
-    /// it is the clerk's, until the WAL or a snapshot shows that it has ended.
+    /// Waits until the writer's changes are durable, and returns its record for the feed. The main
+    /// thread then owns the writer, until the WAL or a snapshot shows that it has ended.
     pub async fn prepare(
         self,
         relay: &Relay,
@@ -77,14 +77,17 @@ pub async fn resume(relay: &Arc<Relay>, xid: Xid) -> Result<()> {
 }
 
 async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
-    let noted = || relay.ask(move |clerk| clerk.log.chronicle.undecided(xid).cloned());
+    let pending_commit =
+        || relay.ask(move |main_thread| main_thread.log.wal_state.pending_commits(xid).cloned());
     let is_forgotten =
         |commit: &Commit| commit.writer.incarnation < relay.incarnation_start.incarnation;
-    if !noted().await.as_ref().is_some_and(is_forgotten) {
+    if !pending_commit().await.as_ref().is_some_and(is_forgotten) {
         return Ok(());
     }
     let _alone = relay.resuming.lock().await;
-    let (Some(earlier), Some(link)) = (noted().await.filter(is_forgotten), relay.link.get()) else {
+    let (Some(earlier), Some(link)) =
+        (pending_commit().await.filter(is_forgotten), relay.link.get())
+    else {
         return Ok(());
     };
     let path = spool::path(xid);
@@ -96,11 +99,12 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
         ))
     };
     let Some(length) = block_in_place(|| spool::check(xid)).map_err(unreadable)? else {
-        // PREPARE promised that it could commit. The chronicle will see that it went unheard.
+        // PREPARE promised that the transaction could commit. When it does, `WalState` sees that
+        // its changes were not sent, and every index becomes stale.
         tracing::warn!("{} is damaged", path.display());
         return Ok(());
     };
-    let mut frames = Frames::new(File::open(&path).await.map_err(unreadable)?.take(length));
+    let mut frames = FrameReader::new(File::open(&path).await.map_err(unreadable)?.take(length));
     let mut writer = Writer::new(link, xid);
     while let Some(Request::Change(generation, command, change)) =
         frames.next().await.map_err(unreadable)?
@@ -108,6 +112,8 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
         writer.send(generation, command, change).await?;
     }
     let commit = writer.prepare(&relay, earlier.rolled_back).await?;
-    relay.ask(move |clerk| clerk.note(&Note::IfCommitted(xid, commit))).await;
+    relay
+        .ask(move |main_thread| main_thread.write_record(&WalRecord::IfCommitted(xid, commit)))
+        .await;
     Ok(())
 }

@@ -1,69 +1,75 @@
-//! The indexes that a transaction has built or dropped, which nobody else knows of yet.
+//! A transaction's uncommitted changes to indexes: builds, drops, table rewrites and moves.
 
 use snapdex_mvcc::{Generation, Snapshot};
 
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{self, Cid, Lock, Storage, TableId};
+use crate::pg::{self, CommandId, LockMode, TableId, TableStorage};
 use crate::xid::PgSnapshot;
 
 #[derive(Default)]
-pub struct Edits {
+pub struct IndexChanges {
     /// In the order in which they were made.
-    edits: Vec<Edit>,
+    index_changes: Vec<IndexChange>,
     /// Every generation that it has made, finished or not.
     begun: Vec<(Subtransaction, Generation)>,
-    replacements: Vec<Replacement>,
-    moves: Vec<Move>,
+    replacements: Vec<TableRewrite>,
+    moves: Vec<StorageMove>,
     /// The first subtransaction that changed the catalogue in some other way.
     other: Option<Subtransaction>,
 }
 
 /// A command has truncated or rewritten a table, or is about to.
-struct Replacement {
+struct TableRewrite {
     subtransaction: Subtransaction,
     table: TableId,
     /// How many commands were running, that one included.
     command_depth: usize,
-    /// Where its index followed, if it has. That can be rolled back while the command goes on.
+    /// The subtransaction that rebuilt the index, if any. It can be rolled back while the command
+    /// goes on.
     settled_in: Option<Subtransaction>,
 }
 
 /// A command such as `VACUUM FULL` has copied a table's rows, unchanged, to other storage.
-struct Move {
+struct StorageMove {
     subtransaction: Subtransaction,
     table: TableId,
-    from: Storage,
-    to: Storage,
+    from: TableStorage,
+    to: TableStorage,
 }
 
-pub struct Edit {
+pub struct IndexChange {
     subtransaction: Subtransaction,
     pub table: TableId,
-    /// What served the table before. It hears no more of this transaction.
+    /// The generation that served the table before. It gets no more of this transaction's changes.
     pub retired: Option<Generation>,
-    /// What serves it now.
-    pub built: Option<Built>,
+    /// The generation that serves the table now.
+    pub built: Option<BuiltGeneration>,
 }
 
-/// A generation whose base the transaction has sent.
-pub struct Built {
+/// A generation whose backfill the transaction has sent.
+pub struct BuiltGeneration {
     pub generation: Generation,
     pub name: String,
     /// The command that put it in the catalogue.
-    pub cid: Cid,
+    pub cid: CommandId,
     /// The snapshot that was scanned.
     pub scanned: PgSnapshot,
-    /// The base, if the transaction's own snapshot is older but shows the same rows.
+    /// The backfill, if the transaction's own snapshot is older but shows the same rows.
     pub in_place_of_own: Option<Snapshot>,
 }
 
-impl Edits {
-    pub fn note_begun(&mut self, generation: Generation) {
+impl IndexChanges {
+    pub fn record_begun(&mut self, generation: Generation) {
         self.begun.push((transaction::subtransaction(), generation));
     }
 
-    pub fn note(&mut self, table: TableId, retired: Option<Generation>, built: Option<Built>) {
-        self.edits.push(Edit {
+    pub fn record(
+        &mut self,
+        table: TableId,
+        retired: Option<Generation>,
+        built: Option<BuiltGeneration>,
+    ) {
+        self.index_changes.push(IndexChange {
             subtransaction: transaction::subtransaction(),
             table,
             retired,
@@ -71,10 +77,10 @@ impl Edits {
         });
     }
 
-    pub fn note_replaced(&mut self, table: TableId) {
+    pub fn record_replaced(&mut self, table: TableId) {
         let subtransaction = transaction::subtransaction();
         let command_depth = pg::command_depth();
-        self.replacements.push(Replacement {
+        self.replacements.push(TableRewrite {
             subtransaction,
             table,
             command_depth,
@@ -87,25 +93,30 @@ impl Edits {
     /// case it is left unlocked, so call this before any other command can lock it again.
     pub fn forget_abandoned_replacements(&mut self) {
         self.replacements.retain(|it| {
-            it.command_depth <= pg::command_depth() && it.table.is_locked(Lock::Exclusive)
+            it.command_depth <= pg::command_depth() && it.table.is_locked(LockMode::Exclusive)
         });
     }
 
-    /// Notes that the table's index has followed, or need not.
+    /// Records that the table's index has been rebuilt, or does not need to be.
     pub fn settle(&mut self, table: TableId) {
         for replacement in self.replacements.iter_mut().filter(|it| it.table == table) {
             replacement.settled_in.get_or_insert_with(transaction::subtransaction);
         }
     }
 
-    /// The truncated or rewritten tables whose indexes are yet to follow.
+    /// The truncated or rewritten tables whose indexes have not been rebuilt yet.
     pub fn replaced(&self) -> impl Iterator<Item = TableId> {
         let unsettled = self.replacements.iter().filter(|it| it.settled_in.is_none());
-        unsettled.map(|it| it.table).filter(|table| table.is_locked(Lock::Exclusive))
+        unsettled.map(|it| it.table).filter(|table| table.is_locked(LockMode::Exclusive))
     }
 
-    pub fn note_moved(&mut self, table: TableId, from: Storage, to: Storage) {
-        self.moves.push(Move { subtransaction: transaction::subtransaction(), table, from, to });
+    pub fn record_moved(&mut self, table: TableId, from: TableStorage, to: TableStorage) {
+        self.moves.push(StorageMove {
+            subtransaction: transaction::subtransaction(),
+            table,
+            from,
+            to,
+        });
     }
 
     pub fn has_moves(&self) -> bool {
@@ -118,17 +129,17 @@ impl Edits {
 
     /// Where the rows are now that were in `storage`. A move from any other storage does not
     /// count, since the table had then been rewritten without its index.
-    pub fn follow_moves(&self, table: TableId, storage: Storage) -> Storage {
+    pub fn follow_moves(&self, table: TableId, storage: TableStorage) -> TableStorage {
         let moves = self.moves.iter().filter(|it| it.table == table);
         moves.fold(storage, |storage, it| if it.from == storage { it.to } else { storage })
     }
 
-    pub fn note_other(&mut self) {
+    pub fn record_other(&mut self) {
         self.other.get_or_insert_with(transaction::subtransaction);
     }
 
-    pub fn are_made(&self) -> bool {
-        self.other.is_some() || !self.edits.is_empty()
+    pub fn has_any(&self) -> bool {
+        self.other.is_some() || !self.index_changes.is_empty()
     }
 
     /// Forgets what a subtransaction did, and returns the generations that it made.
@@ -139,34 +150,34 @@ impl Edits {
         }
         self.other.take_if(|within| *within >= subtransaction);
         self.moves.retain(|it| it.subtransaction < subtransaction);
-        self.edits.retain(|edit| edit.subtransaction < subtransaction);
+        self.index_changes.retain(|edit| edit.subtransaction < subtransaction);
         let undone = self.begun.extract_if(.., |(within, _)| *within >= subtransaction);
         undone.map(|(_, generation)| generation).collect()
     }
 
     /// The last edit of a table's index.
-    pub fn of(&self, table: TableId) -> Option<&Edit> {
-        self.edits.iter().rfind(|edit| edit.table == table)
+    pub fn of(&self, table: TableId) -> Option<&IndexChange> {
+        self.index_changes.iter().rfind(|edit| edit.table == table)
     }
 
     pub fn retired(&self) -> impl Iterator<Item = Generation> {
-        self.edits.iter().filter_map(|edit| edit.retired)
+        self.index_changes.iter().filter_map(|edit| edit.retired)
     }
 
-    /// The generations that serve it alone.
-    pub fn built(&self) -> impl Iterator<Item = &Built> {
-        let built = self.edits.iter().filter_map(|edit| edit.built.as_ref());
+    /// The generations that this transaction has built and not dropped. Only it can search them.
+    pub fn built(&self) -> impl Iterator<Item = &BuiltGeneration> {
+        let built = self.index_changes.iter().filter_map(|edit| edit.built.as_ref());
         built.filter(|built| self.retired().all(|retired| retired != built.generation))
     }
 }
 
-impl Built {
-    /// Whether it shows what a snapshot at `cid` sees. If so, what to search at in that one's
-    /// place.
-    pub fn answers(&self, seen: &PgSnapshot, cid: Cid) -> Option<Option<&Snapshot>> {
+impl BuiltGeneration {
+    /// Returns `None` if the generation cannot answer for this snapshot. Otherwise the inner value
+    /// is the snapshot to search at instead, if one is needed.
+    pub fn answers(&self, pg_snapshot: &PgSnapshot, cid: CommandId) -> Option<Option<&Snapshot>> {
         if cid <= self.cid {
             None
-        } else if seen.covers(&self.scanned) {
+        } else if pg_snapshot.covers(&self.scanned) {
             Some(None)
         } else {
             self.in_place_of_own.as_ref().map(Some)

@@ -1,8 +1,8 @@
 //! One stored row, and its values as an index takes them.
 //!
-//! A value is read only after the table has confirmed its column's type, so a [`Column`] that is
-//! out of date gives an error and never a wild pointer. Nothing is left allocated in PostgreSQL's
-//! memory.
+//! A value is read only after the table has confirmed its column's type, so a [`MappedColumn`] that
+//! is out of date gives an error and never a wild pointer. Nothing is left allocated in
+//! PostgreSQL's memory.
 
 use std::borrow::Cow;
 use std::ffi::CStr;
@@ -26,7 +26,7 @@ pub type Tid = pg_sys::ItemPointerData;
 
 /// The types that an index can read, and domains over them.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
+pub enum ColumnKind {
     BigInt,
     Integer,
     SmallInt,
@@ -44,13 +44,13 @@ pub enum Kind {
 
 /// A column that an index reads.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Column {
-    pub place: u16,
-    pub kind: Kind,
+pub struct MappedColumn {
+    pub column_index: u16,
+    pub kind: ColumnKind,
 }
 
 /// A row, whose page is pinned or whose slot is held.
-pub struct Cells<'a> {
+pub struct Tuple<'a> {
     table: &'a Table,
     tuple: pg_sys::HeapTupleData,
     datums: Cow<'a, [Datum]>,
@@ -59,8 +59,8 @@ pub struct Cells<'a> {
     buffer: Option<pg_sys::Buffer>,
 }
 
-impl Kind {
-    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> Option<Kind> {
+impl ColumnKind {
+    pub(super) fn of(attribute: &pg_sys::FormData_pg_attribute) -> Option<ColumnKind> {
         let mut id = attribute.atttypid;
         let mut modifier = attribute.atttypmod;
         if id.to_u32() >= pg_sys::FirstGenbkiObjectId {
@@ -68,16 +68,16 @@ impl Kind {
             id = unsafe { pg_sys::getBaseTypeAndTypmod(id, &mut modifier) };
         }
         Some(match id {
-            pg_sys::INT8OID => Kind::BigInt,
-            pg_sys::INT4OID => Kind::Integer,
-            pg_sys::INT2OID => Kind::SmallInt,
-            pg_sys::FLOAT8OID => Kind::Double,
-            pg_sys::TEXTOID | pg_sys::VARCHAROID => Kind::Text,
-            pg_sys::BOOLOID => Kind::Boolean,
-            pg_sys::TIMESTAMPTZOID => Kind::Timestamptz,
-            pg_sys::TEXTARRAYOID | pg_sys::VARCHARARRAYOID => Kind::TextArray,
+            pg_sys::INT8OID => ColumnKind::BigInt,
+            pg_sys::INT4OID => ColumnKind::Integer,
+            pg_sys::INT2OID => ColumnKind::SmallInt,
+            pg_sys::FLOAT8OID => ColumnKind::Double,
+            pg_sys::TEXTOID | pg_sys::VARCHAROID => ColumnKind::Text,
+            pg_sys::BOOLOID => ColumnKind::Boolean,
+            pg_sys::TIMESTAMPTZOID => ColumnKind::Timestamptz,
+            pg_sys::TEXTARRAYOID | pg_sys::VARCHARARRAYOID => ColumnKind::TextArray,
             pg_sys::NUMERICOID => match ((modifier - 4) >> 16, (modifier - 4) & 0xffff) {
-                (1..=38, scale @ 0..=38) => Kind::Numeric { scale: scale as u8 },
+                (1..=38, scale @ 0..=38) => ColumnKind::Numeric { scale: scale as u8 },
                 _ => return None,
             },
             _ => return None,
@@ -85,17 +85,17 @@ impl Kind {
     }
 }
 
-impl<'a> Cells<'a> {
-    /// The row at `tid`, whoever can see it.
-    pub(super) fn fetch(table: &'a Table, tid: Tid) -> Cells<'a> {
+impl<'a> Tuple<'a> {
+    /// The row at `tid`, whether or not it is visible.
+    pub(super) fn fetch(table: &'a Table, tid: Tid) -> Tuple<'a> {
         assert!(table.is_heap());
         let mut tuple = pg_sys::HeapTupleData { t_self: tid, ..Default::default() };
         let mut buffer = 0;
-        // SAFETY: it checks the place, and on success leaves the page pinned.
+        // SAFETY: it checks the TID, and on success leaves the page pinned.
         unsafe {
             let any = &raw mut pg_sys::SnapshotAnyData;
             assert!(pg_sys::heap_fetch(table.0, any, &mut tuple, &mut buffer, false));
-            Cells::of(table, tuple, Some(buffer))
+            Tuple::of(table, tuple, Some(buffer))
         }
     }
 
@@ -105,11 +105,12 @@ impl<'a> Cells<'a> {
         table: &'a Table,
         mut tuple: pg_sys::HeapTupleData,
         buffer: Option<pg_sys::Buffer>,
-    ) -> Cells<'a> {
+    ) -> Tuple<'a> {
         let count = table.forms().len();
         let descriptor = table.relation().rd_att;
-        let (mut datums, mut nulls) = (vec![Datum::null(); count], vec![true; count]);
-        // SAFETY: the caller's word, and there is room for every attribute.
+        let mut datums = vec![Datum::null(); count];
+        let mut nulls = vec![true; count];
+        // SAFETY: the caller guarantees this, and there is room for every attribute.
         unsafe {
             pg_sys::heap_deform_tuple(
                 &mut tuple,
@@ -118,19 +119,19 @@ impl<'a> Cells<'a> {
                 nulls.as_mut_ptr(),
             )
         };
-        Cells { table, tuple, datums: datums.into(), nulls: nulls.into(), buffer }
+        Tuple { table, tuple, datums: datums.into(), nulls: nulls.into(), buffer }
     }
 
-    /// The row that the executor has in hand, if any. It has a header only if it is stored.
+    /// The row in an executor's slot, if any. It has a header only if the slot holds a heap tuple.
     ///
     /// # Safety
     /// The slot is null, or holds one of the table's rows for `'a`.
     pub(super) unsafe fn in_slot(
         table: &'a Table,
         slot: *mut pg_sys::TupleTableSlot,
-    ) -> Option<Cells<'a>> {
-        // SAFETY: the caller's word. All its `count` attributes are made valid before they are
-        // lent.
+    ) -> Option<Tuple<'a>> {
+        // SAFETY: the caller guarantees this. All its `count` attributes are made valid before they
+        // are lent.
         unsafe {
             let count = (*slot.as_ref()?.tts_tupleDescriptor).natts;
             if i32::from((*slot).tts_nvalid) < count {
@@ -142,12 +143,12 @@ impl<'a> Cells<'a> {
                 .then(|| (*slot.cast::<pg_sys::HeapTupleTableSlot>()).tuple.as_ref().copied());
             let mut tuple = stored.flatten().unwrap_or_default();
             tuple.t_self = (*slot).tts_tid;
-            Some(Cells { table, tuple, datums, nulls, buffer: None })
+            Some(Tuple { table, tuple, datums, nulls, buffer: None })
         }
     }
 
-    /// Its page, and its place in that.
-    pub fn place(&self) -> (u32, u16) {
+    /// Its TID: the block number and the offset number.
+    pub fn tuple_id(&self) -> (u32, u16) {
         pgrx::itemptr::item_pointer_get_both(self.tuple.t_self)
     }
 
@@ -168,46 +169,50 @@ impl<'a> Cells<'a> {
 
     /// The other (sub)transaction that made this stored version, if the snapshot of the outermost
     /// running statement does not include it.
-    pub fn concurrent_maker(&self) -> Option<Xid> {
+    pub fn concurrent_inserter(&self) -> Option<Xid> {
         assert!(!self.header().is_null(), "a row that is updated or deleted is a stored one");
         // SAFETY: the row's page is pinned, and the snapshot is active or registered.
         unsafe {
-            let maker = pg_sys::HeapTupleHeaderGetXmin(self.header());
+            let inserter = pg_sys::HeapTupleHeaderGetXmin(self.header());
             let oldest = pg_sys::GetOldestSnapshot();
             let is_concurrent = !oldest.is_null()
-                && pg_sys::XidInMVCCSnapshot(maker, oldest)
-                && !pg_sys::TransactionIdIsCurrentTransactionId(maker);
-            is_concurrent.then(|| next_xid().nearest(maker.into()))
+                && pg_sys::XidInMVCCSnapshot(inserter, oldest)
+                && !pg_sys::TransactionIdIsCurrentTransactionId(inserter);
+            is_concurrent.then(|| next_xid().nearest(inserter.into()))
         }
     }
 
-    pub fn value(&self, column: Column) -> Result<Value> {
+    pub fn value(&self, column: MappedColumn) -> Result<Value> {
         let Some(datum) = self.datum(column)? else { return Ok(Value::Null) };
         // SAFETY: the datum has the column's kind.
         let value = unsafe {
             match column.kind {
-                Kind::BigInt => Some(Value::Int(datum.value() as i64)),
-                Kind::Integer => Some(Value::Int((datum.value() as i32).into())),
-                Kind::SmallInt => Some(Value::Int((datum.value() as i16).into())),
-                Kind::Double => Some(Value::Double(f64::from_bits(datum.value() as u64))),
-                Kind::Boolean => Some(Value::Bool(datum.value() as u8 != 0)),
-                Kind::Timestamptz => (datum.value() as i64)
+                ColumnKind::BigInt => Some(Value::Int(datum.value() as i64)),
+                ColumnKind::Integer => Some(Value::Int((datum.value() as i32).into())),
+                ColumnKind::SmallInt => Some(Value::Int((datum.value() as i16).into())),
+                ColumnKind::Double => Some(Value::Double(f64::from_bits(datum.value() as u64))),
+                ColumnKind::Boolean => Some(Value::Bool(datum.value() as u8 != 0)),
+                ColumnKind::Timestamptz => (datum.value() as i64)
                     .checked_add(EPOCH_MICROS)
                     .filter(|micros| DATES_MICROS.contains(micros))
                     .map(Value::Date),
-                Kind::Numeric { scale } => decimal(datum, scale).map(Value::Decimal),
-                Kind::Text => text(datum).map(Value::Text),
-                Kind::TextArray => texts(datum).map(Value::Texts),
+                ColumnKind::Numeric { scale } => decimal(datum, scale).map(Value::Decimal),
+                ColumnKind::Text => text(datum).map(Value::Text),
+                ColumnKind::TextArray => texts(datum).map(Value::Texts),
             }
         };
-        value.ok_or_else(|| self.unfit(column))
+        value.ok_or_else(|| self.unsupported_value(column))
     }
 
     /// Whether both rows have the very same bytes in a column. A large value that an update left
     /// alone is the same pointer in both, and is not read.
-    pub fn is_stored_alike(&self, other: &Cells, column: Column) -> bool {
+    pub fn has_same_bytes(&self, other: &Tuple, column: MappedColumn) -> bool {
         match (self.datum(column), other.datum(column), column.kind) {
-            (Ok(Some(a)), Ok(Some(b)), Kind::Numeric { .. } | Kind::Text | Kind::TextArray) => {
+            (
+                Ok(Some(a)),
+                Ok(Some(b)),
+                ColumnKind::Numeric { .. } | ColumnKind::Text | ColumnKind::TextArray,
+            ) => {
                 // SAFETY: these kinds are of varying length, and the pages are pinned.
                 let stored = |datum: Datum| unsafe {
                     let start = datum.cast_mut_ptr::<varlena>();
@@ -229,13 +234,16 @@ impl<'a> Cells<'a> {
     }
 
     /// A column's datum, whatever its type.
-    pub(super) fn raw(&self, place: usize) -> Option<Datum> {
-        (!self.nulls[place]).then(|| self.datums[place])
+    pub(super) fn raw(&self, column_index: usize) -> Option<Datum> {
+        (!self.nulls[column_index]).then(|| self.datums[column_index])
     }
 
-    pub(super) fn datum(&self, Column { place, kind }: Column) -> Result<Option<Datum>> {
-        match self.table.forms().get(usize::from(place)).and_then(Kind::of) {
-            Some(found) if found == kind => Ok(self.raw(place.into())),
+    pub(super) fn datum(
+        &self,
+        MappedColumn { column_index, kind }: MappedColumn,
+    ) -> Result<Option<Datum>> {
+        match self.table.forms().get(usize::from(column_index)).and_then(ColumnKind::of) {
+            Some(found) if found == kind => Ok(self.raw(column_index.into())),
             _ => Err(ErrorKind::Invalid.because(format!(
                 "table \"{}\" no longer has the columns of its index; call snapdex.rebuild_index",
                 self.table.name()
@@ -243,21 +251,22 @@ impl<'a> Cells<'a> {
         }
     }
 
-    fn unfit(&self, column: Column) -> Error {
+    fn unsupported_value(&self, column: MappedColumn) -> Error {
         let what = match column.kind {
-            Kind::Timestamptz => "a time outside the years 1 to 9999",
-            Kind::Numeric { .. } => "NaN",
-            Kind::TextArray => "an array of several dimensions, or text that is not UTF-8",
+            ColumnKind::Timestamptz => "a time outside the years 1 to 9999",
+            ColumnKind::Numeric { .. } => "NaN",
+            ColumnKind::TextArray => "an array of several dimensions, or text that is not UTF-8",
             _ => "text that is not UTF-8",
         };
-        let attribute = self.table.attributes().into_iter().find(|it| it.place == column.place);
+        let attribute =
+            self.table.attributes().into_iter().find(|it| it.column_index == column.column_index);
         let name = attribute.map(|it| it.name).unwrap_or_default();
         let table = self.table.name();
         ErrorKind::Invalid.because(format!("field [{name}] of index [{table}] cannot hold {what}"))
     }
 }
 
-impl Drop for Cells<'_> {
+impl Drop for Tuple<'_> {
     fn drop(&mut self) {
         if let Some(buffer) = self.buffer.filter(|_| !std::thread::panicking()) {
             // SAFETY: we pinned it.
@@ -266,7 +275,7 @@ impl Drop for Cells<'_> {
     }
 }
 
-/// Lends `read` a value of varying length, as `unpack` gives it.
+/// Calls `read` with a varlena value, which `unpack` detoasts first.
 ///
 /// # Safety
 /// The datum is such a value.
@@ -275,7 +284,7 @@ unsafe fn unpacked<T>(
     unpack: unsafe fn(*mut varlena) -> *mut varlena,
     read: impl FnOnce(*mut varlena) -> T,
 ) -> T {
-    // SAFETY: the caller's word. What is not the datum itself is a copy made for us.
+    // SAFETY: the caller guarantees this. What is not the datum itself is a copy made for us.
     unsafe {
         let whole = unpack(datum.cast_mut_ptr());
         let value = read(whole);
@@ -289,7 +298,7 @@ unsafe fn unpacked<T>(
 /// # Safety
 /// The datum is a `text` or a `bytea`.
 pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
-    // SAFETY: the caller's word.
+    // SAFETY: the caller guarantees this.
     unsafe {
         unpacked(datum, pg_sys::pg_detoast_datum_packed, |it| {
             pgrx::varlena_to_byte_slice(it).to_vec()
@@ -300,14 +309,14 @@ pub(super) unsafe fn bytes(datum: Datum) -> Vec<u8> {
 /// # Safety
 /// The datum is a `text`.
 unsafe fn text(datum: Datum) -> Option<String> {
-    // SAFETY: the caller's word.
+    // SAFETY: the caller guarantees this.
     String::from_utf8(unsafe { bytes(datum) }).ok()
 }
 
 /// # Safety
 /// The datum is a `text[]`.
 unsafe fn texts(datum: Datum) -> Option<Vec<Option<String>>> {
-    // SAFETY: the caller's word. The array is taken apart into `count` elements.
+    // SAFETY: the caller guarantees this. The array is taken apart into `count` elements.
     unsafe {
         unpacked(datum, pg_sys::pg_detoast_datum, |array| {
             let array = array.cast::<pg_sys::ArrayType>();
@@ -339,7 +348,7 @@ unsafe fn texts(datum: Datum) -> Option<Vec<Option<String>>> {
 /// # Safety
 /// The datum is a `numeric`.
 unsafe fn decimal(datum: Datum, scale: u8) -> Option<i128> {
-    // SAFETY: the caller's word. Its digits are a string made for us.
+    // SAFETY: the caller guarantees this. Its digits are a string made for us.
     unsafe {
         unpacked(datum, pg_sys::pg_detoast_datum, |number| {
             let digits = pg_sys::numeric_normalize(number.cast());

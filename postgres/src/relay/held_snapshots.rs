@@ -19,27 +19,27 @@ use crate::xid::{PgSnapshot, Xid};
 
 /// The memory for the tokens of all transactions together.
 const MAX_TOKEN_BYTES: usize = 64 << 20;
-/// What a hold takes apart from its lists, with its share of the tables that it is in.
+/// The memory of a held snapshot apart from its lists, including its hash table entries.
 const BYTES_PER_HOLD: usize = 1024;
 
 #[derive(Default)]
-pub struct Holds {
-    holds: HashMap<Token, Hold>,
+pub struct HeldSnapshots {
+    holds: HashMap<Token, HeldSnapshot>,
     deadlines: PinDeadlines,
     last_pin: u64,
-    /// No hold that needs the slot has an `xmin` before this.
+    /// No held snapshot that needs the slot has an `xmin` before this.
     xmin: Option<Xid>,
     token_bytes: usize,
 }
 
-pub struct Hold {
-    pub seen: PgSnapshot,
-    pub placed: Snapshot,
-    pub holder: Holder,
+pub struct HeldSnapshot {
+    pub pg_snapshot: PgSnapshot,
+    pub feed_snapshot: Snapshot,
+    pub holder: SnapshotOwner,
     pub since: Instant,
 }
 
-pub enum Holder {
+pub enum SnapshotOwner {
     Pin {
         id: u64,
         index: String,
@@ -48,7 +48,8 @@ pub enum Holder {
     Importer {
         pid: i32,
     },
-    /// With the indexes that it has made and dropped, and nobody else knows of yet.
+    /// A transaction's token, with the indexes that the transaction has built or dropped and not
+    /// committed.
     Transaction {
         pid: i32,
         own_indexes: Vec<CatalogueEntry>,
@@ -56,9 +57,15 @@ pub enum Holder {
     },
 }
 
-impl Holds {
-    pub fn add(&mut self, token: Token, seen: PgSnapshot, placed: Snapshot, holder: Holder) {
-        let hold = Hold { seen, placed, holder, since: Instant::now() };
+impl HeldSnapshots {
+    pub fn add(
+        &mut self,
+        token: Token,
+        pg_snapshot: PgSnapshot,
+        feed_snapshot: Snapshot,
+        holder: SnapshotOwner,
+    ) {
+        let hold = HeldSnapshot { pg_snapshot, feed_snapshot, holder, since: Instant::now() };
         self.xmin = self.xmin.into_iter().chain(hold.slot_xmin()).min();
         self.token_bytes += hold.token_bytes();
         self.holds.insert(token, hold);
@@ -75,23 +82,28 @@ impl Holds {
 
     pub fn pin(
         &mut self,
-        seen: PgSnapshot,
-        placed: Snapshot,
+        pg_snapshot: PgSnapshot,
+        feed_snapshot: Snapshot,
         index: String,
         keep_alive: Duration,
     ) -> Result<Token> {
         let token = self.deadlines.reserve(keep_alive)?;
         self.deadlines.start(token, keep_alive);
         self.last_pin += 1;
-        self.add(token, seen, placed, Holder::Pin { id: self.last_pin, index });
+        self.add(
+            token,
+            pg_snapshot,
+            feed_snapshot,
+            SnapshotOwner::Pin { id: self.last_pin, index },
+        );
         Ok(token)
     }
 
     /// What an open token stands for. A pin is kept for at least `keep_alive` longer.
-    pub fn find(&self, token: &str, keep_alive: Duration) -> Result<&Hold> {
+    pub fn find(&self, token: &str, keep_alive: Duration) -> Result<&HeldSnapshot> {
         let found = Token::parse(token).and_then(|token| self.holds.get_key_value(&token));
         let (token, hold) = found.ok_or_else(Token::not_open_error)?;
-        let is_open = !matches!(hold.holder, Holder::Pin { .. })
+        let is_open = !matches!(hold.holder, SnapshotOwner::Pin { .. })
             || self.deadlines.extend(*token, keep_alive)?;
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
@@ -102,35 +114,35 @@ impl Holds {
 
     /// Releases the pins that are `unwanted`, by their tokens and ids.
     pub fn unpin(&mut self, unwanted: impl Fn(Token, u64) -> bool) {
-        let goes = |token: &Token, hold: &mut Hold| match hold.holder {
-            Holder::Pin { id, .. } => unwanted(*token, id),
-            Holder::Importer { .. } | Holder::Transaction { .. } => false,
+        let should_remove = |token: &Token, hold: &mut HeldSnapshot| match hold.holder {
+            SnapshotOwner::Pin { id, .. } => unwanted(*token, id),
+            SnapshotOwner::Importer { .. } | SnapshotOwner::Transaction { .. } => false,
         };
-        self.holds.extract_if(goes).for_each(|(token, _)| self.deadlines.release(token));
+        self.holds.extract_if(should_remove).for_each(|(token, _)| self.deadlines.release(token));
     }
 
     /// Releases the pins that have expired.
     pub fn sweep(&mut self) {
         self.deadlines.take_expired().into_iter().for_each(|token| self.close(token));
-        self.xmin = self.holds.values().filter_map(Hold::slot_xmin).min();
+        self.xmin = self.holds.values().filter_map(HeldSnapshot::slot_xmin).min();
     }
 
     pub fn xmin(&self) -> Option<Xid> {
         self.xmin
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Hold> {
+    pub fn iter(&self) -> impl Iterator<Item = &HeldSnapshot> {
         self.holds.values()
     }
 
     /// The open pins, oldest first.
     pub fn pins(&self) -> Vec<PinStatus> {
-        let describe = |(token, hold): (&Token, &Hold)| {
-            let Holder::Pin { id, index } = &hold.holder else { return None };
+        let describe = |(token, hold): (&Token, &HeldSnapshot)| {
+            let SnapshotOwner::Pin { id, index } = &hold.holder else { return None };
             Some(PinStatus {
                 id: *id,
                 index: index.clone(),
-                position: hold.placed.position,
+                position: hold.feed_snapshot.position,
                 age_seconds: hold.since.elapsed().as_secs(),
                 expires_in_seconds: self.deadlines.remaining(*token)?.as_secs(),
             })
@@ -141,30 +153,32 @@ impl Holds {
     }
 }
 
-impl Hold {
+impl HeldSnapshot {
     /// Where the slot must hold `VACUUM` for it, unless a backend does that.
     fn slot_xmin(&self) -> Option<Xid> {
-        (!matches!(self.holder, Holder::Transaction { .. })).then_some(self.seen.xmin)
+        (!matches!(self.holder, SnapshotOwner::Transaction { .. })).then_some(self.pg_snapshot.xmin)
     }
 
     /// An estimate of its memory, if it is a transaction's token.
     fn token_bytes(&self) -> usize {
-        let Holder::Transaction { own_indexes, own_drops, .. } = &self.holder else { return 0 };
-        let lists = (&self.seen, &self.placed, own_indexes, own_drops);
+        let SnapshotOwner::Transaction { own_indexes, own_drops, .. } = &self.holder else {
+            return 0;
+        };
+        let lists = (&self.pg_snapshot, &self.feed_snapshot, own_indexes, own_drops);
         // A number that takes one byte when it is encoded takes up to eight in memory.
         BYTES_PER_HOLD + 8 * postcard::to_stdvec(&lists).expect("plain data always encodes").len()
     }
 
-    /// As an operator sees it.
+    /// A description for status reports.
     pub fn describe(&self) -> OpenSnapshot {
         let holder = match &self.holder {
-            Holder::Pin { id, index } => format!("pin {id} of [{index}]"),
-            Holder::Importer { pid } | Holder::Transaction { pid, .. } => {
+            SnapshotOwner::Pin { id, index } => format!("pin {id} of [{index}]"),
+            SnapshotOwner::Importer { pid } | SnapshotOwner::Transaction { pid, .. } => {
                 format!("a token of backend {pid}")
             }
         };
         OpenSnapshot {
-            position: self.placed.settled(),
+            position: self.feed_snapshot.settled(),
             holder,
             age_seconds: self.since.elapsed().as_secs(),
         }

@@ -15,38 +15,38 @@ use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
 use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
-use super::chronicle::{Checkpoint, Chronicle, Standing};
-use crate::catalogue::Origin;
-use crate::note::Note;
-use crate::pg::Slot;
-use crate::pg::wal::{self, Lsn, Reader};
+use super::wal_state::{Checkpoint, Ownership, WalState};
+use crate::catalogue::FeedId;
+use crate::pg::ReplicationSlot;
+use crate::pg::wal::{self, Lsn, WalReader};
+use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
 /// It has the number of its format.
 const FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
-pub struct Log {
-    pub chronicle: Chronicle,
+pub struct FeedLog {
+    pub wal_state: WalState,
     pub feed: Arc<Feed>,
-    pub slot: Slot,
-    reader: Reader,
+    pub slot: ReplicationSlot,
+    reader: WalReader,
     /// Where the last checkpoint was begun, and when.
     checkpointed: (Lsn, Instant),
-    /// Hears when that one has been written.
+    /// Receives the result of writing that checkpoint.
     writing: Option<Receiver<io::Result<()>>>,
 }
 
-impl Log {
-    /// Reads all that earlier incarnations left, and begins the next. `is_used` says whether the
-    /// catalogue shows that there has been one.
-    pub fn open(is_used: bool) -> io::Result<Log> {
+impl FeedLog {
+    /// Recovers the state of earlier incarnations, and begins the next one. `is_used` says whether
+    /// the catalogue shows that there has been an earlier one.
+    pub fn open(is_used: bool) -> io::Result<FeedLog> {
         let feed = Arc::new(Feed::default());
-        let slot = Slot::acquire();
+        let slot = ReplicationSlot::acquire();
         let is_new = slot.is_none() && !Path::new(FILE).exists() && !is_used;
         let recovered = recover(slot.as_ref(), &feed)?;
-        let (chronicle, reader, slot) = match (recovered, slot) {
-            (Ok((chronicle, reader)), Some(slot)) => (chronicle, reader, slot),
+        let (wal_state, reader, slot) = match (recovered, slot) {
+            (Ok((wal_state, reader)), Some(slot)) => (wal_state, reader, slot),
             (recovered, slot) => {
                 let used = if is_new { Incarnation(0) } else { last_incarnation() };
                 // The old checkpoint must not be found beside the new slot.
@@ -55,32 +55,33 @@ impl Log {
                 if let Some(reason) = &loss {
                     pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
                 }
-                let standing = if is_new { Standing::New } else { Standing::Doubtful };
-                let chronicle = Chronicle::begin(Origin(random()?), standing, used, &feed);
-                let slot = Slot::create(slot);
-                (chronicle, Reader::new(wal::end()), slot)
+                let ownership = if is_new { Ownership::New } else { Ownership::PossibleCopy };
+                let wal_state = WalState::begin(FeedId(random()?), ownership, used, &feed);
+                let slot = ReplicationSlot::create(slot);
+                (wal_state, WalReader::new(wal::end()), slot)
             }
         };
         let checkpointed = (Lsn::default(), Instant::now());
-        let mut log = Log { chronicle, feed, slot, reader, checkpointed, writing: None };
-        wal::flush(wal::write(&Note::Incarnation { random: random()? }));
+        let mut log = FeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
+        wal::flush(wal::write(&WalRecord::Incarnation { random: random()? }));
         log.read(|_, _| {});
         state_file::write(Path::new(FILE), &log.checkpoint())?;
         Ok(log)
     }
 
-    /// Extends the feed with all that is on disk, and tells of each commit. Returns whether there
-    /// was anything. If the WAL makes no sense the relay ends, and the next begins a new feed.
+    /// Extends the feed with all flushed WAL, and calls `committed` for each commit. Returns
+    /// whether there was any new WAL. If the WAL is inconsistent the relay exits, and the next one
+    /// begins a new feed.
     pub fn read(&mut self, committed: impl FnMut(&FeedRecord, Xid)) -> bool {
         let before = self.reader.position();
-        if let Err(problem) = read(&mut self.reader, &mut self.chronicle, &self.feed, committed) {
+        if let Err(problem) = read(&mut self.reader, &mut self.wal_state, &self.feed, committed) {
             pgrx::error!("the Snapdex relay cannot go on: {problem}");
         }
         self.reader.position() > before
     }
 
-    /// Writes a checkpoint now and then, on another thread, and lets go of the WAL before it.
-    pub fn keep_short(&mut self, runtime: &Handle) {
+    /// Writes a checkpoint periodically, on another thread, and then releases the WAL before it.
+    pub fn checkpoint_if_due(&mut self, runtime: &Handle) {
         let (lsn, began) = self.checkpointed;
         match self.writing.as_ref().map(Receiver::try_recv) {
             Some(Err(TryRecvError::Empty)) => return,
@@ -90,7 +91,8 @@ impl Log {
         }
         self.writing = None;
         if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > lsn {
-            let (checkpoint, (done, writing)) = (self.checkpoint(), mpsc::channel());
+            let checkpoint = self.checkpoint();
+            let (done, writing) = mpsc::channel();
             (self.checkpointed, self.writing) = ((checkpoint.lsn, Instant::now()), Some(writing));
             let write = move || done.send(state_file::write(Path::new(FILE), &checkpoint));
             // A thread that this one started would take PostgreSQL's signals.
@@ -101,7 +103,7 @@ impl Log {
     fn checkpoint(&self) -> Checkpoint {
         let timeline = wal::timeline();
         let lsn = self.reader.position();
-        Checkpoint { timeline, lsn, chronicle: self.chronicle.clone(), feed: self.feed.image() }
+        Checkpoint { timeline, lsn, wal_state: self.wal_state.clone(), feed: self.feed.image() }
     }
 }
 
@@ -109,14 +111,18 @@ impl Log {
 /// checkpoint there is only the clock, which must first leave the second in which that feed began.
 fn last_incarnation() -> Incarnation {
     if let Ok(Some(checkpoint)) = state_file::read::<Checkpoint>(Path::new(FILE)) {
-        return checkpoint.chronicle.incarnation_start.incarnation;
+        return checkpoint.wal_state.incarnation_start.incarnation;
     }
     std::thread::sleep(Duration::from_secs(1));
     Incarnation(0)
 }
 
-/// The state at the end of the WAL, or why it is lost. The outer error may pass.
-fn recover(slot: Option<&Slot>, feed: &Feed) -> io::Result<Result<(Chronicle, Reader), String>> {
+/// The state at the end of the WAL, or the reason why it is lost for good. The outer error may be
+/// temporary.
+fn recover(
+    slot: Option<&ReplicationSlot>,
+    feed: &Feed,
+) -> io::Result<Result<(WalState, WalReader), String>> {
     let checkpoint = match state_file::read::<Checkpoint>(Path::new(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
         read => read?,
@@ -129,29 +135,29 @@ fn recover(slot: Option<&Slot>, feed: &Feed) -> io::Result<Result<(Chronicle, Re
         Some(it) if !slot.is_some_and(|slot| slot.keeps(it.lsn)) => {
             Err("the replication slot \"snapdex\" was lost, or this server is a copy".into())
         }
-        Some(Checkpoint { lsn, mut chronicle, feed: image, .. }) => {
+        Some(Checkpoint { lsn, mut wal_state, feed: image, .. }) => {
             feed.restore(image);
-            let mut reader = Reader::new(lsn);
-            read(&mut reader, &mut chronicle, feed, |_, _| {}).map(|()| (chronicle, reader))
+            let mut reader = WalReader::new(lsn);
+            read(&mut reader, &mut wal_state, feed, |_, _| {}).map(|()| (wal_state, reader))
         }
     })
 }
 
 fn read(
-    reader: &mut Reader,
-    chronicle: &mut Chronicle,
+    reader: &mut WalReader,
+    wal_state: &mut WalState,
     feed: &Feed,
     mut committed: impl FnMut(&FeedRecord, Xid),
 ) -> Result<(), String> {
     let mut records = Vec::new();
-    reader.read(|record| chronicle.apply(record).map(|record| records.extend(record)))?;
+    reader.read(|record| wal_state.apply(record).map(|record| records.extend(record)))?;
     for record in &records {
         if let FeedEvent::Commit(commit) = &record.event {
             committed(record, Xid(commit.writer.id));
         }
     }
     if !records.is_empty() {
-        feed.append(records, chronicle.head());
+        feed.append(records, wal_state.head());
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The few numbers that backends and the relay share in memory.
+//! The counters that backends and the relay share in memory.
 //!
 //! PostgreSQL zeroes them whenever a process crashes, so no count is left raised by one that died.
 
@@ -13,10 +13,10 @@ use snapdex_mvcc::Incarnation;
 use crate::xid::Xid;
 
 #[derive(Default)]
-pub struct Shared {
-    /// The relay's, while it serves; otherwise 0.
+pub struct SharedState {
+    /// The relay's incarnation while it serves, and otherwise 0.
     incarnation: AtomicU32,
-    /// How many [`Fence`]s are held.
+    /// How many [`CommitFence`]s are held.
     fences: AtomicU32,
     /// How many transactions that change the catalogue have come to their commit, and have ended.
     edits_begun: AtomicU64,
@@ -28,16 +28,16 @@ pub struct Shared {
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
-pub struct Fence(&'static Shared);
+pub struct CommitFence(&'static SharedState);
 
 /// Tells the relay that the catalogue may change at any moment, until this is dropped.
-pub struct Editing(&'static Shared);
+pub struct CatalogueEditGuard(&'static SharedState);
 
-static SHARED: AtomicPtr<Shared> = AtomicPtr::new(null_mut());
+static SHARED: AtomicPtr<SharedState> = AtomicPtr::new(null_mut());
 static NEXT_HOOKS: OnceLock<(pg_sys::shmem_request_hook_type, pg_sys::shmem_startup_hook_type)> =
     OnceLock::new();
 
-impl Shared {
+impl SharedState {
     /// The incarnation that is being served.
     pub fn incarnation(&self) -> Option<Incarnation> {
         Some(Incarnation(self.incarnation.load(SeqCst))).filter(|it| it.0 != 0)
@@ -49,18 +49,18 @@ impl Shared {
 
     /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation
     /// and then counts fences, so either it sees this one or we see that it has come.
-    pub fn fence(&'static self, incarnation: Incarnation) -> Option<Fence> {
+    pub fn fence(&'static self, incarnation: Incarnation) -> Option<CommitFence> {
         self.fences.fetch_add(1, SeqCst);
-        Some(Fence(self)).filter(|_| self.incarnation() == Some(incarnation))
+        Some(CommitFence(self)).filter(|_| self.incarnation() == Some(incarnation))
     }
 
     pub fn is_fenced(&self) -> bool {
         self.fences.load(SeqCst) > 0
     }
 
-    pub fn edit(&'static self) -> Editing {
+    pub fn edit(&'static self) -> CatalogueEditGuard {
         self.edits_begun.fetch_add(1, SeqCst);
-        Editing(self)
+        CatalogueEditGuard(self)
     }
 
     pub fn edits_begun(&self) -> u64 {
@@ -71,7 +71,7 @@ impl Shared {
         self.edits_ended.load(SeqCst)
     }
 
-    pub fn note_pin(&self, xmin: Xid) {
+    pub fn record_pin(&self, xmin: Xid) {
         self.newest_pin.fetch_max(xmin.0, SeqCst);
     }
 
@@ -85,31 +85,31 @@ impl Shared {
         self.captures.fetch_add(1, SeqCst);
     }
 
-    /// Grows whenever what was learnt of captures may be out of date.
+    /// Increases whenever a backend's cached capture targets may be out of date.
     pub fn captures_version(&self) -> u64 {
         self.captures.load(SeqCst) + self.edits_begun()
     }
 }
 
-impl Drop for Fence {
+impl Drop for CommitFence {
     fn drop(&mut self) {
         self.0.fences.fetch_sub(1, SeqCst);
     }
 }
 
-impl Drop for Editing {
+impl Drop for CatalogueEditGuard {
     fn drop(&mut self) {
         self.0.edits_ended.fetch_add(1, SeqCst);
     }
 }
 
-/// The numbers, unless the library was not preloaded.
-pub fn get() -> Option<&'static Shared> {
+/// The shared state, unless the library was not preloaded.
+pub fn get() -> Option<&'static SharedState> {
     // SAFETY: once set it points into shared memory, which is mapped for the life of the process.
     unsafe { SHARED.load(Acquire).as_ref() }
 }
 
-/// Asks for room. PostgreSQL must be starting.
+/// Requests the shared memory. Call it only while the library is being preloaded.
 pub fn reserve() {
     // SAFETY: the postmaster has one thread.
     unsafe {
@@ -126,7 +126,7 @@ unsafe extern "C-unwind" fn request() {
         if let Some((Some(next), _)) = NEXT_HOOKS.get() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next());
         }
-        pg_sys::RequestAddinShmemSpace(size_of::<Shared>());
+        pg_sys::RequestAddinShmemSpace(size_of::<SharedState>());
     }
 }
 
@@ -140,9 +140,9 @@ unsafe extern "C-unwind" fn start() {
         }
         let mut existed = false;
         let shared =
-            pg_sys::ShmemInitStruct(c"snapdex".as_ptr(), size_of::<Shared>(), &mut existed);
+            pg_sys::ShmemInitStruct(c"snapdex".as_ptr(), size_of::<SharedState>(), &mut existed);
         if !existed {
-            shared.cast::<Shared>().write(Shared::default());
+            shared.cast::<SharedState>().write(SharedState::default());
         }
         SHARED.store(shared.cast(), Release);
     }

@@ -8,16 +8,16 @@ use crate::wire::{self, MAX_FRAME_BYTES, Request};
 
 const READ_BYTES: usize = 64 << 10;
 
-pub struct Frames<R> {
+pub struct FrameReader<R> {
     source: R,
     buffer: Vec<u8>,
     /// How much of the buffer has been taken.
     taken: usize,
 }
 
-impl<R: AsyncRead + Unpin> Frames<R> {
+impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(source: R) -> Self {
-        Frames { source, buffer: Vec::new(), taken: 0 }
+        FrameReader { source, buffer: Vec::new(), taken: 0 }
     }
 
     /// The next request, unless the source ended after the last. It is cancel-safe.

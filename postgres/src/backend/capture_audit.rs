@@ -9,12 +9,12 @@
 //! The counts cannot tell an uncaptured insert and delete from an `ON CONFLICT` that lost a race.
 //! So each statement also checks the executor's own copy of the triggers when it starts.
 
-use super::capture::is_followed;
+use super::capture::needs_changes;
 use super::with_session;
 use crate::catalogue;
 use crate::error::{OrRaise, refuse};
-use crate::pg::triggers::{self, Fitting};
-use crate::pg::{Lock, RowCounts, Snapshot, Table, TableId};
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{LockMode, RowCounts, Snapshot, Table, TableId};
 
 /// Fails if the committing transaction has changed an indexed table without capturing the change.
 pub fn before_commit() {
@@ -23,9 +23,10 @@ pub fn before_commit() {
             continue;
         }
         // Logical replication writes without starting the executor, so check the triggers here too.
-        let has_triggers = Table::open(id, Lock::Held)
-            .is_some_and(|table| triggers::fitting(&table) == Fitting::Whole);
-        if !has_triggers || !with_session(|session| session.transaction.captured.has_all(id)) {
+        let has_triggers = Table::open(id, LockMode::Held)
+            .is_some_and(|table| triggers::state(&table) == TriggerState::Complete);
+        if !has_triggers || !with_session(|session| session.transaction.captured_counts.has_all(id))
+        {
             refuse_if_indexed(id);
         }
     }
@@ -40,7 +41,7 @@ pub fn without_triggers(id: TableId) {
 
 /// An index that is stale, or will be once this transaction commits, needs no changes.
 fn refuse_if_indexed(id: TableId) {
-    if with_session(|session| is_followed(session, id)).or_raise() && !have_triggers_changed(id) {
+    if with_session(|session| needs_changes(session, id)).or_raise() && !have_triggers_changed(id) {
         refuse!(
             WRONG_STATE,
             "cannot write \"{}\", because the changes would not reach its Snapdex index; call \

@@ -5,26 +5,28 @@ use snapdex_link::MAX_ROW_BYTES;
 use snapdex_query::{self as query, ColumnType};
 use snapdex_schema::{ErrorKind, IndexDefinition, Key, Result, Row, Value};
 
-use crate::pg::{self, Attribute, Cells, Column, Kind, Table};
+use crate::pg::{self, Attribute, ColumnKind, MappedColumn, Table, Tuple};
 
 /// The columns that an index reads.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Shape {
-    key: Column,
-    routing: Column,
-    fields: Vec<Column>,
+pub struct Projection {
+    key: MappedColumn,
+    routing: MappedColumn,
+    fields: Vec<MappedColumn>,
 }
 
-impl Shape {
+impl Projection {
     /// Reads the body of `create_index`.
-    pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Shape)> {
+    pub fn parse(table: &Table, body: &str) -> Result<(IndexDefinition, Projection)> {
         let name = table.name();
         let attributes = table.attributes();
-        let key = attributes.iter().find(|attribute| Some(attribute.place) == table.key_place());
+        let key = attributes
+            .iter()
+            .find(|attribute| Some(attribute.column_index) == table.key_column_index());
         let key = key.ok_or_else(|| ErrorKind::Invalid.because("the table has no key"))?;
         let describe = |attribute: &Attribute| query::Column {
             name: attribute.name.clone(),
-            kind: column_type(attribute, attribute.place == key.place),
+            kind: column_type(attribute, attribute.column_index == key.column_index),
         };
         let columns: Vec<_> = attributes.iter().map(describe).collect();
         let definition = query::parse_definition(&name, &key.name, &columns, body)?;
@@ -37,48 +39,51 @@ impl Shape {
         };
         let fields = definition.mapping.fields.iter().map(|field| find(&field.name));
         let fields = fields.collect::<Result<_>>()?;
-        let shape =
-            Shape { key: find(&key.name)?, routing: find(&definition.routing_column)?, fields };
-        Ok((definition, shape))
+        let projection = Projection {
+            key: find(&key.name)?,
+            routing: find(&definition.routing_column)?,
+            fields,
+        };
+        Ok((definition, projection))
     }
 
-    pub fn key_kind(&self) -> Kind {
+    pub fn key_kind(&self) -> ColumnKind {
         self.key.kind
     }
 
     /// Whether the table's primary key has a new version, and no other live row with its key.
-    pub fn has_unique_key(&self, table: &Table, old: Option<&Cells>, new: &Cells) -> Result<bool> {
+    pub fn has_unique_key(&self, table: &Table, old: Option<&Tuple>, new: &Tuple) -> Result<bool> {
         // A HOT update that keeps the key inherits the old version's entry in the B-tree.
-        if new.is_heap_only() && old.is_some_and(|old| old.is_stored_alike(new, self.key)) {
+        if new.is_heap_only() && old.is_some_and(|old| old.has_same_bytes(new, self.key)) {
             return Ok(true);
         }
         pg::is_only_row_with_key(table, new, self.key)
     }
 
-    /// The places of the columns that it reads.
-    pub fn places(&self) -> Vec<u16> {
-        self.columns().map(|column| column.place).collect()
+    /// The indexes of the columns that it reads.
+    pub fn column_indexes(&self) -> Vec<u16> {
+        self.columns().map(|column| column.column_index).collect()
     }
 
-    fn columns(&self) -> impl Iterator<Item = &Column> {
+    fn columns(&self) -> impl Iterator<Item = &MappedColumn> {
         [&self.key, &self.routing].into_iter().chain(&self.fields)
     }
 
     /// Whether an update left all that the index reads as it was.
-    pub fn is_unchanged(&self, old: &Cells, new: &Cells) -> bool {
-        self.columns().all(|&column| old.is_stored_alike(new, column))
+    pub fn is_unchanged(&self, old: &Tuple, new: &Tuple) -> bool {
+        self.columns().all(|&column| old.has_same_bytes(new, column))
     }
 
-    pub fn key(&self, cells: &Cells) -> Result<Key> {
-        match cells.value(self.key)? {
+    pub fn key(&self, tuple: &Tuple) -> Result<Key> {
+        match tuple.value(self.key)? {
             Value::Int(key) => Ok(Key::Int(key)),
             Value::Text(key) => Ok(Key::Text(key)),
             _ => Err(ErrorKind::Invalid.because("a row of an indexed table has no key")),
         }
     }
 
-    pub fn routing(&self, cells: &Cells) -> Result<Value> {
-        let value = cells.value(self.routing)?;
+    pub fn routing(&self, tuple: &Tuple) -> Result<Value> {
+        let value = tuple.value(self.routing)?;
         // The column need not be mapped, and then the limit on a row does not cover it.
         if value.size_bytes() > MAX_ROW_BYTES {
             let reason = format!("a routing value has more than {MAX_ROW_BYTES} bytes");
@@ -87,12 +92,12 @@ impl Shape {
         Ok(value)
     }
 
-    pub fn row(&self, cells: &Cells) -> Result<Row> {
+    pub fn row(&self, tuple: &Tuple) -> Result<Row> {
         let mut values = Vec::with_capacity(self.fields.len());
         for &column in &self.fields {
-            values.push(cells.value(column)?);
+            values.push(tuple.value(column)?);
         }
-        let row = Row { key: self.key(cells)?, values };
+        let row = Row { key: self.key(tuple)?, values };
         if row.size_bytes() > MAX_ROW_BYTES {
             return Err(ErrorKind::Invalid.because(format!(
                 "row {} has more than {MAX_ROW_BYTES} bytes in its mapped columns",
@@ -105,15 +110,15 @@ impl Shape {
 
 fn column_type(attribute: &Attribute, is_key: bool) -> ColumnType {
     match attribute.kind {
-        Some(Kind::BigInt) => ColumnType::BigInt,
-        Some(Kind::Integer | Kind::SmallInt) if is_key => ColumnType::BigInt,
-        Some(Kind::Integer | Kind::SmallInt) => ColumnType::Integer,
-        Some(Kind::Double) => ColumnType::Double,
-        Some(Kind::Numeric { scale }) => ColumnType::Numeric { precision: 38, scale },
-        Some(Kind::Text) => ColumnType::Text,
-        Some(Kind::Boolean) => ColumnType::Boolean,
-        Some(Kind::Timestamptz) => ColumnType::Timestamptz,
-        Some(Kind::TextArray) => ColumnType::TextArray,
+        Some(ColumnKind::BigInt) => ColumnType::BigInt,
+        Some(ColumnKind::Integer | ColumnKind::SmallInt) if is_key => ColumnType::BigInt,
+        Some(ColumnKind::Integer | ColumnKind::SmallInt) => ColumnType::Integer,
+        Some(ColumnKind::Double) => ColumnType::Double,
+        Some(ColumnKind::Numeric { scale }) => ColumnType::Numeric { precision: 38, scale },
+        Some(ColumnKind::Text) => ColumnType::Text,
+        Some(ColumnKind::Boolean) => ColumnType::Boolean,
+        Some(ColumnKind::Timestamptz) => ColumnType::Timestamptz,
+        Some(ColumnKind::TextArray) => ColumnType::TextArray,
         None => ColumnType::Other(attribute.type_name.clone()),
     }
 }

@@ -1,12 +1,11 @@
-//! A shorter way from the executor to the capture.
+//! A fast path from the executor to the capture.
 //!
-//! PostgreSQL parses, plans and compiles a trigger's condition anew for each statement, which costs
-//! a one-row statement more than the capture does. But it leaves alone a condition that is compiled
-//! already. So as a statement starts, ours are given a ready-made one, which is called at the very
-//! same moment, and takes the rows from the executor's hands.
+//! PostgreSQL parses, plans and compiles a trigger's condition again for each statement, which
+//! costs a one-row statement more than the capture does. But it does not touch a condition that is
+//! already compiled. So when a statement starts, we give our triggers a precompiled condition. It
+//! is called at the same point, and reads the rows from the executor's slots.
 //!
-//! Whatever writes without starting the executor, as `COPY` does, evaluates the condition as
-//! written.
+//! Writes that do not start the executor, such as `COPY`, evaluate the condition as it is written.
 
 use std::ffi::c_int;
 use std::mem::ManuallyDrop;
@@ -14,34 +13,34 @@ use std::sync::OnceLock;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{Cells, Cid, Table, TableId, elements, triggers};
+use super::{CommandId, Table, TableId, Tuple, elements, triggers};
 
 /// A row that has just been inserted, updated or deleted.
-pub struct Written<'a> {
+pub struct ChangedRow<'a> {
     pub table: &'a Table,
-    pub cid: Cid,
-    pub old: Option<Cells<'a>>,
-    pub new: Option<Cells<'a>>,
+    pub cid: CommandId,
+    pub old: Option<Tuple<'a>>,
+    pub new: Option<Tuple<'a>>,
 }
 
-struct Installed {
-    capture: fn(Written),
+struct InstalledHooks {
+    capture: fn(ChangedRow),
     without_triggers: fn(TableId),
     next: pg_sys::ExecutorStart_hook_type,
 }
 
-static INSTALLED: OnceLock<Installed> = OnceLock::new();
+static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
 
 unsafe extern "C-unwind" {
     fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
 }
 
 /// `without_triggers` is called when a statement is about to write a table without our triggers.
-pub fn install_shortcut(capture: fn(Written), without_triggers: fn(TableId)) {
+pub fn install_trigger_fast_path(capture: fn(ChangedRow), without_triggers: fn(TableId)) {
     // SAFETY: the library is being loaded, and is never unloaded.
     unsafe {
         if INSTALLED
-            .set(Installed { capture, without_triggers, next: pg_sys::ExecutorStart_hook })
+            .set(InstalledHooks { capture, without_triggers, next: pg_sys::ExecutorStart_hook })
             .is_ok()
         {
             pg_sys::ExecutorStart_hook = Some(on_start);
@@ -49,13 +48,13 @@ pub fn install_shortcut(capture: fn(Written), without_triggers: fn(TableId)) {
     }
 }
 
-fn installed() -> &'static Installed {
+fn installed() -> &'static InstalledHooks {
     INSTALLED.get().expect("it is set before the hook")
 }
 
-/// Not guarded as a whole, so that errors in starting pass through it untouched.
+/// This has no `pg_guard`, so that the executor's errors pass through it unchanged.
 unsafe extern "C-unwind" fn on_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
-    // SAFETY: the next in line is given what we were, and gives the query its state.
+    // SAFETY: the next hook gets our own arguments, and gives the query its state.
     unsafe {
         installed().next.unwrap_or(standard_ExecutorStart)(query, flags);
         if !(*(*query).estate).es_opened_result_relations.is_null() {
@@ -110,11 +109,11 @@ unsafe extern "C-unwind" fn condition(
     unsafe {
         let table = ManuallyDrop::new(Table((*compiled).evalfunc_private.cast()));
         let context = &*context;
-        (installed().capture)(Written {
+        (installed().capture)(ChangedRow {
             table: &table,
-            cid: Cid((*context.ecxt_estate).es_output_cid),
-            old: Cells::in_slot(&table, context.ecxt_innertuple),
-            new: Cells::in_slot(&table, context.ecxt_outertuple),
+            cid: CommandId((*context.ecxt_estate).es_output_cid),
+            old: Tuple::in_slot(&table, context.ecxt_innertuple),
+            new: Tuple::in_slot(&table, context.ecxt_outertuple),
         });
         *is_null = false;
     }

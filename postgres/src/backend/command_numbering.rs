@@ -1,22 +1,23 @@
-//! Numbering a writer's commands.
+//! Numbering a writer's commands, so that the shards can tell which of its own changes a snapshot
+//! sees.
 //!
-//! PostgreSQL's own numbers will not do as stamps. One is used again after the command that had it
-//! failed, and an outer statement goes on under its number after inner ones have had higher. So a
-//! new command begins whenever the number or the subtransaction changes:
+//! PostgreSQL's command ids cannot be used directly. An id is reused after its command fails, and
+//! an outer statement continues under its id after inner statements have used higher ones. So we
+//! begin a new command whenever the id or the subtransaction changes:
 //!
 //! ```text
 //!   PostgreSQL's   0    1    0    2 ✗   2      an INSERT that calls a function; a failure; another
 //!   ours           0    1    2    3 ✗   4
 //! ```
 //!
-//! A rollback then undoes a suffix of ours, and any snapshot sees a prefix with some holes.
+//! A rollback then undoes a suffix of our commands, and a snapshot sees a prefix with some holes.
 
 use std::ops::Range;
 
 use snapdex_mvcc::{Command, RolledBackCommands};
 use snapdex_schema::{ErrorKind, Result};
 
-use crate::pg::Cid;
+use crate::pg::CommandId;
 use crate::pg::transaction::Subtransaction;
 
 /// Every shard that a transaction has changed gets its list of undone commands.
@@ -24,41 +25,41 @@ const MAX_UNDONE_RANGES: usize = 1_000_000;
 
 /// One transaction's commands, in the order of their changes.
 #[derive(Default)]
-pub struct Commands {
-    runs: Vec<Run>,
-    /// Whether the last may have more changes.
+pub struct CommandNumbering {
+    runs: Vec<CommandRun>,
+    /// Whether more changes may be added to the last run.
     is_open: bool,
-    /// In order, and apart.
+    /// The rolled-back commands, as sorted and disjoint ranges.
     undone: Vec<Range<u32>>,
-    /// Those of `undone` in which a change was sent. The shards need to hear of no others.
+    /// The ranges of `undone` in which a change was sent. The shards need only these.
     undone_changes: Vec<Range<u32>>,
     /// The last command that sent a change.
     last_sent: Option<Command>,
 }
 
-struct Run {
-    cid: Cid,
-    /// The highest of this run's and all earlier ones'.
-    highest: Cid,
+struct CommandRun {
+    cid: CommandId,
+    /// The highest command id of this run and all earlier runs.
+    highest: CommandId,
     subtransaction: Subtransaction,
 }
 
-impl Commands {
+impl CommandNumbering {
     /// The command for a change that is sent now.
-    pub fn stamp(&mut self, cid: Cid, subtransaction: Subtransaction) -> Command {
+    pub fn stamp(&mut self, cid: CommandId, subtransaction: Subtransaction) -> Command {
         let command = self.number(cid, subtransaction);
         self.last_sent = Some(command);
         command
     }
 
     /// The command for something that is done now, and may send nothing.
-    pub fn number(&mut self, cid: Cid, subtransaction: Subtransaction) -> Command {
+    pub fn number(&mut self, cid: CommandId, subtransaction: Subtransaction) -> Command {
         let last = self.runs.last();
         if !(self.is_open
             && last.is_some_and(|run| (run.cid, run.subtransaction) == (cid, subtransaction)))
         {
             let highest = last.map_or(cid, |run| run.highest.max(cid));
-            self.runs.push(Run { cid, highest, subtransaction });
+            self.runs.push(CommandRun { cid, highest, subtransaction });
             self.is_open = true;
         }
         Command(self.runs.len() as u32 - 1)
@@ -81,9 +82,9 @@ impl Commands {
         gather(self.undone_changes.clone())
     }
 
-    /// What a snapshot at `cid` sees now: the commands before one, except some. No later change is
-    /// given any of those commands.
-    pub fn seen_by(&mut self, cid: Cid) -> (Command, RolledBackCommands) {
+    /// What a snapshot at `cid` sees now: all commands before the returned one, except the returned
+    /// ranges. Later changes get new commands, so the snapshot never sees them.
+    pub fn seen_by(&mut self, cid: CommandId) -> (Command, RolledBackCommands) {
         self.is_open = false;
         let end = self.end_for(cid);
         let all_seen = self.runs[..end].partition_point(|run| run.highest < cid);
@@ -93,9 +94,10 @@ impl Commands {
         (Command(end as u32), gather(hidden.collect()))
     }
 
-    /// Just after the last command that a snapshot at `cid` sees. A token is closed by a rollback
-    /// to before here, so what has been undone already must not count.
-    fn end_for(&self, cid: Cid) -> usize {
+    /// The index just after the last command that a snapshot at `cid` sees. Commands that were
+    /// already rolled back are skipped, because any rollback to before this index closes the
+    /// snapshot's token.
+    fn end_for(&self, cid: CommandId) -> usize {
         let mut end = self.runs.len();
         for undone in self.undone.iter().rev().chain([&(0..0)]) {
             let kept = &self.runs[undone.end as usize..end];
@@ -134,10 +136,10 @@ mod tests {
 
     #[test]
     fn too_many_undone_changes_are_refused() {
-        let mut commands = Commands::default();
+        let mut commands = CommandNumbering::default();
         for n in 0..=MAX_UNDONE_RANGES as u32 {
-            commands.stamp(Cid(n), Subtransaction(1));
-            commands.stamp(Cid(n), Subtransaction(n + 2));
+            commands.stamp(CommandId(n), Subtransaction(1));
+            commands.stamp(CommandId(n), Subtransaction(n + 2));
             commands.roll_back(Subtransaction(n + 2));
         }
         assert!(expect_short(&commands.rolled_back()).is_err());
@@ -149,7 +151,7 @@ mod tests {
         fn a_snapshot_sees_the_changes_that_postgresql_would_show_it(
             steps in prop::collection::vec((0..7_u8, 0..6_u32), 0..60),
         ) {
-            let mut commands = Commands::default();
+            let mut commands = CommandNumbering::default();
             let mut open = vec![(1, 0)];
             let mut last = 1;
             let mut changes: Vec<(Command, u32, bool)> = Vec::new();
@@ -166,7 +168,7 @@ mod tests {
                         changes[first..].iter_mut().for_each(|change| change.2 = true);
                     }
                     3 => {
-                        let (end, hidden) = commands.seen_by(Cid(cid));
+                        let (end, hidden) = commands.seen_by(CommandId(cid));
                         prop_assert!(end.0 == 0 || !hidden.contains(Command(end.0 - 1)));
                         for &(command, made_by, is_undone) in &changes {
                             let is_seen = command < end && !hidden.contains(command);
@@ -174,10 +176,10 @@ mod tests {
                             prop_assert_eq!(commands.rolled_back().contains(command), is_undone);
                         }
                     }
-                    4 => _ = commands.number(Cid(0), Subtransaction(open.last().unwrap().0)),
+                    4 => _ = commands.number(CommandId(0), Subtransaction(open.last().unwrap().0)),
                     _ => {
                         let within = Subtransaction(open.last().unwrap().0);
-                        changes.push((commands.stamp(Cid(cid), within), cid, false));
+                        changes.push((commands.stamp(CommandId(cid), within), cid, false));
                     }
                 }
             }

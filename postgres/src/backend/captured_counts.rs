@@ -1,27 +1,27 @@
-//! Noticing rows that have been stored and are yet to be captured.
+//! Detecting rows that have been stored but not yet captured.
 //!
 //! A user's code can run between the two. PostgreSQL first evaluates the expressions of the table's
 //! SQL indexes. And `COPY` stores a batch of rows at once, and then evaluates the triggers'
 //! conditions row by row. A search from there would miss rows, and a write would reach the shards
 //! before the changes that it follows.
 //!
-//! So we count the rows that we capture, as PostgreSQL counts those that it stores. While the counts
-//! differ, no statement may begin to write the table, it can be neither searched nor indexed, and no
-//! token can be taken.
+//! So we count the rows that we capture, as PostgreSQL counts those that it stores. While the
+//! counts differ, no statement may begin to write the table, it can be neither searched nor
+//! indexed, and no token can be taken.
 
 use std::collections::BTreeMap;
 
 use crate::error::refuse;
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::triggers::{self, Fitting};
-use crate::pg::{Lock, RowCounts, Table, TableId};
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{LockMode, RowCounts, Table, TableId};
 
-/// For each table, the running totals as each subtransaction left them, the latest last.
+/// For each table, a stack of running totals, with one entry for each subtransaction that wrote it.
 #[derive(Default)]
-pub struct Captured(BTreeMap<TableId, Vec<(Subtransaction, RowCounts)>>);
+pub struct CapturedCounts(BTreeMap<TableId, Vec<(Subtransaction, RowCounts)>>);
 
-impl Captured {
-    /// Notes that a statement is about to write the table, which has our triggers.
+impl CapturedCounts {
+    /// Records that a statement is about to write the table, which has our triggers.
     pub fn watch(&mut self, table: &Table) {
         RowCounts::keep_for(table);
         self.0.entry(table.id()).or_default();
@@ -54,10 +54,10 @@ impl Captured {
         RowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
     }
 
-    /// As [`Captured::expect_all`], for every table that the transaction has written.
+    /// As [`CapturedCounts::expect_all`], for every table that the transaction has written.
     pub fn expect_all_tables(&self) {
-        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(Lock::Write)) {
-            if let Some(table) = Table::open(id, Lock::Held) {
+        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(LockMode::Write)) {
+            if let Some(table) = Table::open(id, LockMode::Held) {
                 self.expect_all(&table);
             }
         }
@@ -68,7 +68,7 @@ impl Captured {
         // With only some of its triggers, the index is stale.
         if !self.has_all(table.id())
             && triggers::are_in_catalogue(table.id())
-            && triggers::fitting(table) != Fitting::Partial
+            && triggers::state(table) != TriggerState::Partial
         {
             refuse!(
                 NOT_SUPPORTED,
@@ -82,7 +82,8 @@ impl Captured {
     fn totals(&mut self, table: TableId) -> &mut RowCounts {
         let totals = self.0.entry(table).or_default();
         let current = transaction::subtransaction();
-        // An entry of a later subtransaction will do: that one has committed into this one.
+        // An entry of a later subtransaction can be reused, because that one has committed into
+        // this one.
         if totals.last().is_none_or(|(within, _)| *within < current) {
             let so_far = totals.last().map(|(_, totals)| *totals).unwrap_or_default();
             totals.push((current, so_far));

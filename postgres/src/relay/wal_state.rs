@@ -1,8 +1,9 @@
 //! The feed, as a function of the WAL.
 //!
-//! A writer's note waits until its transaction's own record follows. If that is a commit, the note
-//! takes the next position; nothing else ever makes a change visible. Only WAL that is on disk is
-//! read, so reading it again after a crash gives the same records the same positions.
+//! A writer's Snapdex record waits until its transaction's own record follows. If that is a commit,
+//! the Snapdex record takes the next position; nothing else ever makes a change visible. Only WAL
+//! that is on disk is read, so reading it again after a crash gives the same records the same
+//! positions.
 //!
 //! A checkpoint, in the file `snapdex/feed`, says where to begin.
 
@@ -16,17 +17,17 @@ use snapdex_mvcc::{
     IncarnationStart, Position,
 };
 
-use crate::catalogue::Origin;
-use crate::note::Note;
+use crate::catalogue::FeedId;
 use crate::pg::DatabaseId;
-use crate::pg::wal::{Lsn, Record, Timeline};
+use crate::pg::wal::{DecodedRecord, Lsn, Timeline};
+use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
-/// All that the WAL has said, apart from the feed's records.
+/// The state that the WAL has produced so far, apart from the feed's records.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Chronicle {
-    pub origin: Origin,
-    pub standing: Standing,
+pub struct WalState {
+    pub feed_id: FeedId,
+    pub ownership: Ownership,
     pub incarnation_start: IncarnationStart,
     pub horizon: Horizon,
     pub is_cleanup_off: bool,
@@ -34,27 +35,27 @@ pub struct Chronicle {
     pub last_change: Position,
     /// The highest id of any such commit.
     pub highest: Xid,
-    /// The generations that have heard of every change since they were made. No other may serve,
-    /// whatever the catalogue says: its rows can come back from a copy of the database.
+    /// The generations that have received every change since they were created. No other may serve,
+    /// whatever the catalogue says, because its rows can come back from a copy of the database.
     pub capturing: BTreeMap<Generation, DatabaseId>,
     head: Position,
-    undecided: BTreeMap<Xid, Undecided>,
+    pending_commits: BTreeMap<Xid, PendingCommit>,
 }
 
-/// Whether this server speaks for the cluster. Until it does it has no link, since a link removes
-/// from the cluster every index that its database does not have.
+/// Whether this server owns the cluster. Until it does it has no link, because a link removes from
+/// the cluster every index that its database does not have.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It will from its first build on.
+pub enum Ownership {
+    /// It takes ownership with its first build.
     #[default]
     New,
     /// It has lost an earlier feed, and may be a copy. Its first build must be a superuser's.
-    Doubtful,
+    PossibleCopy,
     Adopted,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Undecided {
+struct PendingCommit {
     commit: Commit,
     /// Whether it can outlive its incarnation.
     is_prepared: bool,
@@ -65,17 +66,22 @@ pub struct Checkpoint {
     pub timeline: Timeline,
     /// Everything before this is in it.
     pub lsn: Lsn,
-    pub chronicle: Chronicle,
+    pub wal_state: WalState,
     pub feed: FeedImage,
 }
 
-impl Chronicle {
+impl WalState {
     /// The beginning of a feed, in which no earlier index can be used.
     ///
-    /// The cluster hears only incarnations and positions beyond those that it has had, and the
+    /// The cluster accepts only incarnations and positions beyond those that it has had, and the
     /// clock supplies such numbers. If it is wrong, builds are refused; no answer depends on it.
     /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
-    pub fn begin(origin: Origin, standing: Standing, used: Incarnation, feed: &Feed) -> Chronicle {
+    pub fn begin(
+        feed_id: FeedId,
+        ownership: Ownership,
+        used: Incarnation,
+        feed: &Feed,
+    ) -> WalState {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let incarnation = Incarnation(now.as_secs() as u32).max(used);
         let head = Position(now.as_micros() as u64);
@@ -83,13 +89,13 @@ impl Chronicle {
         feed.append([], head);
         feed.trim(FeedTrim { through: head, ..FeedTrim::default() });
         let incarnation_start = IncarnationStart { incarnation, ..IncarnationStart::default() };
-        Chronicle {
-            origin,
-            standing,
+        WalState {
+            feed_id,
+            ownership,
             incarnation_start,
             head,
             last_change: head,
-            ..Chronicle::default()
+            ..WalState::default()
         }
     }
 
@@ -99,22 +105,22 @@ impl Chronicle {
     }
 
     /// What the feed will say if `xid` commits.
-    pub fn undecided(&self, xid: Xid) -> Option<&Commit> {
-        self.undecided.get(&xid).map(|undecided| &undecided.commit)
+    pub fn pending_commits(&self, xid: Xid) -> Option<&Commit> {
+        self.pending_commits.get(&xid).map(|pending_commits| &pending_commits.commit)
     }
 
-    /// Takes in the next record. An error means that this feed is over.
-    pub fn apply(&mut self, record: Record) -> Result<Option<FeedRecord>, String> {
+    /// Applies the next record. An error means that this feed is over.
+    pub fn apply(&mut self, record: DecodedRecord) -> Result<Option<FeedRecord>, String> {
         let event = match record {
-            Record::Note(note) => self.note(note)?,
-            Record::Prepared(xid) => {
-                self.undecided.entry(xid).and_modify(|it| it.is_prepared = true);
+            DecodedRecord::Snapdex(own_record) => self.own_record(own_record)?,
+            DecodedRecord::Prepared(xid) => {
+                self.pending_commits.entry(xid).and_modify(|it| it.is_prepared = true);
                 None
             }
-            Record::Committed(xid) => self.commit(xid)?,
-            Record::Aborted(xid) => self.undecided.remove(&xid).and(None),
+            DecodedRecord::Committed(xid) => self.commit(xid)?,
+            DecodedRecord::Aborted(xid) => self.pending_commits.remove(&xid).and(None),
             // Another database can take its name, and even its OID.
-            Record::DatabaseDropped(dropped) => {
+            DecodedRecord::DatabaseDropped(dropped) => {
                 self.capturing.retain(|_, database| *database != dropped);
                 None
             }
@@ -125,15 +131,16 @@ impl Chronicle {
         }))
     }
 
-    fn note(&mut self, note: Note) -> Result<Option<FeedEvent>, String> {
-        match note {
-            Note::IfCommitted(xid, commit) => {
-                let is_prepared = self.undecided.remove(&xid).is_some_and(|it| it.is_prepared);
-                self.undecided
-                    .extend(commit.map(|commit| (xid, Undecided { commit, is_prepared })));
+    fn own_record(&mut self, own_record: WalRecord) -> Result<Option<FeedEvent>, String> {
+        match own_record {
+            WalRecord::IfCommitted(xid, commit) => {
+                let is_prepared =
+                    self.pending_commits.remove(&xid).is_some_and(|it| it.is_prepared);
+                self.pending_commits
+                    .extend(commit.map(|commit| (xid, PendingCommit { commit, is_prepared })));
             }
-            Note::Incarnation { random } => {
-                self.undecided.retain(|_, undecided| undecided.is_prepared);
+            WalRecord::Incarnation { random } => {
+                self.pending_commits.retain(|_, pending_commits| pending_commits.is_prepared);
                 self.incarnation_start = IncarnationStart {
                     incarnation: Incarnation(self.incarnation_start.incarnation.0 + 1),
                     nonce: IncarnationNonce { since: self.next(), random },
@@ -141,25 +148,32 @@ impl Chronicle {
                 };
                 return Ok(Some(FeedEvent::Incarnation(self.incarnation_start)));
             }
-            Note::Horizon(horizon) => {
+            WalRecord::Horizon(horizon) => {
                 self.horizon = horizon.clone();
                 return Ok(Some(FeedEvent::Horizon(horizon)));
             }
-            Note::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
-            Note::Adopted => self.standing = Standing::Adopted,
-            Note::CaptureStarted(generation, database) => {
+            WalRecord::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
+            WalRecord::Adopted => self.ownership = Ownership::Adopted,
+            WalRecord::CaptureStarted(generation, database) => {
                 self.capturing.insert(generation, database);
             }
-            Note::CaptureStopped(stopped) => self.capturing.retain(|it, _| !stopped.contains(it)),
-            Note::StartOver => return Err("snapdex.start_over was called".into()),
+            WalRecord::CaptureStopped(stopped) => {
+                self.capturing.retain(|it, _| !stopped.contains(it))
+            }
+            WalRecord::StartOver => return Err("snapdex.start_over was called".into()),
         }
         Ok(None)
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {
-        let Some(Undecided { commit, .. }) = self.undecided.remove(&xid) else { return Ok(None) };
+        let Some(PendingCommit { commit, .. }) = self.pending_commits.remove(&xid) else {
+            return Ok(None);
+        };
         if commit.writer.incarnation != self.incarnation_start.incarnation {
-            return Err(format!("transaction {} was committed behind the relay's back", xid.0));
+            return Err(format!(
+                "transaction {} committed without its changes being sent again",
+                xid.0
+            ));
         }
         (self.last_change, self.highest) = (self.next(), self.highest.max(xid));
         Ok(Some(FeedEvent::Commit(commit)))
@@ -176,19 +190,19 @@ mod tests {
 
     use super::*;
 
-    fn noted(incarnation: u32, id: u64) -> Record {
+    fn if_committed(incarnation: u32, id: u64) -> DecodedRecord {
         let writer = Writer { incarnation: Incarnation(incarnation), id };
         let commit = Commit { writer, rolled_back: Default::default(), marks: Default::default() };
-        Record::Note(Note::IfCommitted(Xid(id), Some(commit)))
+        DecodedRecord::Snapdex(WalRecord::IfCommitted(Xid(id), Some(commit)))
     }
 
     /// The writers in the feed.
-    fn commits(records: impl IntoIterator<Item = Record>) -> Result<Vec<String>, String> {
-        let mut chronicle = Chronicle::default();
+    fn commits(records: impl IntoIterator<Item = DecodedRecord>) -> Result<Vec<String>, String> {
+        let mut wal_state = WalState::default();
         let mut writers = Vec::new();
         for record in [restart()].into_iter().chain(records) {
             if let Some(FeedRecord { event: FeedEvent::Commit(commit), .. }) =
-                chronicle.apply(record)?
+                wal_state.apply(record)?
             {
                 writers.push(commit.writer.to_string());
             }
@@ -196,13 +210,13 @@ mod tests {
         Ok(writers)
     }
 
-    fn restart() -> Record {
-        Record::Note(Note::Incarnation { random: 0 })
+    fn restart() -> DecodedRecord {
+        DecodedRecord::Snapdex(WalRecord::Incarnation { random: 0 })
     }
 
     #[test]
     fn a_feed_that_is_begun_at_once_repeats_no_incarnation_of_the_last() {
-        let begin = |used| Chronicle::begin(Origin(1), Standing::New, used, &Feed::default());
+        let begin = |used| WalState::begin(FeedId(1), Ownership::New, used, &Feed::default());
         let mut old = begin(Incarnation(0));
         (0..1000).for_each(|_| drop(old.apply(restart()).unwrap()));
         let mut new = begin(old.incarnation_start.incarnation);
@@ -211,16 +225,16 @@ mod tests {
     }
 
     #[test]
-    fn a_note_counts_only_if_its_own_transaction_commits() {
-        let [a, b, c, d] = [7, 8, 9, 10].map(|id| Record::Committed(Xid(id)));
+    fn a_record_counts_only_if_its_own_transaction_commits() {
+        let [a, b, c, d] = [7, 8, 9, 10].map(|id| DecodedRecord::Committed(Xid(id)));
         let records = [
-            noted(1, 7),
-            noted(1, 8),
-            noted(1, 9),
-            noted(1, 10),
+            if_committed(1, 7),
+            if_committed(1, 8),
+            if_committed(1, 9),
+            if_committed(1, 10),
             b,
             a,
-            Record::Aborted(Xid(9)),
+            DecodedRecord::Aborted(Xid(9)),
             c,
             restart(),
             d,
@@ -230,10 +244,11 @@ mod tests {
 
     #[test]
     fn a_prepared_transaction_must_be_sent_again_after_a_restart() {
-        let prepared = || [noted(1, 7), Record::Prepared(Xid(7)), restart()].into_iter();
-        let committed = || Record::Committed(Xid(7));
-        assert_eq!(commits(prepared().chain([noted(2, 7), committed()])).unwrap(), ["2.7"]);
+        let prepared =
+            || [if_committed(1, 7), DecodedRecord::Prepared(Xid(7)), restart()].into_iter();
+        let committed = || DecodedRecord::Committed(Xid(7));
+        assert_eq!(commits(prepared().chain([if_committed(2, 7), committed()])).unwrap(), ["2.7"]);
         assert!(commits(prepared().chain([committed()])).is_err());
-        assert!(commits(prepared().chain([noted(2, 7), restart(), committed()])).is_err());
+        assert!(commits(prepared().chain([if_committed(2, 7), restart(), committed()])).is_err());
     }
 }

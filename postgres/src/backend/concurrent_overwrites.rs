@@ -11,18 +11,18 @@
 use std::collections::BTreeMap;
 
 use crate::pg::transaction::{self, Subtransaction};
-use crate::pg::{Cid, Snapshot, TableId};
+use crate::pg::{CommandId, Snapshot, TableId};
 use crate::xid::Xid;
 
 /// For each table, and each concurrent (sub)transaction that made such a version, the first command
 /// that ended one.
 #[derive(Default)]
-pub struct Overwrites(BTreeMap<(TableId, Xid), (Cid, Subtransaction)>);
+pub struct ConcurrentOverwrites(BTreeMap<(TableId, Xid), (CommandId, Subtransaction)>);
 
-impl Overwrites {
-    pub fn note(&mut self, table: TableId, maker: Xid, cid: Cid) {
+impl ConcurrentOverwrites {
+    pub fn record(&mut self, table: TableId, inserter: Xid, cid: CommandId) {
         let (first, _) =
-            self.0.entry((table, maker)).or_insert((cid, transaction::subtransaction()));
+            self.0.entry((table, inserter)).or_insert((cid, transaction::subtransaction()));
         *first = cid.min(*first);
     }
 
@@ -34,7 +34,9 @@ impl Overwrites {
     pub fn seen_by(&self, snapshot: &Snapshot) -> impl Iterator<Item = TableId> {
         self.0
             .iter()
-            .filter(|((_, maker), (cid, _))| *cid < snapshot.cid() && snapshot.excludes(*maker))
+            .filter(|((_, inserter), (cid, _))| {
+                *cid < snapshot.cid() && snapshot.excludes(*inserter)
+            })
             .map(|((table, _), _)| *table)
     }
 }

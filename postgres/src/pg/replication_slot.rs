@@ -14,11 +14,11 @@ use crate::xid::Xid;
 const NAME: &CStr = c"snapdex";
 
 /// The slot, which this process holds until it ends.
-pub struct Slot(*mut pg_sys::ReplicationSlot);
+pub struct ReplicationSlot(*mut pg_sys::ReplicationSlot);
 
-impl Slot {
+impl ReplicationSlot {
     /// Takes the slot, if there is one.
-    pub fn acquire() -> Option<Slot> {
+    pub fn acquire() -> Option<ReplicationSlot> {
         // SAFETY: the name is static, and this process holds no slot yet.
         unsafe {
             pg_sys::CheckSlotRequirements();
@@ -26,12 +26,12 @@ impl Slot {
                 return None;
             }
             pg_sys::ReplicationSlotAcquire(NAME.as_ptr(), true);
-            Some(Slot(pg_sys::MyReplicationSlot))
+            Some(ReplicationSlot(pg_sys::MyReplicationSlot))
         }
     }
 
-    /// Makes a new one, in place of the `old`, which keeps the WAL from the present on.
-    pub fn create(old: Option<Slot>) -> Slot {
+    /// Drops the `old` slot, if any, and creates one that keeps the WAL from now on.
+    pub fn create(old: Option<ReplicationSlot>) -> ReplicationSlot {
         // SAFETY: as above, once the old one has been let go.
         unsafe {
             if old.is_some() {
@@ -43,7 +43,7 @@ impl Slot {
             pg_sys::ReplicationSlotReserveWal();
             pg_sys::ReplicationSlotMarkDirty();
             pg_sys::ReplicationSlotSave();
-            Slot(pg_sys::MyReplicationSlot)
+            ReplicationSlot(pg_sys::MyReplicationSlot)
         }
     }
 
@@ -52,7 +52,7 @@ impl Slot {
         (1..=lsn.0).contains(&self.locked(|slot| slot.data.restart_lsn))
     }
 
-    /// Lets go of the WAL before `lsn`.
+    /// Releases the WAL before `lsn`.
     pub fn advance(&self, lsn: Lsn) {
         self.locked(|slot| {
             // PostgreSQL clears it when it gives the slot up, and then it must stay so.

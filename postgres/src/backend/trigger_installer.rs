@@ -1,0 +1,56 @@
+//! Installing a table's triggers without blocking its writers for the length of a build.
+//!
+//! Creating a trigger takes a lock that lasts until the transaction ends, and other sessions do not
+//! use the trigger before then. So a background worker installs the triggers in a short transaction
+//! of its own. Writers queue behind it while it waits for the lock, so it uses a short
+//! `lock_timeout`. After a timeout it is run again with twice as long, once the writers that
+//! blocked it have ended.
+//!
+//! If the build then fails, the triggers stay, and capture nothing.
+
+use std::time::Duration;
+
+use crate::error::refuse;
+use crate::pg::triggers::{self, TriggerState};
+use crate::pg::{LockMode, Table, TableId, worker};
+
+const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_DOUBLINGS: u32 = 4;
+const MAX_ATTEMPTS: u32 = 12;
+
+/// Has a worker install the triggers, unless they exist or this transaction's own locks would block
+/// it.
+pub fn install_triggers(table: TableId) {
+    for attempt in 0..MAX_ATTEMPTS {
+        let trigger_state = Table::peek(table, triggers::state);
+        if trigger_state.is_none_or(|trigger_state| trigger_state == TriggerState::Complete)
+            || table.is_locked(LockMode::Write)
+        {
+            return;
+        }
+        if attempt > 0 {
+            // This wait blocks no other session, and PostgreSQL's deadlock detector sees it.
+            table.wait_for_writers();
+        }
+        if !worker::run_trigger_installer(
+            table,
+            FIRST_LOCK_TIMEOUT * (1 << attempt.min(MAX_DOUBLINGS)),
+        ) {
+            pgrx::warning!(
+                "no worker is free, so writers will wait for this build; raise max_worker_processes"
+            );
+            return;
+        }
+    }
+    refuse!(
+        LOCK_NOT_AVAILABLE,
+        "the table was never free of writers for long enough to add triggers; try again"
+    );
+}
+
+/// The worker's entry point.
+pub fn run() {
+    worker::trigger_installer_main(|table| {
+        _ = Table::open(table, LockMode::ShareRowExclusive).inspect(triggers::install)
+    });
+}

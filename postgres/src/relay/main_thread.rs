@@ -1,0 +1,308 @@
+//! The relay's main thread. Only it may call PostgreSQL, so it owns all state that depends on
+//! PostgreSQL.
+//!
+//! It runs the queued jobs in rounds:
+//!
+//! ```text
+//!   take the jobs ─► take the latest snapshot ─► read the WAL ─► the catalogue ─► the jobs
+//! ```
+//!
+//! A writer's commit is on disk before any snapshot includes it. So after the third step the feed
+//! has every commit that the latest snapshot includes, and all that any job's own snapshot does.
+//!
+//! Every search and every commit depends on this thread, so it never queues for a lock. If it
+//! cannot read the catalogue at once, it goes on with what it read last. Only if that is known to
+//! be out of date do searches wait, and commits go on even then.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use snapdex_link::Link;
+use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_protocol::status::OpenSnapshot;
+use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_schema::{ErrorKind, Result};
+
+use super::Relay;
+use super::backend_snapshots::BackendSnapshots;
+use super::commit_order::CommitOrder;
+use super::feed_log::FeedLog;
+use super::generations::GenerationRegistry;
+use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
+use super::wal_state::Ownership;
+use crate::catalogue::IndexDescriptor;
+use crate::pg::{
+    self, BackendTransaction, IndexesTable, InvalidatedTables, transaction, wal, worker,
+};
+use crate::wal_record::WalRecord;
+use crate::xid::{PgSnapshot, Xid};
+use crate::{catalogue, spool};
+
+/// When no job is queued, the WAL is polled at the first interval while it grows, and otherwise at
+/// the second.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A job for the next round. Each has a caller that waits for it, which bounds their number.
+pub type MainThreadJob = Box<dyn FnOnce(&mut MainThread) + Send>;
+
+pub struct MainThread {
+    pub relay: Arc<Relay>,
+    pub log: FeedLog,
+    pub commit_order: CommitOrder,
+    pub generations: GenerationRegistry,
+    pub holds: HeldSnapshots,
+    pub backends: BackendSnapshots,
+    /// The oldest snapshot that held back the last horizon.
+    pub held_by: Option<OpenSnapshot>,
+    pub latest: PgSnapshot,
+    /// How many edits had ended before the snapshot with which the catalogue was last read.
+    edits_read: Option<u64>,
+    /// Whether to read the catalogue although no edit has been announced.
+    wants_catalogue: bool,
+    /// Whether some indexed table may have changed since its identity was last checked.
+    must_verify: bool,
+    /// Whether `generations` is up to date with the latest snapshot. No search is allowed
+    /// otherwise.
+    pub is_current: bool,
+}
+
+impl MainThread {
+    /// Reads the catalogue, and starts the link if this server may have one.
+    pub fn new(relay: Arc<Relay>, log: FeedLog) -> MainThread {
+        let commit_order = CommitOrder::new(
+            log.wal_state.incarnation_start,
+            log.wal_state.highest,
+            transaction::has_committed,
+        );
+        let (generations, holds, backends, held_by, latest) = Default::default();
+        let mut main_thread = MainThread {
+            relay,
+            log,
+            commit_order,
+            generations,
+            holds,
+            backends,
+            held_by,
+            latest,
+            edits_read: None,
+            wants_catalogue: false,
+            must_verify: false,
+            is_current: false,
+        };
+        main_thread.round([]);
+        // A link removes from the cluster whatever it is not told of.
+        while !main_thread.is_current {
+            std::thread::sleep(IDLE_POLL_INTERVAL);
+            worker::handle_signals();
+            main_thread.round([]);
+        }
+        main_thread.commit_order.forget(Xid(0), &main_thread.latest);
+        if main_thread.log.wal_state.ownership == Ownership::Adopted {
+            main_thread.start_link();
+        }
+        main_thread
+    }
+
+    pub fn run(mut self, jobs: &Receiver<MainThreadJob>) -> ! {
+        let mut pause = IDLE_POLL_INTERVAL;
+        let mut next_signals = Instant::now();
+        let mut next_maintenance = Instant::now();
+        loop {
+            match jobs.recv_timeout(pause) {
+                Ok(first) => {
+                    self.round([first].into_iter().chain(jobs.try_iter()).collect::<Vec<_>>())
+                }
+                Err(_) => {
+                    pause = if self.read_wal() { BUSY_POLL_INTERVAL } else { IDLE_POLL_INTERVAL }
+                }
+            }
+            let now = Instant::now();
+            if now >= next_signals {
+                worker::handle_signals();
+                next_signals = now + BUSY_POLL_INTERVAL;
+            }
+            if now >= next_maintenance {
+                self.round([Box::new(MainThread::maintain) as MainThreadJob]);
+                next_maintenance = now + MAINTENANCE_INTERVAL;
+            }
+        }
+    }
+
+    /// Durably logs a Snapdex record, and applies it.
+    pub fn write_record(&mut self, write_record: &WalRecord) {
+        wal::flush(wal::write(write_record));
+        self.read_wal();
+    }
+
+    /// Maps a PostgreSQL snapshot that was taken before this round to a snapshot of the feed.
+    pub fn to_feed_snapshot(&self, pg_snapshot: &PgSnapshot) -> Result<Snapshot> {
+        self.commit_order.to_feed_snapshot(pg_snapshot, &self.latest)
+    }
+
+    /// The same for a backend's snapshot, which is registered if it is that transaction's only one.
+    pub fn map_backend_snapshot(
+        &mut self,
+        pg_snapshot: &PgSnapshot,
+        only_snapshot_of: Option<BackendTransaction>,
+    ) -> Result<Snapshot> {
+        let feed_snapshot = self
+            .backends
+            .to_feed_snapshot(pg_snapshot)
+            .map_or_else(|| self.to_feed_snapshot(pg_snapshot), Ok)?;
+        only_snapshot_of
+            .inspect(|&backend| self.backends.register(backend, pg_snapshot, &feed_snapshot));
+        Ok(feed_snapshot)
+    }
+
+    /// The latest snapshot, with the indexes that it sees.
+    pub fn fresh(&self) -> Result<SearchSnapshot> {
+        let snapshot = self.to_feed_snapshot(&self.latest)?;
+        let indexes = Arc::new(self.generations.entries(&self.latest).collect());
+        Ok(SearchSnapshot { snapshot, indexes, pinned_index: None })
+    }
+
+    /// A token's snapshot, with the indexes that it sees.
+    pub fn resolve(&self, token: &str, keep_alive: Duration) -> Result<SearchSnapshot> {
+        let HeldSnapshot { pg_snapshot, feed_snapshot, holder, .. } =
+            self.holds.find(token, keep_alive)?;
+        let committed = self.generations.entries(pg_snapshot);
+        let (indexes, pinned_index) = match holder {
+            SnapshotOwner::Pin { index, .. } => (committed.collect(), Some(index.clone())),
+            SnapshotOwner::Importer { .. } => (committed.collect(), None),
+            SnapshotOwner::Transaction { own_indexes, own_drops, .. } => {
+                let kept = committed.filter(|index| !own_drops.contains(&index.generation));
+                (own_indexes.iter().cloned().chain(kept).collect(), None)
+            }
+        };
+        Ok(SearchSnapshot {
+            snapshot: feed_snapshot.clone(),
+            indexes: Arc::new(indexes),
+            pinned_index,
+        })
+    }
+
+    /// Makes the next round read the catalogue. A dump's rows come into it by `COPY`, unannounced.
+    pub fn request_catalogue_read(&mut self) {
+        self.wants_catalogue = true;
+    }
+
+    /// Keeps `VACUUM` away from what the pins can see. Call it before telling anybody of a new
+    /// one.
+    pub fn hold_vacuum(&self) {
+        self.log.slot.hold(self.holds.xmin());
+    }
+
+    /// Returns the link for a build. The first build takes ownership of the cluster.
+    pub fn adopt(&mut self, is_superuser: bool) -> Result<Link> {
+        match self.log.wal_state.ownership {
+            Ownership::PossibleCopy if !is_superuser => {
+                return Err(ErrorKind::Unavailable.because(
+                    "this database was restored or promoted, or lost its replication slot; a \
+                     superuser must build the first index, which takes the search cluster over",
+                ));
+            }
+            Ownership::New | Ownership::PossibleCopy => self.write_record(&WalRecord::Adopted),
+            Ownership::Adopted => {}
+        }
+        Ok(self.start_link())
+    }
+
+    /// Stops capturing for generations, and removes them from the cluster.
+    pub fn drop_generations(&mut self, unwanted: &[Generation]) {
+        if unwanted.is_empty() {
+            return;
+        }
+        // This is in the WAL before any commit that these generations miss.
+        self.write_record(&WalRecord::CaptureStopped(unwanted.to_vec()));
+        if let Some(link) = self.relay.link.get() {
+            unwanted.iter().for_each(|&generation| link.drop_generation(generation));
+        }
+        self.relay.shared.captures_changed();
+    }
+
+    fn start_link(&self) -> Link {
+        let start = || {
+            let relay = self.relay.clone();
+            let _within = self.relay.runtime.enter();
+            let indexes =
+                self.generations.served().iter().map(|it| (it.generation, it.definition.clone()));
+            Link::start(
+                relay.incarnation_start.incarnation,
+                relay.clone(),
+                relay.network.clone(),
+                indexes,
+            )
+        };
+        self.relay.link.get_or_init(start).clone()
+    }
+
+    fn round(&mut self, jobs: impl IntoIterator<Item = MainThreadJob>) {
+        let edits_ended = self.relay.shared.edits_ended();
+        worker::in_transaction(|| {
+            // These came when the transaction began or earlier, so the snapshot sees their causes.
+            // Any that come while we take locks are left for the next round.
+            self.must_verify |= InvalidatedTables::take()
+                .is_some_and(|changed| changed.any(|table| self.generations.serves(table)));
+            let snapshot = pg::Snapshot::executing();
+            self.latest = snapshot.to_pg_snapshot();
+            self.read_wal();
+            self.is_current = self.refresh_generations(&snapshot, edits_ended);
+            jobs.into_iter().for_each(|job| job(self));
+        });
+    }
+
+    /// Brings `generations` up to the latest snapshot, and returns false if a lock is in the way of
+    /// that. `edits_ended` was read before the snapshot was taken.
+    fn refresh_generations(&mut self, snapshot: &pg::Snapshot, edits_ended: u64) -> bool {
+        // The catalogue must be read again if a change to it has reached its commit since the last
+        // read, or if a builder has ended. Identities must be checked after any invalidation.
+        let must_read = self.edits_read != Some(self.relay.shared.edits_begun())
+            || self.generations.awaits_catalogue(&self.latest);
+        let is_current = !must_read && !self.must_verify;
+        if (is_current && !self.wants_catalogue) || !pg::try_lock_system_catalogues() {
+            return is_current;
+        }
+        if (must_read || self.wants_catalogue) && IndexesTable::try_lock() {
+            let wal_state = &self.log.wal_state;
+            let has_every_change = |it: &IndexDescriptor| {
+                it.feed_id == wal_state.feed_id && wal_state.capturing.contains_key(&it.generation)
+            };
+            self.generations.follow(catalogue::read(snapshot), &self.latest, has_every_change);
+            self.edits_read = Some(edits_ended);
+        } else if must_read {
+            return false;
+        }
+        self.generations.verify(snapshot);
+        self.wants_catalogue = false;
+        self.must_verify = false;
+
+        // Generations that were dropped or have become stale stop capturing, for good.
+        let capturing = self.log.wal_state.capturing.keys().copied();
+        let unwanted: Vec<_> = capturing.filter(|&it| !self.generations.wants(it)).collect();
+        self.drop_generations(&unwanted);
+        true
+    }
+
+    fn read_wal(&mut self) -> bool {
+        self.log.read(|record, xid| {
+            self.commit_order.push(record.position, xid);
+            if let Some(writer) = self.relay.committing.lock().remove(&xid) {
+                writer.disarm_abort();
+            }
+        })
+    }
+
+    fn maintain(&mut self) {
+        // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
+        self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
+        spool::sweep(|xid| self.latest.includes(xid));
+        self.request_catalogue_read();
+        self.holds.sweep();
+        self.hold_vacuum();
+        self.advance_horizon();
+        self.log.checkpoint_if_due(&self.relay.runtime);
+    }
+}
