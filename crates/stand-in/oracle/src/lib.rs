@@ -31,7 +31,7 @@ use snapdex_schema::{Mapping, Result, Row};
 use crate::aggregate::{Bucket, BucketCounter};
 use crate::hits::HitCollector;
 use crate::json::JsonObject;
-use crate::matching::RowMatcher;
+use crate::matching::{RowMatcher, scored_terms};
 use crate::print_aggregations::AggregationPrinter;
 use crate::table_statistics::TableStatistics;
 
@@ -65,7 +65,7 @@ pub fn scan(
     index_name: &str,
     rows: &impl TableRows,
 ) -> Result<String> {
-    let mut statistics = TableStatistics::needed_by(request);
+    let mut statistics = TableStatistics::needed_by(request, scored_terms(&request.query));
     if !statistics.needs_no_rows() {
         let add = |statistics: &mut TableStatistics, row| {
             statistics.add(&row);

@@ -109,6 +109,23 @@ impl<'a> RowMatcher<'a> {
     }
 }
 
+/// The terms whose statistics the scores of a query depend on.
+pub fn scored_terms(query: &Query) -> Vec<(FieldId, &String)> {
+    match query {
+        Query::Word { field, word, .. } => vec![(*field, word)],
+        Query::Phrase { field, words, .. } => words.iter().map(|word| (*field, word)).collect(),
+        Query::Bool(it) => it.must.iter().chain(&it.should).flat_map(scored_terms).collect(),
+        Query::DisMax { queries, .. } => queries.iter().flat_map(scored_terms).collect(),
+        Query::All
+        | Query::None
+        | Query::Terms { .. }
+        | Query::Range { .. }
+        | Query::Exists(_)
+        | Query::Ids(_)
+        | Query::Constant { .. } => Vec::new(),
+    }
+}
+
 /// `Iterator::sum` would make the sum of nothing −0.
 fn sum(scores: impl Iterator<Item = f64>) -> f64 {
     scores.fold(0.0, |sum, score| sum + score)

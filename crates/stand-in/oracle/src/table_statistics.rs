@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use snapdex_query::{Aggregation, AggregationKind, Query, Request, Scalar, ValuesSource};
+use snapdex_query::{Aggregation, AggregationKind, Request, Scalar, ValuesSource};
 use snapdex_schema::{FieldId, Row};
 
 use crate::values;
@@ -29,38 +29,17 @@ struct TextFieldStatistics {
 
 impl TableStatistics {
     /// Empty statistics, prepared for the terms and fields that the request needs.
-    pub fn needed_by(request: &Request) -> TableStatistics {
+    pub fn needed_by(request: &Request, scored_terms: Vec<(FieldId, &String)>) -> TableStatistics {
         let mut statistics = TableStatistics::default();
-        statistics.add_query(&request.query);
+        for (field, term) in scored_terms {
+            statistics.texts.entry(field).or_default().rows_with.insert(term.clone(), 0);
+        }
         statistics.add_aggregations(&request.aggregations);
         statistics
     }
 
     pub fn needs_no_rows(&self) -> bool {
         self.texts.is_empty() && self.values.is_empty()
-    }
-
-    fn add_query(&mut self, query: &Query) {
-        let mut add_term = |field: &FieldId, word: &String| {
-            self.texts.entry(*field).or_default().rows_with.insert(word.clone(), 0);
-        };
-        match query {
-            Query::Word { field, word, .. } => add_term(field, word),
-            Query::Phrase { field, words, .. } => {
-                words.iter().for_each(|word| add_term(field, word))
-            }
-            Query::Bool(clauses) => {
-                clauses.must.iter().chain(&clauses.should).for_each(|query| self.add_query(query));
-            }
-            Query::DisMax { queries, .. } => queries.iter().for_each(|query| self.add_query(query)),
-            Query::All
-            | Query::None
-            | Query::Terms { .. }
-            | Query::Range { .. }
-            | Query::Exists(_)
-            | Query::Ids(_)
-            | Query::Constant { .. } => {}
-        }
     }
 
     fn add_aggregations(&mut self, aggregations: &[Aggregation]) {

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use snapdex_query::{Nulls, Query, SortBy, SortKey, ValuesSource};
-use snapdex_schema::FieldId;
+use snapdex_schema::{FieldId, FieldType, Mapping};
 
 /// A hash of what a query matches. Queries with the same hash use the same cached aggregation
 /// states.
@@ -47,6 +47,29 @@ fn at_least(least: usize, queries: &[Query]) -> u64 {
 
 pub(super) fn hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
+}
+
+/// Whether a query's matches are just some postings lists, so that caching them would save nothing.
+pub(super) fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
+    match query {
+        Query::All | Query::None | Query::Word { .. } | Query::Ids(_) => true,
+        Query::Terms { field, values } => {
+            let kind = mapping.field(*field).kind;
+            values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword { .. })
+        }
+        Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
+        Query::Constant { filter, .. } => has_postings_already(filter, mapping),
+        Query::DisMax { queries, .. } => queries.iter().all(|it| has_postings_already(it, mapping)),
+        Query::Bool(bool) => {
+            let required: Vec<_> = bool.must.iter().chain(&bool.filter).collect();
+            match (&required[..], bool.minimum_should_match) {
+                _ if !bool.must_not.is_empty() => false,
+                ([], 1) => bool.should.iter().all(|it| has_postings_already(it, mapping)),
+                ([only], 0) => has_postings_already(only, mapping),
+                _ => false,
+            }
+        }
+    }
 }
 
 /// All that a cached result depends on, as bytes. Anything that can be hashed can be written to it.

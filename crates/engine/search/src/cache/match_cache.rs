@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use snapdex_query::{Bool, Query};
-use snapdex_schema::{FieldId, FieldType, Mapping, Result};
+use snapdex_schema::{FieldId, Mapping, Result};
 use snapdex_segment::{Part, PartId, View};
 
 use super::compressed_doc_set::CompressedDocSet;
@@ -64,11 +64,12 @@ impl<'a> CachingMatcher<'a> {
     }
 
     fn without_splitting(query: Cow<'a, Query>, mapping: &Mapping, cache: CacheHandle<'a>) -> Self {
-        let query_key = (cache.is_enabled && !has_postings_already(&query, mapping)).then(|| {
-            let mut query_key = CacheKey::default();
-            query_key.add_query(&query);
-            query_key
-        });
+        let query_key =
+            (cache.is_enabled && !key::has_postings_already(&query, mapping)).then(|| {
+                let mut query_key = CacheKey::default();
+                query_key.add_query(&query);
+                query_key
+            });
         let query_key = query_key.filter(CacheKey::is_short).map(|key| key.0);
         let query_key = query_key.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
         CachingMatcher { query, cache, word: None, others: None, query_key, may_count: false }
@@ -156,27 +157,4 @@ fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Qu
     let mut should = clauses.clone();
     let must_not = vec![should.remove(place)];
     Some((word, Query::Bool(Bool { should, must_not, minimum_should_match: 1, ..Bool::default() })))
-}
-
-/// Whether a query's matches are just those of some lists that every segment has.
-fn has_postings_already(query: &Query, mapping: &Mapping) -> bool {
-    match query {
-        Query::All | Query::None | Query::Word { .. } | Query::Ids(_) => true,
-        Query::Terms { field, values } => {
-            let kind = mapping.field(*field).kind;
-            values.len() == 1 && matches!(kind, FieldType::Text | FieldType::Keyword { .. })
-        }
-        Query::Range { .. } | Query::Exists(_) | Query::Phrase { .. } => false,
-        Query::Constant { filter, .. } => has_postings_already(filter, mapping),
-        Query::DisMax { queries, .. } => queries.iter().all(|it| has_postings_already(it, mapping)),
-        Query::Bool(bool) => {
-            let required: Vec<_> = bool.must.iter().chain(&bool.filter).collect();
-            match (&required[..], bool.minimum_should_match) {
-                _ if !bool.must_not.is_empty() => false,
-                ([], 1) => bool.should.iter().all(|it| has_postings_already(it, mapping)),
-                ([only], 0) => has_postings_already(only, mapping),
-                _ => false,
-            }
-        }
-    }
 }

@@ -25,7 +25,7 @@ use crate::matching::{Filter, LazyMatches};
 use crate::messages::{Hit, TopHits};
 use crate::ordered_key::OrderedKey;
 use crate::scoring::{
-    QueryWeights, ScoreTiers, TopScoreTier, clauses_with_terms, max_score, needs_scores,
+    QueryWeights, ScoreKind, ScoreTiers, TopScoreTier, clauses_with_terms, max_score, needs_scores,
 };
 
 const BY_SCORE: &SortKey =
@@ -397,15 +397,9 @@ fn begins_with_best_score(sort: &[SortKey]) -> bool {
 
 /// Whether it is certain that all matches score the same.
 fn has_constant_score(query: &Query) -> bool {
-    match query {
-        Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => false,
-        Query::Bool(bool) => bool.should.is_empty() && bool.must.iter().all(has_constant_score),
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_)
-        | Query::Constant { .. } => true,
+    match ScoreKind::of(query) {
+        ScoreKind::Zero | ScoreKind::Constant(_) => true,
+        ScoreKind::Bm25 { .. } | ScoreKind::DisMax { .. } => false,
+        ScoreKind::Sum { must, should } => should.is_empty() && must.iter().all(has_constant_score),
     }
 }

@@ -28,13 +28,13 @@
 //! | the constants; the other terms' maxima, added and taken off again; the threshold | 3n + 4 |
 
 use std::collections::BTreeMap;
-use std::slice::from_ref;
 
-use snapdex_query::{Bool, Query};
+use snapdex_query::Query;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings, View};
 
 use super::bm25::{Bm25Scorer, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
+use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
 use crate::matching::{LazyMatches, PostingsCursor, QueryCompiler};
@@ -385,25 +385,16 @@ struct ScoringClauses<'q> {
 impl<'q> ScoringClauses<'q> {
     fn add(&mut self, query: &'q Query) {
         self.count += 1;
-        match query {
-            Query::Word { field, word, boost } => {
-                *self.boosts.entry((*field, from_ref(word))).or_default() += boost;
+        match ScoreKind::of(query) {
+            ScoreKind::Zero => {}
+            ScoreKind::Constant(score) => self.constants += score,
+            ScoreKind::Bm25 { field, terms, boost } => {
+                *self.boosts.entry((field, terms)).or_default() += boost;
             }
-            Query::Phrase { field, words, boost } => {
-                *self.boosts.entry((*field, words)).or_default() += boost;
+            // A tie breaker is at most 1, so a `dis_max` scores no more than the sum.
+            kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {
+                kind.clauses().for_each(|(clause, _)| self.add(clause));
             }
-            Query::Constant { score, .. } => self.constants += score,
-            Query::Bool(Bool { must, should, .. }) => {
-                must.iter().chain(should).for_each(|it| self.add(it));
-            }
-            // The tie breaker is at most 1, so this scores no more than the sum.
-            Query::DisMax { queries, .. } => queries.iter().for_each(|it| self.add(it)),
-            Query::All
-            | Query::None
-            | Query::Terms { .. }
-            | Query::Range { .. }
-            | Query::Exists(_)
-            | Query::Ids(_) => {}
         }
     }
 }

@@ -8,8 +8,6 @@
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
 //! as the [`Scorer`](super::Scorer) does.
 
-use std::slice::from_ref;
-
 use serde::{Deserialize, Serialize};
 use snapdex_query::Query;
 use snapdex_query::limits::MAX_DEPTH;
@@ -17,6 +15,7 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::Doc;
 
 use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
+use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
 use crate::matching::QueryCompiler;
@@ -54,35 +53,30 @@ fn read_clause(
     inputs: &mut [ScoreInputs],
 ) -> Result<()> {
     part.deadline.spend(docs.len())?;
-    if is_optional && needs_a_filter(query) {
+    let kind = ScoreKind::of(query);
+    if is_optional && kind.needs_a_filter() {
         let mut passes = vec![0; docs.len()];
         part.filter(query)?.each_place(docs, |place| passes[place] = 1, part.deadline)?;
         inputs.iter_mut().zip(passes).for_each(|(inputs, passes)| inputs.0.push(passes));
     }
-    match query {
-        Query::Word { field, word, .. } => {
+    match kind {
+        ScoreKind::Zero | ScoreKind::Constant(_) => {}
+        ScoreKind::Bm25 { field, terms: [term], .. } => {
             let mut frequencies = vec![0; docs.len()];
-            if let Some(mut cursor) = part.word(*field, word) {
+            if let Some(mut cursor) = part.word(field, term) {
                 cursor.frequencies(docs, &mut frequencies);
             }
-            push_frequencies(part, *field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs);
         }
-        Query::Phrase { field, words, .. } => {
-            let frequencies = match part.phrase(*field, words) {
+        ScoreKind::Bm25 { field, terms, .. } => {
+            let frequencies = match part.phrase(field, terms) {
                 Some(mut phrase) => phrase.frequencies(docs, part.deadline)?,
                 None => vec![0; docs.len()],
             };
-            push_frequencies(part, *field, docs, &frequencies, inputs);
+            push_frequencies(part, field, docs, &frequencies, inputs);
         }
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_)
-        | Query::Constant { .. } => {}
-        Query::Bool(_) | Query::DisMax { .. } => {
-            for (clause, is_optional) in scored_clauses(query) {
+        ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
+            for (clause, is_optional) in kind.clauses() {
                 read_clause(clause, is_optional, part, docs, inputs)?;
             }
         }
@@ -117,28 +111,21 @@ fn score_clause(
     weights: &QueryWeights,
     inputs: &mut impl Iterator<Item = u32>,
 ) -> Option<f32> {
-    let passes = !(is_optional && needs_a_filter(query)) || inputs.next()? == 1;
-    let score = match query {
-        Query::Word { field, word, boost } => {
-            weights.bm25(*field, from_ref(word), *boost).score(inputs.next()?, inputs.next()?)
+    let kind = ScoreKind::of(query);
+    let passes = !(is_optional && kind.needs_a_filter()) || inputs.next()? == 1;
+    let score = match kind {
+        ScoreKind::Zero => 0.0,
+        ScoreKind::Constant(score) => score,
+        ScoreKind::Bm25 { field, terms, boost } => {
+            weights.bm25(field, terms, boost).score(inputs.next()?, inputs.next()?)
         }
-        Query::Phrase { field, words, boost } => {
-            weights.bm25(*field, words, *boost).score(inputs.next()?, inputs.next()?)
-        }
-        Query::Constant { score, .. } => *score,
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_) => 0.0,
-        Query::Bool(_) | Query::DisMax { .. } => {
+        ScoreKind::Sum { .. } | ScoreKind::DisMax { .. } => {
             let mut scores = Vec::new();
-            for (clause, is_optional) in scored_clauses(query) {
+            for (clause, is_optional) in kind.clauses() {
                 scores.push(f64::from(score_clause(clause, is_optional, weights, inputs)?));
             }
-            if let Query::DisMax { tie_breaker, .. } = query {
-                super::scorer::best_of(scores.iter().copied(), *tie_breaker)
+            if let ScoreKind::DisMax { tie_breaker, .. } = kind {
+                super::scorer::best_of(scores.iter().copied(), tie_breaker)
             } else {
                 scores.into_iter().fold(0.0, |sum, score| sum + score) as f32
             }
@@ -179,59 +166,18 @@ pub(crate) fn upper_bound(
 
 /// The sum of the weights and the constants of a query, which no doc's score exceeds.
 fn top_score(query: &Query, weights: &QueryWeights) -> f32 {
-    match query {
-        Query::Word { field, word, boost } => weights.bm25(*field, from_ref(word), *boost).weight(),
-        Query::Phrase { field, words, boost } => weights.bm25(*field, words, *boost).weight(),
-        Query::Constant { score, .. } => *score,
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_) => 0.0,
-        Query::Bool(_) | Query::DisMax { .. } => {
-            scored_clauses(query).map(|(clause, _)| top_score(clause, weights)).sum()
+    match ScoreKind::of(query) {
+        ScoreKind::Zero => 0.0,
+        ScoreKind::Constant(score) => score,
+        ScoreKind::Bm25 { field, terms, boost } => weights.bm25(field, terms, boost).weight(),
+        kind @ (ScoreKind::Sum { .. } | ScoreKind::DisMax { .. }) => {
+            kind.clauses().map(|(clause, _)| top_score(clause, weights)).sum()
         }
     }
 }
 
 fn has_a_constant(query: &Query) -> bool {
-    match query {
-        Query::Constant { score, .. } => *score != 0.0,
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_)
-        | Query::Word { .. }
-        | Query::Phrase { .. } => false,
-        Query::Bool(_) | Query::DisMax { .. } => {
-            scored_clauses(query).any(|(clause, _)| has_a_constant(clause))
-        }
-    }
-}
-
-/// Whether a clause could have a score in a doc that it does not match.
-fn needs_a_filter(query: &Query) -> bool {
-    matches!(query, Query::Constant { .. } | Query::Bool(_))
-}
-
-/// The clauses whose scores make up a query's, each with whether a match may lack it.
-fn scored_clauses(query: &Query) -> impl Iterator<Item = (&Query, bool)> {
-    let (required, optional): (&[Query], &[Query]) = match query {
-        Query::Bool(bool) => (&bool.must, &bool.should),
-        Query::DisMax { queries, .. } => (&[], queries),
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_)
-        | Query::Word { .. }
-        | Query::Phrase { .. }
-        | Query::Constant { .. } => (&[], &[]),
-    };
-    let required = required.iter().map(|clause| (clause, false));
-    required.chain(optional.iter().map(|clause| (clause, true)))
+    let kind = ScoreKind::of(query);
+    matches!(kind, ScoreKind::Constant(score) if score != 0.0)
+        || kind.clauses().any(|(clause, _)| has_a_constant(clause))
 }

@@ -13,6 +13,7 @@ use std::borrow::Cow;
 use snapdex_query::Query;
 use snapdex_schema::Result;
 
+use super::score_kind::ScoreKind;
 use crate::doc_set::DocSet;
 use crate::matching::{QueryCompiler, find_among};
 
@@ -137,17 +138,15 @@ impl<'a> ScoreTiers<'a> {
 
 /// The largest clauses whose scores depend on terms and on no constant. A doc that matches none of
 /// them scores by constants alone.
-#[allow(
-    clippy::wildcard_enum_match_arm,
-    reason = "any other clause scores 0 where it does not match"
-)]
 pub(crate) fn clauses_with_terms(query: &Query) -> Vec<&Query> {
-    match query {
+    match ScoreKind::of(query) {
         _ if max_score(query, &[]).is_some() => Vec::new(),
-        Query::Bool(bool) if has_constant(query) => {
-            bool.must.iter().chain(&bool.should).flat_map(clauses_with_terms).collect()
+        ScoreKind::Sum { must, should } if has_constant(query) => {
+            must.iter().chain(should).flat_map(clauses_with_terms).collect()
         }
-        _ => vec![query],
+        // Each of these scores 0 in a doc that it does not match.
+        ScoreKind::Sum { .. } | ScoreKind::Bm25 { .. } | ScoreKind::DisMax { .. } => vec![query],
+        ScoreKind::Zero | ScoreKind::Constant(_) => Vec::new(),
     }
 }
 
@@ -173,19 +172,14 @@ fn add_optional_clauses<'a>(query: &'a Query, clauses: &mut Vec<&'a Query>) {
 /// depends on terms. It is rounded just as the [scorer](super::Scorer) rounds, and rounding never
 /// reverses an order, so no doc that fails those clauses scores more.
 pub(crate) fn max_score(query: &Query, failed: &[&Query]) -> Option<f32> {
-    match query {
+    match ScoreKind::of(query) {
         _ if failed.iter().any(|&clause| std::ptr::eq(clause, query)) => Some(0.0),
-        Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => None,
-        Query::Constant { score, .. } => Some(*score),
-        Query::Bool(bool) => {
+        ScoreKind::Zero => Some(0.0),
+        ScoreKind::Constant(score) => Some(score),
+        ScoreKind::Bm25 { .. } | ScoreKind::DisMax { .. } => None,
+        ScoreKind::Sum { must, should } => {
             let add = |sum: f64, clause| Some(sum + f64::from(max_score(clause, failed)?));
-            bool.must.iter().chain(&bool.should).try_fold(0.0, add).map(|sum| sum as f32)
+            must.iter().chain(should).try_fold(0.0, add).map(|sum| sum as f32)
         }
-        Query::All
-        | Query::None
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists(_)
-        | Query::Ids(_) => Some(0.0),
     }
 }

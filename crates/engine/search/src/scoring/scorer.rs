@@ -8,6 +8,7 @@ use snapdex_schema::Result;
 use snapdex_segment::Doc;
 
 use super::bm25::Bm25Scorer;
+use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::deadline::Deadline;
 use crate::matching::{Filter, PhraseMatcher, PostingsCursor, QueryCompiler};
@@ -32,55 +33,35 @@ impl<'a> Scorer<'a> {
             Bm25Scorer::new(weights.bm25(field, words, boost), part.reader.lengths(field))
         };
         let optional = |query| Scorer::optional(query, weights, part);
-        Ok(match query {
-            Query::Word { field, word, boost } => match part.word(*field, word) {
-                Some(cursor) => Scorer::Term(
-                    cursor,
-                    formula(*field, std::slice::from_ref(word), *boost),
-                    Vec::new(),
-                ),
+        Ok(match ScoreKind::of(query) {
+            ScoreKind::Zero => Scorer::Constant(0.0),
+            ScoreKind::Constant(score) => Scorer::Constant(score),
+            ScoreKind::Bm25 { field, terms: terms @ [term], boost } => match part.word(field, term)
+            {
+                Some(cursor) => Scorer::Term(cursor, formula(field, terms, boost), Vec::new()),
                 None => Scorer::Constant(0.0),
             },
-            Query::Phrase { field, words, boost } => match part.phrase(*field, words) {
-                Some(phrase) => Scorer::Phrase(phrase, formula(*field, words, *boost)),
+            ScoreKind::Bm25 { field, terms, boost } => match part.phrase(field, terms) {
+                Some(phrase) => Scorer::Phrase(phrase, formula(field, terms, boost)),
                 None => Scorer::Constant(0.0),
             },
-            Query::Constant { score, .. } => Scorer::Constant(*score),
-            Query::Bool(bool) => {
-                if let ([only], []) = (&bool.must[..], &bool.should[..]) {
-                    return Scorer::new(only, weights, part);
-                }
-                let must = bool.must.iter().map(|query| Scorer::new(query, weights, part));
-                Scorer::Sum(must.chain(bool.should.iter().map(optional)).collect::<Result<_>>()?)
+            ScoreKind::Sum { must: [only], should: [] } => Scorer::new(only, weights, part)?,
+            ScoreKind::Sum { must, should } => {
+                let must = must.iter().map(|query| Scorer::new(query, weights, part));
+                Scorer::Sum(must.chain(should.iter().map(optional)).collect::<Result<_>>()?)
             }
-            Query::DisMax { queries, tie_breaker } => {
-                Scorer::DisMax(queries.iter().map(optional).collect::<Result<_>>()?, *tie_breaker)
+            ScoreKind::DisMax { queries, tie_breaker } => {
+                Scorer::DisMax(queries.iter().map(optional).collect::<Result<_>>()?, tie_breaker)
             }
-            Query::All
-            | Query::None
-            | Query::Terms { .. }
-            | Query::Range { .. }
-            | Query::Exists(_)
-            | Query::Ids(_) => Scorer::Constant(0.0),
         })
     }
 
     /// A scorer for docs that may or may not match `query`.
     fn optional(query: &Query, weights: &QueryWeights, part: QueryCompiler<'a>) -> Result<Self> {
         let scorer = Scorer::new(query, weights, part)?;
-        Ok(match query {
-            Query::Constant { .. } | Query::Bool(_) => {
-                Scorer::Filtered(part.filter(query)?, Box::new(scorer))
-            }
-            // These score 0 by themselves where they do not match.
-            Query::Word { .. } | Query::Phrase { .. } | Query::DisMax { .. } => scorer,
-            // These score 0 everywhere.
-            Query::All
-            | Query::None
-            | Query::Terms { .. }
-            | Query::Range { .. }
-            | Query::Exists(_)
-            | Query::Ids(_) => scorer,
+        Ok(match ScoreKind::of(query).needs_a_filter() {
+            true => Scorer::Filtered(part.filter(query)?, Box::new(scorer)),
+            false => scorer,
         })
     }
 

@@ -9,6 +9,7 @@ use snapdex_segment::View;
 
 use super::bm25::Bm25;
 use super::champion_list::SingleTermWeight;
+use super::score_kind::ScoreKind;
 use crate::cache::CacheHandle;
 use crate::matching::{QueryCompiler, TermOrdinals, TermStates, visible_docs};
 use crate::messages::{TermStatistics, malformed};
@@ -40,23 +41,11 @@ impl<'a> ScoredTerms<'a> {
     }
 
     fn collect(&mut self, query: &'a Query) {
-        match query {
-            Query::Word { field, word, .. } => self.0.push((*field, word)),
-            Query::Phrase { field, words, .. } => {
-                self.0.extend(words.iter().map(|word| (*field, word.as_str())));
-            }
-            Query::Bool(bool) => {
-                bool.must.iter().chain(&bool.should).for_each(|query| self.collect(query));
-            }
-            Query::DisMax { queries, .. } => queries.iter().for_each(|query| self.collect(query)),
-            Query::All
-            | Query::None
-            | Query::Terms { .. }
-            | Query::Range { .. }
-            | Query::Exists(_)
-            | Query::Ids(_)
-            | Query::Constant { .. } => {}
+        let kind = ScoreKind::of(query);
+        if let ScoreKind::Bm25 { field, terms, .. } = kind {
+            self.0.extend(terms.iter().map(|term| (field, term.as_str())));
         }
+        kind.clauses().for_each(|(clause, _)| self.collect(clause));
     }
 
     pub fn len(&self) -> usize {
