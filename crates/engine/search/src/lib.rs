@@ -22,6 +22,7 @@
 #![warn(clippy::wildcard_enum_match_arm)]
 
 mod aggregation;
+mod aggregation_shape;
 mod bitmap;
 mod cache;
 mod column_encoding;

@@ -8,7 +8,7 @@ use std::hash::Hash;
 use std::mem::{Discriminant, discriminant};
 
 use foldhash::HashMap;
-use snapdex_query::{Aggregation, AggregationKind, MetricKind, Query};
+use snapdex_query::{Aggregation, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
@@ -18,6 +18,7 @@ use super::row_block::{
     update,
 };
 use super::saved_state::{StateReader, StateWriter};
+use crate::aggregation_shape::key_fields;
 use crate::cache::CacheKey;
 use crate::messages::{AggregationReply, AggregationRequest, inline_metrics, malformed};
 
@@ -61,16 +62,9 @@ pub(super) type CollectorFactory<'a> = fn(
 
 /// The arrays among the fields by which an aggregation groups rows.
 fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
-    use AggregationKind::{Composite, Filter, Filters, Histogram, Metric, Ranges, Terms};
     let is_array =
         |&field: &FieldId| mapping.field(field).kind == FieldType::Keyword { array: true };
-    let only = |field| Vec::from_iter(Some(field).filter(is_array));
-    match &of.kind {
-        Terms(terms) => only(terms.values.field),
-        Metric(metric) if metric.kind == MetricKind::Cardinality => only(metric.values.field),
-        Composite(it) => it.sources.iter().map(|it| it.values.field).filter(is_array).collect(),
-        Metric(_) | Filter(_) | Filters(_) | Histogram(_) | Ranges(_) => Vec::new(),
-    }
+    key_fields(&of.kind).iter().map(|key| key.values.field).filter(is_array).collect()
 }
 
 /// Reads the requests of a round while the collectors are built.

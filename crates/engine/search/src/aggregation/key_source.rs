@@ -15,9 +15,7 @@ use std::hash::Hash;
 use std::hint::black_box;
 
 use foldhash::HashMap;
-use snapdex_query::{
-    AggregationKind, CompositeSource, HistogramInterval, Nulls, Order, Scalar, ValuesSource,
-};
+use snapdex_query::{AggregationKind, HistogramInterval, Nulls, Scalar, ValuesSource};
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
@@ -26,6 +24,7 @@ use super::date_rounding::DateRounding;
 use super::part_scan::{AggregationContext, PartScan};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, expand_runs, map_into};
 use super::saved_state::{StateReader, StateWriter};
+use crate::aggregation_shape::{GroupKeyField, key_fields};
 use crate::cache::{CacheKey, GlobalOrdinalsHandle, NULL_ORDINAL, first_batch};
 use crate::deadline::Deadline;
 use crate::histogram_steps::{key_of, step_of};
@@ -94,26 +93,12 @@ struct NumberDictionary {
 impl<'a> GroupKeySource<'a> {
     /// The sources of an aggregation's ordered keys, of which there is at least one.
     pub fn all(kind: &'a AggregationKind, context: AggregationContext) -> Result<Vec<Self>> {
-        let only = |values, steps, order: &[Order]| {
-            let descending = order.last().is_some_and(|by_key| by_key.descending);
-            let keys = KeyEncoder::new(values, steps, false, context);
-            vec![GroupKeySource { values, descending, nulls: None, keys }]
+        let source = |GroupKeyField { values, steps, uses_step_start, descending, nulls }| {
+            let keys = KeyEncoder::new(values, steps, uses_step_start, context);
+            GroupKeySource { values, descending, nulls, keys }
         };
-        let of_composite = |source: &'a CompositeSource| GroupKeySource {
-            values: &source.values,
-            descending: source.descending,
-            nulls: source.missing_bucket.filter(|_| source.values.missing.is_none()),
-            keys: KeyEncoder::new(&source.values, source.steps.as_ref(), true, context),
-        };
-        Ok(match kind {
-            AggregationKind::Metric(metric) => only(&metric.values, None, &[]),
-            AggregationKind::Terms(terms) => only(&terms.values, None, &terms.order),
-            AggregationKind::Histogram(it) => only(&it.values, Some(&it.steps), &it.order),
-            AggregationKind::Composite(it) => it.sources.iter().map(of_composite).collect(),
-            AggregationKind::Filter(_)
-            | AggregationKind::Filters(_)
-            | AggregationKind::Ranges(_) => return Err(malformed()),
-        })
+        let sources: Vec<_> = key_fields(kind).into_iter().map(source).collect();
+        if sources.is_empty() { Err(malformed()) } else { Ok(sources) }
     }
 
     /// Whether a row with no value is in a group.

@@ -6,6 +6,7 @@ use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, Order
 use super::order;
 use super::paging::PageCursor;
 use super::state::{Bucket, BucketSelection, SelectionPhase};
+use crate::aggregation_shape::GroupingRules;
 use crate::messages::{GroupResult, ranking_key};
 use crate::ordered_key::OrderedKey;
 
@@ -21,20 +22,14 @@ pub(super) struct SelectionCriteria {
 
 impl SelectionCriteria {
     pub fn of(aggregation: &Aggregation) -> Self {
-        let (size, min_count, is_ranked, values) = match &aggregation.kind {
-            AggregationKind::Terms(terms) => {
-                (terms.size, terms.min_doc_count, terms.order.len() > 1, 1)
-            }
-            AggregationKind::Composite(it) => (it.size, 1, false, it.sources.len()),
-            // All of a histogram's buckets are returned, so they can be ordered at the very end.
-            AggregationKind::Histogram(it) => (usize::MAX, it.min_doc_count, false, 1),
-            AggregationKind::Metric(_)
-            | AggregationKind::Filter(_)
-            | AggregationKind::Filters(_)
-            | AggregationKind::Ranges(_) => (0, 0, false, 0),
-        };
-        // One bucket more than the limit is enough to detect that the limit is exceeded.
-        SelectionCriteria { size: size.min(MAX_BUCKETS + 1), min_count, is_ranked, values }
+        let rules = GroupingRules::of(&aggregation.kind);
+        SelectionCriteria {
+            // One bucket more than the limit is enough to detect that the limit is exceeded.
+            size: rules.size.min(MAX_BUCKETS + 1),
+            min_count: rules.min_count,
+            is_ranked: rules.order.len() > 1 && !rules.returns_all_groups,
+            values: rules.key_len,
+        }
     }
 
     /// The groups that are large enough, as buckets.

@@ -2,23 +2,16 @@
 
 use std::cmp::Ordering;
 
-use snapdex_query::{Aggregation, AggregationKind, MetricKind, Order, OrderBy};
+use snapdex_query::{Aggregation, MetricKind, Order, OrderBy};
 use snapdex_schema::Mapping;
 
 use super::state::{Bucket, ReduceState};
+use crate::aggregation_shape::GroupingRules;
 use crate::metric_state::MetricValue;
 
 /// The keys of an aggregation's order that come before its ordered key, which breaks every tie.
 pub(super) fn keys(aggregation: &Aggregation) -> &[Order] {
-    let order = match &aggregation.kind {
-        AggregationKind::Terms(terms) => &terms.order[..],
-        AggregationKind::Histogram(histogram) => &histogram.order,
-        AggregationKind::Metric(_)
-        | AggregationKind::Filter(_)
-        | AggregationKind::Filters(_)
-        | AggregationKind::Ranges(_)
-        | AggregationKind::Composite(_) => &[],
-    };
+    let order = GroupingRules::of(&aggregation.kind).order;
     order.split_last().map_or(&[], |(_by_key, before)| before)
 }
 
@@ -74,16 +67,10 @@ pub(super) fn sort_all(
 ) {
     for (state, aggregation) in states.iter_mut().zip(aggregations) {
         if let ReduceState::Fixed { buckets, .. } | ReduceState::Selected { buckets, .. } = state {
-            let is_sorted_last = match aggregation.kind {
-                AggregationKind::Histogram(_) => true,
-                // While they were gone into, they were in the order of their ordered keys.
-                AggregationKind::Terms(_) => !aggregation.subs.is_empty(),
-                AggregationKind::Metric(_)
-                | AggregationKind::Filter(_)
-                | AggregationKind::Filters(_)
-                | AggregationKind::Ranges(_)
-                | AggregationKind::Composite(_) => false,
-            };
+            let rules = GroupingRules::of(&aggregation.kind);
+            // Buckets with sub-aggregations were kept in the order of their keys until now.
+            let is_sorted_last =
+                rules.returns_all_groups || !rules.order.is_empty() && !aggregation.subs.is_empty();
             if is_sorted_last {
                 sort(buckets, aggregation, mapping);
             }

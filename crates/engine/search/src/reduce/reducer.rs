@@ -17,6 +17,7 @@ use super::replies::LeafReplies;
 use super::state::{Bucket, BucketSelection, ReduceState, ResponseBudget, SelectionPhase};
 use super::top_by_count::{TopGroupsProof, prove_top_groups};
 use super::top_by_metric::beats_omitted_groups;
+use crate::aggregation_shape::AggregationShape;
 use crate::messages::{
     AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, TopGroups,
     add_up_groups, are_plain_numbers, inline_metrics, malformed,
@@ -105,20 +106,15 @@ impl ReduceContext<'_> {
     }
 
     fn open(&mut self, aggregation: &Aggregation) -> Result<ReduceState> {
-        let count = match &aggregation.kind {
-            AggregationKind::Metric(metric) => return Ok(self.open_metric(metric.kind)),
-            AggregationKind::Filter(_) => {
+        let count = match AggregationShape::of(&aggregation.kind) {
+            AggregationShape::Metric(kind) => return Ok(self.open_metric(kind)),
+            AggregationShape::SingleBucket => {
                 return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
             }
-            AggregationKind::Filters(filters) => filters.queries.len(),
-            AggregationKind::Ranges(ranges) => ranges.buckets.len(),
-            AggregationKind::Terms(_)
-            | AggregationKind::Histogram(_)
-            | AggregationKind::Composite(_) => {
-                return Ok(ReduceState::Selecting(Box::new(BucketSelection::new(
-                    aggregation,
-                    self.leaves,
-                ))));
+            AggregationShape::FixedBuckets(count) => count,
+            AggregationShape::Groups(_) => {
+                let selection = BucketSelection::new(aggregation, self.leaves);
+                return Ok(ReduceState::Selecting(Box::new(selection)));
             }
         };
         self.budget.add_buckets(count)?;
