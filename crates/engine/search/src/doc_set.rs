@@ -10,25 +10,21 @@
 //! |---|---|---|
 //! | [`DocBitmap`] | one bit per doc, over a range of one part | the dense form of a `DocSet` |
 //! | [`DocSet`] | a sorted list or a `DocBitmap` | any docs of one part |
-//! | [`LazyDocSet`] | a `DocSet` of known size that is built on first use | a query's matches in one part |
-//! | [`LeafDocs`] | a `LazyDocSet` for each part of a leaf | the input of aggregations |
+//! | [`LazyDocSet`](crate::lazy_doc_set::LazyDocSet) | a `DocSet` of known size that is built on first use | a query's matches in one part |
+//! | [`LeafDocs`](crate::lazy_doc_set::LeafDocs) | a `LazyDocSet` for each part of a leaf | the input of aggregations |
 //! | [`LazyMatches`](crate::matching::LazyMatches) | a `LazyDocSet` and queries that have not been run yet | finding hits in a few zones only |
 //! | `cache::CompressedDocSet` | a `DocSet` whose list is bit-packed | cache entries |
 
-use std::cell::OnceCell;
-use std::ops::{Deref, Range};
-use std::sync::Arc;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{
-    Doc, Ordinal, Part, Postings, PostingsChunk, RangePostings, TermDictionary, View, push_bits,
-    set_bits,
+    Doc, Ordinal, Postings, PostingsChunk, RangePostings, TermDictionary, View, push_bits, set_bits,
 };
 
 use crate::bitmap::{DocBitmap, and, and_not};
 use crate::deadline::Deadline;
-use crate::matching::TermVisibility;
 
 /// About how many docs a block has.
 pub(crate) const BLOCK_DOCS: usize = 1024;
@@ -449,141 +445,6 @@ pub(crate) fn count_before(docs: &[Doc], target: Doc) -> usize {
     let steps = docs.as_chunks::<STEP>().0.iter().take_while(|it| it[STEP - 1] < target).count();
     let rest = docs[STEP * steps..].iter().take(STEP);
     STEP * steps + rest.filter(|&&doc| doc < target).count()
-}
-
-/// A [`DocSet`] of known size that is built only when it is first dereferenced. A search for a
-/// common term can often take its hits and its aggregations from the caches, and then never needs
-/// the list of its matches.
-#[derive(Clone)]
-pub(crate) struct LazyDocSet {
-    len: u64,
-    /// Present if the set contains all the visible docs of some term.
-    visibility: Option<(Arc<TermVisibility>, Part)>,
-    /// The docs without that term. If `visibility` is `None`, these are all the docs.
-    others: DocSet,
-    /// The union of the term's docs and `others`, once it has been built.
-    all: OnceCell<DocSet>,
-    is_only_counted: bool,
-}
-
-impl LazyDocSet {
-    pub fn of_term(visibility: Arc<TermVisibility>, view: &View) -> Self {
-        LazyDocSet::of_term_or(visibility, view, DocSet::new(0).into())
-    }
-
-    /// The docs of a word, and some `others` that lack it.
-    pub fn of_term_or(visibility: Arc<TermVisibility>, view: &View, others: LazyDocSet) -> Self {
-        assert!(others.visibility.is_none() && !others.is_only_counted);
-        let len = visibility.visible() + others.len();
-        LazyDocSet {
-            len,
-            visibility: Some((visibility, view.part().clone())),
-            others: others.others,
-            all: OnceCell::new(),
-            is_only_counted: false,
-        }
-    }
-
-    /// A set of which only the size is known. It must never be dereferenced.
-    pub fn counted(len: u64) -> Self {
-        LazyDocSet { len, is_only_counted: true, ..DocSet::new(0).into() }
-    }
-
-    pub fn is_only_counted(&self) -> bool {
-        self.is_only_counted
-    }
-
-    pub fn len(&self) -> u64 {
-        self.len
-    }
-
-    /// The term whose docs are in the set without being listed, if there is one, and the other
-    /// docs.
-    pub fn visibility_and_others(&self) -> (Option<&Arc<TermVisibility>>, &DocSet) {
-        assert!(!self.is_only_counted, "matches that were only counted are being read");
-        (self.visibility.as_ref().map(|(visibility, _)| visibility), &self.others)
-    }
-
-    /// The memory that it takes now.
-    pub fn held_bytes(&self) -> usize {
-        self.others.size_bytes() + self.all.get().map_or(0, DocSet::size_bytes)
-    }
-
-    /// Adds docs. The set must not stand for the docs of a term.
-    fn extend(&mut self, more: &[Doc]) {
-        assert!(self.visibility.is_none(), "the matches of a word were added to");
-        self.others.extend(more);
-        self.len += more.len() as u64;
-    }
-}
-
-impl From<DocSet> for LazyDocSet {
-    fn from(docs: DocSet) -> Self {
-        LazyDocSet {
-            len: docs.len(),
-            visibility: None,
-            others: docs,
-            all: OnceCell::new(),
-            is_only_counted: false,
-        }
-    }
-}
-
-impl Deref for LazyDocSet {
-    type Target = DocSet;
-
-    fn deref(&self) -> &DocSet {
-        assert!(!self.is_only_counted, "matches that were only counted are being read");
-        let Some((visibility, part)) = &self.visibility else { return &self.others };
-        self.all.get_or_init(|| visibility.list(part, self.others.clone()))
-    }
-}
-
-/// Some docs of a leaf, grouped by part. They are usually the matches of a query.
-#[derive(Default)]
-pub(crate) struct LeafDocs<'a> {
-    parts: Vec<(&'a View, LazyDocSet)>,
-}
-
-impl<'a> LeafDocs<'a> {
-    /// Adds all that a view shows.
-    pub fn add_visible(&mut self, view: &'a View) {
-        self.add(view, DocSet::Bits(DocBitmap::visible(view, Doc(0)..Doc(view.part().len()))));
-    }
-
-    /// Adds some docs of another part.
-    pub fn add(&mut self, view: &'a View, docs: impl Into<LazyDocSet>) {
-        let docs = docs.into();
-        if docs.len() > 0 {
-            self.parts.push((view, docs));
-        }
-    }
-
-    /// Adds docs, which must come in order, and part by part.
-    #[inline]
-    pub fn extend(&mut self, view: &'a View, docs: &[Doc]) {
-        match self.parts.last_mut() {
-            _ if docs.is_empty() => {}
-            Some((last, set)) if std::ptr::eq(*last, view) => set.extend(docs),
-            _ => {
-                let mut set = DocSet::new(view.part().len());
-                set.extend(docs);
-                self.parts.push((view, set.into()));
-            }
-        }
-    }
-
-    pub fn len(&self) -> u64 {
-        self.parts.iter().map(|(_, docs)| docs.len()).sum()
-    }
-
-    pub fn into_parts(self) -> impl Iterator<Item = (&'a View, LazyDocSet)> {
-        self.parts.into_iter()
-    }
-
-    pub fn parts(&self) -> impl Iterator<Item = (&'a View, &LazyDocSet)> {
-        self.parts.iter().map(|(view, docs)| (*view, docs))
-    }
 }
 
 #[cfg(test)]

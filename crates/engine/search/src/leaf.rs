@@ -17,12 +17,13 @@ use snapdex_segment::{PartReader, View};
 use crate::aggregation::{AggregationContext, MatchAggregator};
 use crate::cache::{CacheHandle, CachingMatcher};
 use crate::deadline::{Deadline, YieldCheck};
-use crate::doc_set::{DocSet, LazyDocSet, LeafDocs};
-use crate::hits::{PartMatches, ProvisionalCollector, ProvisionalHits, TopHitsCollector, wanted};
+use crate::doc_set::DocSet;
+use crate::hits::{PartMatches, ProvisionalCollector, TopHitsCollector, wanted};
+use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
 use crate::messages::{
-    AggregationReply, AggregationRequests, HitsRequest, RoundRequest, RoundResponse,
-    StatisticsSource, TermStatistics, TopHits,
+    AggregationReply, AggregationRequests, HitsRequest, ProvisionalHits, RoundRequest,
+    RoundResponse, StatisticsSource, TermStatistics, TopHits,
 };
 use crate::scoring::ScoredTerms;
 

@@ -33,6 +33,7 @@ mod histogram_steps;
 mod hits;
 mod json;
 mod json_writer;
+mod lazy_doc_set;
 mod leaf;
 mod matching;
 mod messages;

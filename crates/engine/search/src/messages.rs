@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use snapdex_query::{Aggregation, AggregationKind, Metric, MetricKind, OrderBy, ValuesSource};
 use snapdex_schema::{Error, ErrorKind, FieldType, Mapping};
 
-use crate::hits::ProvisionalHits;
 use crate::metric_state::MetricState;
 use crate::ordered_key::OrderedKey;
 
@@ -78,6 +77,21 @@ pub(crate) struct Hit {
     /// Its `_source` as JSON, if that is wanted.
     pub source: String,
 }
+
+/// A leaf's best hits by its own statistics: see `hits::provisional`. The ordered keys lack their
+/// first value, which is the score.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProvisionalHits {
+    pub hits: Vec<(ScoreInputs, Hit)>,
+    /// No omitted doc that has these inputs sorts before this key.
+    pub runners_up: Vec<(ScoreInputs, OrderedKey)>,
+    /// Any other doc that was left out scored no more than this.
+    pub threshold: Option<f32>,
+}
+
+/// All that a doc's score depends on, apart from statistics. Docs with equal inputs always tie.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ScoreInputs(pub Vec<u32>);
 
 /// What one round asks about aggregations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -11,7 +11,8 @@ use super::collector::AggregationCollector;
 use super::part_scan::{AggregationContext, PartScan, ScanPurpose};
 use super::row_block::{BLOCK_ROWS, RowBlock};
 use crate::bitmap::DocBitmap;
-use crate::doc_set::{DocSet, LeafDocs};
+use crate::doc_set::DocSet;
+use crate::lazy_doc_set::LeafDocs;
 
 /// The most slots of one table that is indexed by key, and of all such tables together.
 const MAX_DIRECT_SLOTS: u64 = 1 << 22;

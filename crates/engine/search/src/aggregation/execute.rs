@@ -27,7 +27,7 @@ use super::saved_state::{StateReader, StateWriter};
 use super::selected_groups::SelectedGroupsCollector;
 use super::top_groups::TopGroupsCollector;
 use crate::cache::{AggregationCache, CacheHandle, CacheKey, EntryLevel, SavedAggregationState};
-use crate::doc_set::LeafDocs;
+use crate::lazy_doc_set::LeafDocs;
 use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
 
 /// The matches of a query in one leaf, and the aggregations over them.

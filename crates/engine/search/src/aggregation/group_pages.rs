@@ -19,7 +19,7 @@ use super::row_block::{BucketOrdinal, RowBlock};
 use super::saved_state::{StateReader, StateWriter};
 use super::visible_keywords::first_keywords;
 use crate::cache::CacheKey;
-use crate::doc_set::LeafDocs;
+use crate::lazy_doc_set::LeafDocs;
 use crate::messages::{
     AggregationReply, AggregationRequest, DistinctNumbersPage, GroupPage, GroupResult,
     add_up_groups, groups_that_fit, malformed,

@@ -36,7 +36,7 @@ use snapdex_segment::View;
 use super::baseline::{BaselineDocs, DocCorrections};
 use super::entry_table::CacheSlot;
 use super::{CacheHandle, CacheKey, key};
-use crate::doc_set::{LazyDocSet, LeafDocs};
+use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 
 /// A full entry covers the largest segments, and leaves out at most one in this many matches.
 const MATCHES_PER_LEFT_OUT: u64 = 8;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use snapdex_segment::{PartId, View};
 
 use super::compressed_doc_set::{CompressedDocSet, DocSetDifference};
-use crate::doc_set::{DocSet, LazyDocSet, LeafDocs};
-use crate::matching::TermVisibility;
+use crate::doc_set::DocSet;
+use crate::lazy_doc_set::{LazyDocSet, LeafDocs, TermVisibility};
 
 /// Some docs of some segments, which are in the order of a leaf's views.
 pub(super) struct BaselineDocs {

@@ -18,8 +18,8 @@ use snapdex_segment::{Part, PartId, View};
 
 use super::compressed_doc_set::CompressedDocSet;
 use super::{CacheHandle, CacheKey, key};
-use crate::doc_set::LazyDocSet;
-use crate::matching::{QueryCompiler, TermVisibility, count, find, find_all, is_worth_counting};
+use crate::lazy_doc_set::{LazyDocSet, TermVisibility};
+use crate::matching::{QueryCompiler, count, find, find_all, is_worth_counting};
 
 /// A disjunction with more clauses than this is not split, since no one of them is likely to
 /// dominate.

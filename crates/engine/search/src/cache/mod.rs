@@ -9,7 +9,7 @@
 //! | [`AggregationCache`] | the states of a query's aggregations | collects the matches that were added or removed |
 //! | [`match_cache`] | a query's matches in a segment | removes the hidden docs |
 //! | `hits::sorted_docs_cache` | a query's first matches in a sort by fields | sorts those docs |
-//! | `matching::term_visibility` | the hidden docs of a common term | looks up the docs that have changed |
+//! | [`term_visibility`] | the hidden docs of a common term | looks up the docs that have changed |
 //! | `scoring::champion_list` | the docs that score best for a term | scores those docs |
 //!
 //! The global ordinals and the table of entries each have a limit in bytes. Nothing here is ever
@@ -22,6 +22,7 @@ mod entry_table;
 mod global_ordinals;
 mod key;
 mod match_cache;
+mod term_visibility;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -33,11 +34,11 @@ use snapdex_query::Request;
 use snapdex_schema::FieldId;
 
 pub(crate) use self::aggregation_cache::{AggregationCache, EntryLevel, SavedAggregationState};
-pub(crate) use self::compressed_doc_set::DocSetDifference;
 pub(crate) use self::global_ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch};
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
 pub(crate) use self::match_cache::CachingMatcher;
+pub(crate) use self::term_visibility::visible_docs;
 
 /// About what global ordinals take for each term.
 const BYTES_PER_TERM: usize = 64;

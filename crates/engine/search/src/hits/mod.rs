@@ -28,7 +28,7 @@ mod top_k;
 use snapdex_query::Request;
 
 pub(crate) use self::collector::TopHitsCollector;
-pub(crate) use self::provisional::{ProvisionalCollector, ProvisionalHits};
+pub(crate) use self::provisional::ProvisionalCollector;
 pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::reducer::HitReducer;
 

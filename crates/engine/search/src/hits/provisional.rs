@@ -26,21 +26,21 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use serde::{Deserialize, Serialize};
 use snapdex_query::{Query, Request, SortBy, SortKey};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, View};
 
-use super::pruning::{PartMatches, ScoreCollector, offer_by_score};
+use super::pruning::{PartMatches, offer_by_score};
 use super::sort_column::ordered_keys;
 use super::source_json::write_sources;
+use super::top_k::ScoreCollector;
 use crate::cache::CacheHandle;
 use crate::deadline::Deadline;
 use crate::matching::QueryCompiler;
-use crate::messages::{Hit, malformed};
+use crate::messages::{Hit, ProvisionalHits, ScoreInputs, malformed};
 use crate::ordered_key::{OrderedKey, number_of_double};
 use crate::scoring::{
-    CHAMPION_MARGIN, QueryWeights, ScoreInputs, ScoredTerms, read_inputs, rescore, upper_bound,
+    CHAMPION_MARGIN, QueryWeights, ScoredTerms, read_inputs, rescore, upper_bound,
 };
 
 /// How far the threshold lies below the last hit, as a fraction of its score. It must exceed the
@@ -53,16 +53,6 @@ const MAX_SCORES_IN_MARGIN: usize = 24;
 const MAX_SPARE_DOCS: usize = 16 << 10;
 /// With more terms than this, inputs are long, and the weight of some term is likely to be far off.
 const MAX_TERMS: usize = 32;
-
-/// What a leaf sends. Its ordered keys lack their first value, which is the score.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ProvisionalHits {
-    hits: Vec<(ScoreInputs, Hit)>,
-    /// No omitted doc that has these inputs sorts before this key.
-    runners_up: Vec<(ScoreInputs, OrderedKey)>,
-    /// Any other doc that was left out scored no more than this.
-    threshold: Option<f32>,
-}
 
 /// A leaf's docs whose scores are above the threshold so far.
 pub(crate) struct ProvisionalCollector<'a> {

@@ -8,10 +8,11 @@ use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
-use super::sort_column::LazyScores;
-use super::top_k::{Granularity, TopK};
+use super::sort_column::{Granularity, LazyScores};
+use super::top_k::{ScoreCollector, TopK};
 use crate::cache::CacheHandle;
-use crate::doc_set::{DocSet, LazyDocSet};
+use crate::doc_set::DocSet;
+use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, QueryCompiler};
 use crate::scoring::{BlockMaxScorer, QueryWeights};
 
@@ -44,20 +45,6 @@ pub(crate) struct PartMatches<'a, 'p> {
     pub docs: &'p LazyMatches<'p>,
     /// How many `docs` there are, or an estimate for a top tier. It is at least one.
     pub count: u64,
-}
-
-/// Keeps the docs of one part that score best.
-pub(super) trait ScoreCollector {
-    /// How many docs it wants.
-    fn k(&self) -> usize;
-
-    /// The score that a doc needs, if that is known yet.
-    fn min_score(&mut self) -> Result<Option<f32>>;
-
-    /// Sets the first `min_score` from the scores of some docs that will be offered later.
-    fn expect_scores(&mut self, scores: &[f32]);
-
-    fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()>;
 }
 
 /// Offers the matches of `query` that may be hits by a sort that does not begin with the score.

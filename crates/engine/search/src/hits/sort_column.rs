@@ -24,7 +24,6 @@ use snapdex_segment::{
     ZoneMap, abbreviate, is_whole_text, number_to_double, vectorised,
 };
 
-use super::top_k::Granularity;
 use crate::column_encoding::numbers_in;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
@@ -39,6 +38,14 @@ pub(super) const BY_PRIMARY_KEY: &SortKey =
 /// The arrays of a block of docs are copied out together only if they have at most this many
 /// elements.
 const MAX_ELEMENTS_AT_ONCE: usize = 1 << 16;
+
+/// Whether entries are docs, zones or coarse zones.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Granularity {
+    Docs,
+    Zones,
+    CoarseZones,
+}
 
 /// The value that a doc is sorted by. A number is what a column holds, so it may stand for a
 /// double.

@@ -14,7 +14,8 @@ use snapdex_segment::{Doc, PartId};
 
 use super::pruning::PartMatches;
 use crate::cache::{CacheHandle, CacheKey};
-use crate::doc_set::{DocSet, LazyDocSet};
+use crate::doc_set::DocSet;
+use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, find_all};
 
 /// For a longer page than this, nothing is kept.

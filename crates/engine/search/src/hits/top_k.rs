@@ -17,8 +17,7 @@ use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, vectorised};
 
-use super::pruning::ScoreCollector;
-use super::sort_column::{SortColumn, SortValue};
+use super::sort_column::{Granularity, SortColumn, SortValue};
 use crate::matching::{Filter, QueryCompiler};
 
 /// This many docs may tie with the threshold before the next column is read to tell them apart.
@@ -31,14 +30,6 @@ pub(super) struct TopKEntry {
     pub key: i64,
     /// For a zone, this is the zone's number.
     pub doc: Doc,
-}
-
-/// Whether entries are docs, zones or coarse zones.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Granularity {
-    Docs,
-    Zones,
-    CoarseZones,
 }
 
 /// A place in the sort order, beyond which no doc can be a hit.
@@ -276,6 +267,20 @@ impl<'a> TopK<'a> {
         self.best.sort_unstable_by_key(|entry| entry.doc);
         Ok(std::mem::take(&mut self.best))
     }
+}
+
+/// Keeps the docs of one part that score best.
+pub(super) trait ScoreCollector {
+    /// How many docs it wants.
+    fn k(&self) -> usize;
+
+    /// The score that a doc needs, if that is known yet.
+    fn min_score(&mut self) -> Result<Option<f32>>;
+
+    /// Sets the first `min_score` from the scores of some docs that will be offered later.
+    fn expect_scores(&mut self, scores: &[f32]);
+
+    fn offer_scored(&mut self, docs: &[Doc], scores: &[f32]) -> Result<()>;
 }
 
 /// The first column must be the score, descending.

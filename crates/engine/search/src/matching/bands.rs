@@ -16,11 +16,12 @@ use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{ColumnSketch, Doc, Postings, RangePostings};
 
-use super::planner::COST_TO_READ_VALUE;
 use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 
+/// The cost of reading one value from a column, in units of the time to add one posting to a set.
+pub(super) const COST_TO_READ_VALUE: u64 = 6;
 /// In the time that it takes to add one posting to a set, a sketch is read for this many docs.
 pub(super) const SKETCH_DOCS_PER_COST: u64 = 16;
 /// Fewer docs than one in this many share few cache lines of a column, so their order hardly

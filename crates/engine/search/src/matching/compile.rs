@@ -9,11 +9,11 @@ use snapdex_query::{Bool, Query, Range, Scalar};
 use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
 use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
 
-use super::filter::{Filter, overlaps};
+use super::filter::Filter;
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::term_states::TermStates;
-use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
+use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter, overlaps};
 use crate::column_encoding::{numbers_equal_to, numbers_in};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;

@@ -10,7 +10,6 @@
 )]
 
 use std::borrow::Cow;
-use std::ops::RangeInclusive;
 
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, LengthColumn, push_bits, set_bits};
@@ -254,13 +253,6 @@ impl<'a> Filter<'a> {
         }
         Ok(matches)
     }
-}
-
-/// Whether any of some ascending ranges has a value in common with `other`.
-#[inline]
-pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclusive<T>) -> bool {
-    let first = ranges.partition_point(|range| range.end() < other.start());
-    ranges.get(first).is_some_and(|range| range.start() <= other.end())
 }
 
 /// Keeps the docs that at least `least` clauses match. A doc is asked about only until it has

@@ -10,7 +10,8 @@ use snapdex_segment::{Doc, NumericColumn, View, push_bits};
 use super::compile::QueryCompiler;
 use super::filter::Filter;
 use super::planner::{find, find_among};
-use crate::doc_set::{BLOCK_DOCS, DocSet, LazyDocSet, WINDOW_WORDS, WindowWords};
+use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS, WindowWords};
+use crate::lazy_doc_set::LazyDocSet;
 
 const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
 

@@ -21,7 +21,6 @@ mod phrase;
 mod planner;
 mod postings_cursor;
 mod term_states;
-mod term_visibility;
 mod value_filters;
 
 pub(crate) use compile::QueryCompiler;
@@ -32,4 +31,3 @@ pub(crate) use phrase::PhraseMatcher;
 pub(crate) use planner::{find, find_all, find_among};
 pub(crate) use postings_cursor::PostingsCursor;
 pub(crate) use term_states::{TermOrdinals, TermStates};
-pub(crate) use term_visibility::{TermVisibility, visible_docs};

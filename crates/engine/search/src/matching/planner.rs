@@ -18,7 +18,7 @@ use std::ops::Range;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings, View};
 
-use super::bands::{BandLookup, SKETCH_DOCS_PER_COST};
+use super::bands::{BandLookup, COST_TO_READ_VALUE, SKETCH_DOCS_PER_COST};
 use super::filter::Filter;
 use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
@@ -32,7 +32,6 @@ const MIN_DOCS_TO_TRY_BANDS: u64 = 256;
 
 // Rough costs, in units of the time that it takes to add one posting to a set.
 const COST_TO_OPEN_POSTINGS: u64 = 32;
-pub(super) const COST_TO_READ_VALUE: u64 = 6;
 const COST_TO_READ_ARRAY: u64 = 12;
 
 /// The visible matches of one part.

@@ -14,7 +14,6 @@ use snapdex_segment::{
 };
 
 use super::bands::BandLookup;
-use super::filter::overlaps;
 use crate::deadline::Deadline;
 
 /// The Bloom filter of a set of numbers has at least this many bits for each.
@@ -218,4 +217,11 @@ impl NumberHashSet {
         let hash = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         ((hash >> 36) as usize & (self.bloom.len() - 1), 1 << (hash >> 58))
     }
+}
+
+/// Whether any of some ascending ranges has a value in common with `other`.
+#[inline]
+pub(super) fn overlaps<T: Ord>(ranges: &[RangeInclusive<T>], other: &RangeInclusive<T>) -> bool {
+    let first = ranges.partition_point(|range| range.end() < other.start());
+    ranges.get(first).is_some_and(|range| range.start() <= other.end())
 }

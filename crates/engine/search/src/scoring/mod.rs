@@ -14,7 +14,7 @@ mod statistics;
 
 pub(crate) use champion_list::CHAMPION_MARGIN;
 pub(crate) use max_score::BlockMaxScorer;
-pub(crate) use rescoring::{ScoreInputs, read_inputs, rescore, upper_bound};
+pub(crate) use rescoring::{read_inputs, rescore, upper_bound};
 pub(crate) use score_kind::ScoreKind;
 pub(crate) use score_tiers::{ScoreTiers, TopScoreTier, clauses_with_terms, max_score};
 pub(crate) use scorer::Scorer;

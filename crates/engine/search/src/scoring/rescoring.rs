@@ -8,7 +8,6 @@
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
 //! as the [`Scorer`](super::Scorer) does.
 
-use serde::{Deserialize, Serialize};
 use snapdex_query::Query;
 use snapdex_query::limits::MAX_DEPTH;
 use snapdex_schema::{FieldId, Result};
@@ -19,7 +18,7 @@ use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
 use crate::matching::QueryCompiler;
-use crate::messages::TermStatistics;
+use crate::messages::{ScoreInputs, TermStatistics};
 
 /// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
 /// scores have the error that [`super::bm25`] computes. Their weights, mean lengths and the bound
@@ -27,10 +26,6 @@ use crate::messages::TermStatistics;
 const ROUNDING: f64 = ((SCORE_ROUNDINGS + 8.0 + 2.0 * MAX_DEPTH as f32) * UNIT_ROUNDOFF) as f64;
 /// Outside this range of top scores, overflow or underflow could exceed that margin.
 const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
-
-/// All that a doc's score depends on, apart from statistics. Docs with equal inputs always tie.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ScoreInputs(Vec<u32>);
 
 /// The inputs of some ascending docs that match `query`.
 pub(crate) fn read_inputs(

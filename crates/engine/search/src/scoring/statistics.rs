@@ -10,8 +10,8 @@ use snapdex_segment::View;
 use super::bm25::Bm25;
 use super::champion_list::SingleTermWeight;
 use super::score_kind::ScoreKind;
-use crate::cache::CacheHandle;
-use crate::matching::{QueryCompiler, TermOrdinals, TermStates, visible_docs};
+use crate::cache::{CacheHandle, visible_docs};
+use crate::matching::{QueryCompiler, TermOrdinals, TermStates};
 use crate::messages::{TermStatistics, malformed};
 
 /// Whether the hits' order or their printing depends on scores.

@@ -2,7 +2,7 @@
 //!
 //! Running a common term's postings past the view reads most of the view's bitmap, and costs more
 //! than all the rest of a search. But such a term is also asked about often, and few docs have
-//! changed since the last time. So its hidden docs are cached with the view's [`ViewId`], and the
+//! changed since the last time. So its hidden docs are cached with the view's [`ViewId`](snapdex_segment::ViewId), and the
 //! next search looks up only the docs that have changed. Its cost then follows the writes, and not
 //! the matches.
 //!
@@ -13,28 +13,18 @@
 use std::sync::Arc;
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Part, Postings, View, ViewId};
+use snapdex_segment::{Doc, Postings, View};
 
-use super::{PostingsCursor, QueryCompiler};
-use crate::cache::{CacheHandle, DocSetDifference};
-use crate::doc_set::DocSet;
+use super::CacheHandle;
+use super::compressed_doc_set::DocSetDifference;
+use crate::lazy_doc_set::TermVisibility;
+use crate::matching::{PostingsCursor, QueryCompiler};
 
 /// Looking up a doc that has changed costs about as much as testing this many postings, if the
 /// view's bitmap is not in the CPU cache.
 const POSTINGS_PER_CHANGE: u32 = 16;
 /// A term is cached only if it has this many times the docs of the smallest result that is cached.
 const MIN_POSTINGS_FACTOR: u64 = 8;
-
-/// The hidden docs of one term, in one view of a segment.
-pub(crate) struct TermVisibility {
-    field: FieldId,
-    word: Box<str>,
-    moment: ViewId,
-    /// How many docs have the term, visible or not.
-    docs: u32,
-    /// Those of them that the view does not show, ascending.
-    hidden: Arc<[Doc]>,
-}
 
 /// How many visible docs of a part have a term.
 pub(crate) fn visible_docs(
@@ -120,24 +110,6 @@ impl TermVisibility {
         Some(hidden.into())
     }
 
-    /// How many visible docs have the term.
-    pub fn visible(&self) -> u64 {
-        u64::from(self.docs) - self.hidden.len() as u64
-    }
-
-    pub fn word(&self) -> (FieldId, &str) {
-        (self.field, &self.word)
-    }
-
-    /// Lists the term's visible docs, together with some `others` that lack the term. `part` must
-    /// be the segment that this describes.
-    pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
-        let reader = part.reader();
-        let terms = reader.terms(self.field);
-        let ordinal = terms.find(&self.word).expect("a census is of a word with postings");
-        others.with_postings(reader.len(), terms.postings(ordinal), &self.hidden)
-    }
-
     /// The docs that have become visible and the docs that have become hidden since an `earlier`
     /// record for the same segment. It is `None` if that record is for another term.
     pub fn changes_since(&self, earlier: &TermVisibility) -> Option<DocSetDifference> {
@@ -149,9 +121,5 @@ impl TermVisibility {
         }
         // A doc that has left the hidden ones has joined the visible ones.
         Some(DocSetDifference::between(&self.hidden, &earlier.hidden))
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        size_of::<TermVisibility>() + self.word.len() + size_of_val(&*self.hidden)
     }
 }
