@@ -72,5 +72,16 @@ Fat LTO with one codegen unit gave 353 and 331 µs, against 367 and 341, in turn
 
 ## What is left
 
-Of the 128 µs for one key, 34 are the writes'. The request's thread takes 55, of which the kernel has over half: reading, writing, and waking the client and the search thread. The search takes 38, for the parts of six shards.
+The goal for a trivial search was 100 µs, and it is **missed**. These are single runs of some kinds of `bench/run varied --seed 11`, at 10 M rows on a quiet machine.
+
+| µs per search, without the writes' CPU | `fd95342` | `f11b3d9` |
+|---|---|---|
+| `shop/by_sku` | 127 | 174 |
+| `workload/match_all` | 245 | 250 |
+| `workload/term` | 272 | 352 |
+| `report/orders_of_a_customer` | 255 | 328 |
+
+The later commit has the second worker and jemalloc. The worker is the likelier cause of the rise, but two runs on different machines cannot show that.
+
+Of the 128 µs for one key on the busy machine, 34 are the writes'. The request's thread takes 55, of which the kernel has over half: reading, writing, and waking the client and the search thread. The search takes 38, for the parts of six shards.
 No function of ours has over 3% of it.
