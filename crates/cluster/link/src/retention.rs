@@ -61,6 +61,7 @@ impl FeedRetention {
     pub fn unneeded(&self, map: &ClusterMap, feed: &Feed) -> FeedTrim {
         let is_far_back = |position| feed.records_after(position) > self.straggler_records;
         let newcomer_records = RECOVERING_REPLICA_FACTOR * self.straggler_records;
+        // How far the feed could be trimmed for the sake of all replicas, and of every majority.
         let mut all = feed.head();
         let mut majorities = feed.head();
         let mut retained = BTreeMap::new();
@@ -72,6 +73,7 @@ impl FeedRetention {
                 let slowest = positions[0];
                 let majority = positions[(positions.len() - 1) / 2];
                 let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
+                // A shard whose majority is down or stuck does not hold back the whole feed.
                 if up <= nodes.len() / 2 || is_far_back(majority) {
                     retained.insert(shard, slowest);
                 } else {
@@ -94,6 +96,10 @@ impl FeedRetention {
             }
         }
         let through = if is_far_back(all) { majorities } else { all };
+        assert!(
+            through <= majorities,
+            "a majority of every shard must keep the feed that it needs"
+        );
         retained.retain(|_, slowest| *slowest < through);
         FeedTrim { through, retained }
     }

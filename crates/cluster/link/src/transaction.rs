@@ -105,7 +105,10 @@ impl Transaction {
 
     async fn send(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
         let serial = stream.send(change).await?;
-        self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial)).1 = serial;
+        let (_, mark) =
+            self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial));
+        assert!(serial >= *mark, "a writer's mark must cover all its earlier changes");
+        *mark = serial;
         Ok(())
     }
 

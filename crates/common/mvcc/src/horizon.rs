@@ -39,6 +39,7 @@ impl Horizon {
         spans.sort_by_key(|span| *span.start());
         let reaches =
             |span: &RangeInclusive<Position>, at: Position| span.end().0.saturating_add(1) >= at.0;
+        // Join the spans that overlap or touch, and then those that reach `position`.
         spans.dedup_by(|later, earlier| {
             let joins = reaches(earlier, *later.start());
             if joins {
@@ -49,6 +50,10 @@ impl Horizon {
         while let Some(span) = spans.pop_if(|span| reaches(span, position)) {
             position = position.min(*span.start());
         }
+        debug_assert!(
+            spans.is_sorted_by(|earlier, later| !reaches(earlier, *later.start())),
+            "lookups search the spans by bisection, so they must be sorted and apart"
+        );
         Horizon { position, open: spans }
     }
 

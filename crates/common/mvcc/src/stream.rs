@@ -55,7 +55,10 @@ impl HighWaterMarks {
     /// Records a later change to `shard`.
     pub fn advance(&mut self, shard: ShardId, serial: Serial) {
         match self.0.binary_search_by_key(&shard, |mark| mark.shard) {
-            Ok(at) => self.0[at].serial = serial,
+            Ok(at) => {
+                debug_assert!(serial >= self.0[at].serial, "a high-water mark cannot fall");
+                self.0[at].serial = serial;
+            }
             Err(at) => self.0.insert(at, HighWaterMark { shard, serial }),
         }
     }

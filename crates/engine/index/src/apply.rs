@@ -44,6 +44,8 @@ impl ReplicaState {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
+            assert!(position > self.position, "feed events must be applied once, and in order");
+            self.position = position;
             match outcome {
                 ShardFeedEvent::Commit { writer, rolled_back, .. } => {
                     let result = self.commit(position, writer, &rolled_back);
@@ -56,6 +58,7 @@ impl ReplicaState {
                 ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),
             }
         }
+        assert!(outcomes.applied() >= self.position, "the applied position cannot move back");
         self.position = outcomes.applied();
     }
 
@@ -135,12 +138,15 @@ impl ReplicaState {
         }
     }
 
+    /// Makes a writer's changes visible from `position` on.
     fn commit(
         &mut self,
         position: Position,
         writer: Writer,
         rolled_back: &RolledBackCommands,
     ) -> Result<(), ApplyError> {
+        assert!(!self.progress.is_building(), "commits must wait for the backfill");
+        // Skip a commit whose rows came with the backfill, and every commit after a failure.
         match &self.progress.phase {
             ReplicaPhase::Ready { backfill } if !backfill.includes(writer, position) => {}
             _ => return Ok(()),
@@ -156,7 +162,14 @@ impl ReplicaState {
         }
         for (part_state, delta) in self.part_states.iter_mut().zip(deltas) {
             if !delta.is_empty() {
+                let expected = part_state.newest.count() + delta.began.len() - delta.ended.len();
                 Arc::make_mut(part_state).record(Arc::new(UndoRecord { position, writer, delta }));
+                // Otherwise undoing the commit would not restore the previous view.
+                assert_eq!(
+                    part_state.newest.count(),
+                    expected,
+                    "a commit must begin only hidden versions, and end only live ones"
+                );
             }
         }
         Ok(())
@@ -189,6 +202,10 @@ impl ReplicaState {
     /// ensures this even if a horizon keeps more than the previous one.
     fn apply_horizon(&mut self, horizon: &Horizon) {
         let horizon = Arc::new(self.progress.horizon.intersection(horizon));
+        assert!(
+            horizon.position() >= self.progress.horizon.position(),
+            "the horizon cannot move back over versions that have been released"
+        );
         self.part_states.iter_mut().for_each(|part_state| Arc::make_mut(part_state).trim(&horizon));
         self.progress.horizon = horizon;
         self.overlays.trim(&self.part_states);

@@ -47,6 +47,7 @@ pub fn replay<'a>(
     counts: impl Fn(Command) -> bool,
 ) -> CommitDeltas {
     let mut deltas: PartDeltas = part_states.iter().map(|_| VisibilityDelta::default()).collect();
+    // The keys of the side records that have not yet met a version of the writer's own.
     let mut ending = HashMap::default();
     for (part_state, delta) in part_states.iter().zip(&mut deltas).rev() {
         let changes = part_state.unresolved.of(writer);
@@ -64,6 +65,7 @@ pub fn replay<'a>(
         }
     }
 
+    // The remaining side records end committed versions.
     let mut unmatched = None;
     for (key, guess) in ending {
         match find_guessed(part_states, &view_of, key, guess) {

@@ -105,6 +105,7 @@ impl PartState {
 
     /// The committed versions that `snapshot` sees, which must be kept and must have been reached.
     pub fn view_at(&self, snapshot: &Snapshot, horizon: &Horizon, limits: &ReplicaLimits) -> View {
+        debug_assert!(horizon.keeps(snapshot), "the undo log may lack what this snapshot needs");
         let current = CurrentPartState { newest: &self.newest, undo_log: &self.undo_log, horizon };
         let mut view = self.past.rewind(current, snapshot, limits);
         // A view that was cached may be of a tail that does not yet have the caller's own versions.

@@ -115,6 +115,7 @@ impl PastViews {
             (earlier, cache.views.range(position..).next().filter(is_usable).map(start))
         };
 
+        // Undo from the later view, or redo from the earlier one if that changes fewer versions.
         let is_near_cached = later.is_some();
         let (end, later) = later.unwrap_or_else(|| (Position(u64::MAX), newest.clone()));
         let to_undo = || undo_log.between(position, end);

@@ -341,6 +341,12 @@ impl Replica {
                     sealed
                         .replace_inputs(&mut self.state.part_states, &self.state.progress.horizon);
                 }
+                // The Raft log and the feed may have been trimmed up to the previous checkpoint.
+                assert!(
+                    manifest.log_index >= self.durable.log_index
+                        && manifest.outcomes.received() >= self.durable.outcomes.received(),
+                    "a checkpoint cannot be older than the previous one"
+                );
                 self.durable = manifest;
                 self.mark_parts_saved();
                 // Deleting a large file can take a tenth of a second, so that is left to a job.

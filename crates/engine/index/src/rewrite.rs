@@ -25,7 +25,7 @@ use snapdex_segment::{Doc, DocMap, Part, SegmentWriter};
 use crate::dense_doc_set::DenseDocSet;
 use crate::error::Result;
 use crate::folder::{FileId, FileName, ReplicaFolder};
-use crate::merge_policy::{OutputVersionKinds, VersionKind};
+use crate::merge_policy::{OutputVersionKinds, VersionCounts, VersionKind};
 use crate::part_state::PartState;
 use crate::saved_part_state::write_initial_state;
 use crate::undo_log::UndoRecord;
@@ -83,6 +83,12 @@ impl SegmentRewrite {
             outputs.insert(0, output);
             live = live.or(takes_live.then_some(renumbering));
         }
+        // Promise 4 rests on this: only removable versions may be left out.
+        let before: VersionCounts = inputs.iter().map(|input| input.version_counts()).sum();
+        let after: VersionCounts = outputs.iter().map(PartState::version_counts).sum();
+        assert_eq!(after.current, before.current, "a rewrite must keep every current version");
+        assert_eq!(after.pinned, before.pinned, "a rewrite must keep every pinned version");
+
         let inputs = inputs.iter().map(|input| input.id).collect();
         Ok(SegmentRewrite { outputs, inputs, position: *position, live })
     }
@@ -95,7 +101,9 @@ impl SegmentRewrite {
             part_states.iter().position(is_input).expect("no other job takes the same inputs");
         let current: Vec<_> =
             part_states.extract_if(.., |part_state| is_input(part_state)).collect();
+        assert_eq!(current.len(), inputs.len(), "no other job takes the same inputs");
 
+        // Repeat on the live output what happened to the inputs while the job ran.
         if let (Some(renumbering), Some(output)) = (live, outputs.first_mut()) {
             let missed = renumbering.records(current.iter().map(|now| now.unsaved_after(position)));
             missed.for_each(|record| output.record(record));
@@ -103,6 +111,11 @@ impl SegmentRewrite {
                 .unresolved
                 .retain(|writer| current.iter().any(|now| now.unresolved.contains(writer)));
         }
+        assert_eq!(
+            outputs.iter().map(|output| output.newest.count()).sum::<u64>(),
+            current.iter().map(|input| input.newest.count()).sum::<u64>(),
+            "replacing parts must not change how many versions are visible"
+        );
         outputs.retain(|output| !output.is_empty());
         outputs.iter_mut().for_each(|output| output.trim(horizon));
         part_states.splice(first..first, outputs.into_iter().map(Arc::new));

@@ -42,6 +42,7 @@ impl StreamProgress {
             return None;
         }
         let last = self.last(incarnation);
+        // These subtractions fail for the invalid serial 0, and for a batch that follows a gap.
         let follows = first.0.checked_sub(1)?;
         let repeats = last.0.checked_sub(follows)?;
         let end = Serial(follows + changes as u64);

@@ -86,6 +86,8 @@ impl UndoLog {
     pub fn trim(&mut self, horizon: &Horizon) {
         let mut kept: Vec<Arc<UndoRecord>> = Vec::new();
         while let Some(record) = self.pop_through(horizon.position()) {
+            // Combine the record with the previous one if no kept position lies between them, and
+            // discard it if no kept position lies before it.
             match kept.last_mut() {
                 Some(run) if !horizon.needs(run.position, record.position) => {
                     let run = Arc::make_mut(run);

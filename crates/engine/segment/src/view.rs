@@ -121,6 +121,7 @@ impl View {
             let change = if is_visible { 1 } else { -1 };
             let visible = Arc::make_mut(&mut self.visible);
             visible.correct(&self.part, &flipped, change);
+            debug_assert!(visible.count <= len.into(), "the count must follow the bitmap");
             visible.diff_log.iter_mut().for_each(|diff_log| diff_log.note(&flipped));
         }
     }

@@ -96,6 +96,7 @@ impl ChangeQueue {
         let run = self.runs.pop_front().unwrap_or_default();
         self.bytes -= run.size_bytes();
         self.taken.0 += run.changes();
+        assert!(self.taken <= self.last, "every change in a batch must have been given a serial");
         run
     }
 

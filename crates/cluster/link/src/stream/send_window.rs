@@ -169,6 +169,11 @@ impl SendWindow {
             self.retained_bytes += batch.encoded.len();
             self.retained.push_back(batch);
         }
+        // Promise 2 rests on this: a batch stays in the window until it is durable.
+        assert!(
+            self.batches.front().map_or(self.last, |batch| batch.follows) <= self.durable(),
+            "a change that is not durable must still be in the window"
+        );
         self.release(Serial(0));
         if self.durable() >= sent.last { AckOutcome::Durable } else { AckOutcome::Gap }
     }

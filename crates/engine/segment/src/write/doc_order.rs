@@ -101,6 +101,7 @@ impl DocOrder {
                 None => drop(PeekMut::pop(head)),
             }
         }
+        assert!(docs < DROPPED.index(), "a segment numbers its docs in 32 bits");
         DocOrder { docs, map: DocMap(map), sorted }
     }
 }
