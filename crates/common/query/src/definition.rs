@@ -98,7 +98,7 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
         json["_source"] = json!({"enabled": false});
     }
     let property = |field: &Field| {
-        let mut property = json!({"type": type_name(field.kind)});
+        let mut property = json!({"type": field.kind.name()});
         if let FieldType::ScaledFloat { scaling_factor, .. } = field.kind {
             property["scaling_factor"] = scaling_factor.into();
         }
@@ -106,20 +106,6 @@ pub fn mapping_json(definition: &IndexDefinition) -> Value {
     };
     json["properties"] = mapping.fields.iter().map(property).collect();
     json
-}
-
-/// A field type as a mapping spells it.
-pub(crate) fn type_name(kind: FieldType) -> &'static str {
-    match kind {
-        FieldType::Text => "text",
-        FieldType::Keyword { .. } => "keyword",
-        FieldType::Long => "long",
-        FieldType::Integer => "integer",
-        FieldType::Double => "double",
-        FieldType::ScaledFloat { .. } => "scaled_float",
-        FieldType::Boolean => "boolean",
-        FieldType::Date => "date",
-    }
 }
 
 /// Gives every setting its dotted name, without `index.`, and drops the ignored ones.
@@ -180,8 +166,8 @@ fn field(name: &str, property: &Value, columns: &[Column]) -> Result<Field> {
     let scaling_factor = options.read("scaling_factor", finite)?;
     let wanted = text("type", options.require("type")?)?;
     let possible = field_types(column(columns, name)?, scaling_factor);
-    let Some(&kind) = possible.iter().find(|&&kind| type_name(kind) == wanted) else {
-        let names: Vec<_> = possible.into_iter().map(type_name).collect();
+    let Some(&kind) = possible.iter().find(|&&kind| kind.name() == wanted) else {
+        let names: Vec<_> = possible.into_iter().map(FieldType::name).collect();
         let names = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
         refuse!("the column [{name}] cannot be a [{wanted}] field; its type allows: {names}");
     };

@@ -94,6 +94,23 @@ pub enum FieldType {
     Date,
 }
 
+/// How the values of a [`FieldType`] are stored. Code that depends only on this needs no change
+/// for a new field type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FieldStorage {
+    /// Postings of the analysed terms, with frequencies and positions.
+    Text,
+    /// Postings of whole values, and a column of their ordinals.
+    Keyword {
+        /// Whether a row can have several values.
+        array: bool,
+    },
+    /// A numeric column of exact integers, in the type's own unit.
+    Integer,
+    /// A numeric column of doubles.
+    Double,
+}
+
 /// One key of the order within a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexSort {
@@ -130,6 +147,57 @@ impl Mapping {
 }
 
 impl FieldType {
+    /// The type's name in a mapping.
+    pub fn name(self) -> &'static str {
+        match self {
+            FieldType::Text => "text",
+            FieldType::Keyword { .. } => "keyword",
+            FieldType::Long => "long",
+            FieldType::Integer => "integer",
+            FieldType::Double => "double",
+            FieldType::ScaledFloat { .. } => "scaled_float",
+            FieldType::Boolean => "boolean",
+            FieldType::Date => "date",
+        }
+    }
+
+    /// How the type's values are stored.
+    #[inline]
+    pub fn storage(self) -> FieldStorage {
+        match self {
+            FieldType::Text => FieldStorage::Text,
+            FieldType::Keyword { array } => FieldStorage::Keyword { array },
+            FieldType::Double => FieldStorage::Double,
+            FieldType::Long
+            | FieldType::Integer
+            | FieldType::ScaledFloat { .. }
+            | FieldType::Boolean
+            | FieldType::Date => FieldStorage::Integer,
+        }
+    }
+
+    /// Whether the type's values are strings, which have terms, and not numbers.
+    #[inline]
+    pub fn is_string(self) -> bool {
+        matches!(self.storage(), FieldStorage::Text | FieldStorage::Keyword { .. })
+    }
+
+    /// How many digits of the stored integer a response prints after the decimal point. A date is
+    /// stored in microseconds and printed in milliseconds.
+    #[inline]
+    pub fn printed_scale(self) -> u8 {
+        match self {
+            FieldType::ScaledFloat { scale, .. } => scale,
+            FieldType::Date => 3,
+            FieldType::Text
+            | FieldType::Keyword { .. }
+            | FieldType::Long
+            | FieldType::Integer
+            | FieldType::Double
+            | FieldType::Boolean => 0,
+        }
+    }
+
     fn holds(self, value: &Value) -> bool {
         use FieldType::*;
         match value {

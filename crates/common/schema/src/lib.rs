@@ -7,6 +7,8 @@ mod definition;
 mod error;
 mod row;
 
-pub use definition::{Field, FieldId, FieldType, IndexDefinition, IndexSort, KeyType, Mapping};
+pub use definition::{
+    Field, FieldId, FieldStorage, FieldType, IndexDefinition, IndexSort, KeyType, Mapping,
+};
 pub use error::{Error, ErrorKind, Result};
 pub use row::{Key, Row, Value};

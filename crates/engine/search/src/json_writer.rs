@@ -5,10 +5,10 @@
 
 use std::fmt::{Debug, Display, Write};
 
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldStorage, FieldType};
 use snapdex_segment::number_to_double;
 
-use crate::metric_state::{MetricValue, scale};
+use crate::metric_state::MetricValue;
 
 /// Writes JSON text, and inserts the commas.
 #[derive(Default)]
@@ -127,15 +127,11 @@ pub(crate) fn is_plain(text: &str) -> bool {
 
 /// A column's number, as a key or a sort value.
 pub(crate) fn number_text(number: i128, field: FieldType) -> String {
-    match field {
-        FieldType::Double => double_text(number_to_double(number as i64)),
-        FieldType::Text
-        | FieldType::Keyword { .. }
-        | FieldType::Long
-        | FieldType::Integer
-        | FieldType::ScaledFloat { .. }
-        | FieldType::Boolean
-        | FieldType::Date => exact_text(itoa::Buffer::new().format(number), field),
+    match field.storage() {
+        FieldStorage::Double => double_text(number_to_double(number as i64)),
+        FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
+            exact_text(itoa::Buffer::new().format(number), field)
+        }
     }
 }
 
@@ -164,7 +160,7 @@ pub(crate) fn double_text(double: f64) -> String {
 
 /// A decimal keeps all its digits, and a date only those that it needs.
 fn exact_text(units: &str, field: FieldType) -> String {
-    let scale = usize::from(scale(field));
+    let scale = usize::from(field.printed_scale());
     let (sign, digits) = units.split_at(usize::from(units.starts_with('-')));
     let mut text = String::with_capacity(units.len() + scale + 2);
     text.push_str(sign);

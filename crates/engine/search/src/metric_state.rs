@@ -80,21 +80,7 @@ impl MetricState {
     }
 }
 
-/// How many digits of a field's numbers come after the point. Dates are shown in milliseconds.
-pub(crate) fn scale(field: FieldType) -> u8 {
-    match field {
-        FieldType::ScaledFloat { scale, .. } => scale,
-        FieldType::Date => 3,
-        FieldType::Text
-        | FieldType::Keyword { .. }
-        | FieldType::Long
-        | FieldType::Integer
-        | FieldType::Double
-        | FieldType::Boolean => 0,
-    }
-}
-
 /// What an exact number is divided by to give a double.
 pub(crate) fn units_in_one(field: FieldType) -> f64 {
-    10u128.saturating_pow(scale(field).into()) as f64
+    10u128.saturating_pow(field.printed_scale().into()) as f64
 }

@@ -4,7 +4,7 @@
 //! value to keep for the length of a loop. Opening a structure that the field's type does not have
 //! gives a column of NULLs, or an empty dictionary.
 
-use snapdex_schema::{FieldId, FieldType, Key, Mapping, Row, Value};
+use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Row, Value};
 
 use crate::column::{KeyColumn, KeywordColumn, LengthColumn, NumericColumn, StoredText, ZoneMap};
 use crate::field_values::{FieldValueReader, ValueStorage};
@@ -55,7 +55,7 @@ impl<'a> PartReader<'a> {
     /// The terms and postings of a text or keyword field.
     pub fn terms(&self, field: FieldId) -> TermDictionary<'_> {
         match &self.source {
-            _ if is_numeric(self.kind(field)) => TermDictionary::none(),
+            _ if !self.kind(field).is_string() => TermDictionary::none(),
             PartRef::Tail(tail) => tail.field(field).terms(),
             PartRef::Segment(segment) => segment.terms(field),
         }
@@ -64,7 +64,7 @@ impl<'a> PartReader<'a> {
     /// The lengths of a text or keyword field.
     pub fn lengths(&self, field: FieldId) -> LengthColumn<'_> {
         match &self.source {
-            _ if is_numeric(self.kind(field)) => LengthColumn::default(),
+            _ if !self.kind(field).is_string() => LengthColumn::default(),
             PartRef::Tail(tail) => tail.field(field).lengths(),
             PartRef::Segment(segment) => segment.lengths(field),
         }
@@ -87,7 +87,7 @@ impl<'a> PartReader<'a> {
     /// The values of any other field.
     pub fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
         match &self.source {
-            _ if !is_numeric(self.kind(field)) => NumericColumn::default(),
+            _ if self.kind(field).is_string() => NumericColumn::default(),
             PartRef::Tail(tail) => tail.field(field).numbers(),
             PartRef::Segment(segment) => segment.numbers(field),
         }
@@ -134,23 +134,22 @@ impl<'a> PartReader<'a> {
 
     /// A field's values as they were written.
     pub fn cells(&self, field: FieldId) -> FieldValueReader<'_> {
-        FieldValueReader(match self.kind(field) {
-            FieldType::Text if self.mapping.source => {
+        FieldValueReader(match self.kind(field).storage() {
+            FieldStorage::Text if self.mapping.source => {
                 ValueStorage::Text(self.lengths(field), self.stored(field))
             }
-            FieldType::Text => ValueStorage::Text(LengthColumn::default(), StoredText::default()),
-            FieldType::Keyword { array: false } => {
+            FieldStorage::Text => {
+                ValueStorage::Text(LengthColumn::default(), StoredText::default())
+            }
+            FieldStorage::Keyword { array: false } => {
                 ValueStorage::Keyword(self.keywords(field), self.terms(field))
             }
-            FieldType::Keyword { array: true } => {
+            FieldStorage::Keyword { array: true } => {
                 ValueStorage::Array(self.lengths(field), self.keywords(field), self.terms(field))
             }
-            kind @ (FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date) => ValueStorage::Numbers(self.numbers(field), kind),
+            FieldStorage::Integer | FieldStorage::Double => {
+                ValueStorage::Numbers(self.numbers(field), self.kind(field))
+            }
         })
     }
 
@@ -163,14 +162,10 @@ impl<'a> PartReader<'a> {
 
     /// The fields that have terms.
     pub(crate) fn term_fields(&self) -> impl Iterator<Item = FieldId> {
-        self.mapping.iter().filter(|(_, field)| !is_numeric(field.kind)).map(|(id, _)| id)
+        self.mapping.iter().filter(|(_, field)| field.kind.is_string()).map(|(id, _)| id)
     }
 
     fn kind(&self, field: FieldId) -> FieldType {
         self.mapping.field(field).kind
     }
-}
-
-fn is_numeric(kind: FieldType) -> bool {
-    !matches!(kind, FieldType::Text | FieldType::Keyword { .. })
 }

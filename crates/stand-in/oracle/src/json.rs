@@ -47,24 +47,10 @@ pub fn double(value: f64) -> String {
     }
 }
 
-/// How many of the digits of a field's units come after the point.
-pub fn scale(kind: FieldType) -> u8 {
-    match kind {
-        FieldType::ScaledFloat { scale, .. } => scale,
-        FieldType::Date => 3,
-        FieldType::Text
-        | FieldType::Keyword { .. }
-        | FieldType::Long
-        | FieldType::Integer
-        | FieldType::Double
-        | FieldType::Boolean => 0,
-    }
-}
-
 /// A whole number of a field's units, with the point in its place.
 pub fn exact(units: impl Display, kind: FieldType) -> String {
     let units = units.to_string();
-    let scale = usize::from(scale(kind));
+    let scale = usize::from(kind.printed_scale());
     let sign = if units.starts_with('-') { "-" } else { "" };
     let digits = format!("{:0>1$}", &units[sign.len()..], scale + 1);
     let (whole, mut decimals) = digits.split_at(digits.len() - scale);

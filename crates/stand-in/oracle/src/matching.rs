@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::slice;
 
 use snapdex_query::{Query, Scalar};
-use snapdex_schema::{FieldId, FieldType, Mapping, Row};
+use snapdex_schema::{FieldId, FieldStorage, Mapping, Row};
 
 use crate::table_statistics::TableStatistics;
 use crate::values::{self, is_within};
@@ -83,17 +83,13 @@ impl<'a> RowMatcher<'a> {
 
     /// The words of a `text` field, or the values of any other.
     fn terms(&self, field: FieldId) -> Vec<Scalar> {
-        match self.mapping.field(field).kind {
-            FieldType::Text => {
+        match self.mapping.field(field).kind.storage() {
+            FieldStorage::Text => {
                 self.with_words(field, |words| words.iter().cloned().map(Scalar::Text).collect())
             }
-            FieldType::Keyword { .. }
-            | FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => values::of_field(self.row, field),
+            FieldStorage::Keyword { .. } | FieldStorage::Integer | FieldStorage::Double => {
+                values::of_field(self.row, field)
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use num_bigint::BigInt;
 use snapdex_query::{MetricKind, Scalar};
-use snapdex_schema::FieldType;
+use snapdex_schema::{FieldStorage, FieldType};
 
 use crate::json;
 
@@ -87,19 +87,15 @@ impl MetricState {
 
     fn sum_as_double(&self, kind: FieldType) -> f64 {
         let nearest = |decimal: String| decimal.parse::<f64>().expect("digits are a number");
-        match kind {
-            FieldType::Double if !self.not_finite.is_finite() => self.not_finite,
-            FieldType::Double => {
+        match kind.storage() {
+            FieldStorage::Double if !self.not_finite.is_finite() => self.not_finite,
+            FieldStorage::Double => {
                 let digits = &self.sum * BigInt::from(5).pow(DOUBLE_SCALE_BITS);
                 nearest(format!("{digits}e-{DOUBLE_SCALE_BITS}"))
             }
-            FieldType::Text
-            | FieldType::Keyword { .. }
-            | FieldType::Long
-            | FieldType::Integer
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => as_double(nearest(self.sum.to_string()), kind),
+            FieldStorage::Text | FieldStorage::Keyword { .. } | FieldStorage::Integer => {
+                as_double(nearest(self.sum.to_string()), kind)
+            }
         }
     }
 }
@@ -116,7 +112,7 @@ impl MetricValue {
 
 /// The number that this many of a field's units stand for.
 pub fn as_double(units: f64, kind: FieldType) -> f64 {
-    units / 10_u128.pow(json::scale(kind).into()) as f64
+    units / 10_u128.pow(kind.printed_scale().into()) as f64
 }
 
 fn double_units(value: f64) -> BigInt {

@@ -7,7 +7,6 @@ use serde_json::Value;
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 
 use crate::decimal::FlooredDecimal;
-use crate::definition::type_name;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
 use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
@@ -112,7 +111,7 @@ impl<'a> ParseContext<'a> {
             (FieldType::Boolean, None) => Some(FormatKind::Boolean),
             (_, None) => None,
             (FieldType::Text | FieldType::Keyword { .. } | FieldType::Boolean, Some(_)) => {
-                refuse!("the {} field [{name}] takes no [format]", type_name(*kind))
+                refuse!("the {} field [{name}] takes no [format]", kind.name())
             }
             (_, Some(format)) => Some(FormatKind::Number(NumberFormat::new(format)?)),
         };
@@ -128,7 +127,7 @@ impl<'a> ParseContext<'a> {
 
 impl ResolvedField<'_> {
     pub fn is_string(&self) -> bool {
-        matches!(self.kind, FieldType::Text | FieldType::Keyword { .. })
+        self.kind.is_string()
     }
 
     pub fn is_number(&self) -> bool {
@@ -145,11 +144,7 @@ impl ResolvedField<'_> {
     /// Returns an error that names `owner` unless the field's type is `suitable`.
     pub fn must_be(&self, suitable: bool, owner: &str) -> Result<()> {
         if !suitable {
-            refuse!(
-                "[{owner}] does not work on the {} field [{}]",
-                type_name(self.kind),
-                self.name
-            );
+            refuse!("[{owner}] does not work on the {} field [{}]", self.kind.name(), self.name);
         }
         Ok(())
     }
@@ -231,11 +226,7 @@ impl ResolvedField<'_> {
             }
         };
         let Some(point) = point else {
-            refuse!(
-                "[{given}] is not a value of the {} field [{}]",
-                type_name(self.kind),
-                self.name
-            );
+            refuse!("[{given}] is not a value of the {} field [{}]", self.kind.name(), self.name);
         };
         Ok(point)
     }

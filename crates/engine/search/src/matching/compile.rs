@@ -6,7 +6,7 @@
 use std::ops::{Bound, RangeInclusive};
 
 use snapdex_query::{Bool, Query, Range, Scalar};
-use snapdex_schema::{FieldId, FieldType, Key, Mapping, Result};
+use snapdex_schema::{FieldId, FieldStorage, FieldType, Key, Mapping, Result};
 use snapdex_segment::{Ordinal, PartReader, Postings, RangeFilter};
 
 use super::filter::Filter;
@@ -137,15 +137,12 @@ impl<'a> QueryCompiler<'a> {
     }
 
     fn exists(self, field: FieldId) -> Filter<'a> {
-        match self.mapping.field(field).kind {
-            FieldType::Text => Filter::HasText(self.reader.lengths(field)),
-            FieldType::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
-            FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => self.numbers(field, vec![i128::MIN..=i128::MAX]),
+        match self.mapping.field(field).kind.storage() {
+            FieldStorage::Text => Filter::HasText(self.reader.lengths(field)),
+            FieldStorage::Keyword { .. } => Filter::HasKeyword(self.reader.lengths(field)),
+            FieldStorage::Integer | FieldStorage::Double => {
+                self.numbers(field, vec![i128::MIN..=i128::MAX])
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 //! could change, such as the column's width or its bounds, is in a [`FieldState`], of which each
 //! has its own.
 
-use snapdex_schema::{FieldType, Value, analysis};
+use snapdex_schema::{FieldStorage, FieldType, Value, analysis};
 
 use super::append_vec::{Appender, Epoch};
 use super::columns::{GrowingInts, GrowingStringArray};
@@ -80,16 +80,13 @@ impl GrowingField {
         let text = if let Value::Text(text) = value { Some(text.as_str()) } else { None };
         let texts = if let Value::Texts(texts) = value { Some(texts.as_slice()) } else { None };
         let terms = &mut state.terms;
-        let present = match self.kind {
-            FieldType::Text => self.push_text(terms, doc, text, appender),
-            FieldType::Keyword { array: false } => self.push_keyword(terms, doc, text, appender),
-            FieldType::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
-            FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => self.push_number(state, doc, number_of(value), appender),
+        let present = match self.kind.storage() {
+            FieldStorage::Text => self.push_text(terms, doc, text, appender),
+            FieldStorage::Keyword { array: false } => self.push_keyword(terms, doc, text, appender),
+            FieldStorage::Keyword { array: true } => self.push_array(terms, doc, texts, appender),
+            FieldStorage::Integer | FieldStorage::Double => {
+                self.push_number(state, doc, number_of(value), appender)
+            }
         };
         self.present.push(present.into(), appender);
         state.has_nulls |= !present;

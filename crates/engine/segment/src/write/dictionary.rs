@@ -6,7 +6,7 @@
 
 use std::io;
 
-use snapdex_schema::{FieldId, FieldType};
+use snapdex_schema::{FieldId, FieldStorage, FieldType};
 
 use super::MergeContext;
 use super::file_writer::SegmentFileWriter;
@@ -44,19 +44,16 @@ impl<'a> MergeContext<'a> {
     ) -> io::Result<(TermsLayout, OrdinalMap)> {
         let (dictionary, ordinals) = self.dictionary(out, field)?;
         let present = out.copy(self.each(|part| part.lengths(field).present));
-        let lengths = match self.mapping.field(field).kind {
-            FieldType::Keyword { array: false } => present,
+        let lengths = match self.mapping.field(field).kind.storage() {
+            FieldStorage::Keyword { array: false } => present,
             // Scoring and `exists` read the lengths of many docs, and no other column with them.
-            FieldType::Text | FieldType::Keyword { array: true } => {
+            FieldStorage::Text | FieldStorage::Keyword { array: true } => {
                 let lengths = out.copy(self.each(|part| part.lengths(field).lengths));
                 out.keep_apart(lengths)
             }
-            FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => out.copy(self.each(|part| part.lengths(field).lengths)),
+            FieldStorage::Integer | FieldStorage::Double => {
+                out.copy(self.each(|part| part.lengths(field).lengths))
+            }
         };
         Ok((TermsLayout { dictionary, present, lengths }, ordinals))
     }

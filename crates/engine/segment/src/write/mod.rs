@@ -25,7 +25,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use snapdex_schema::{FieldId, FieldType, Mapping};
+use snapdex_schema::{FieldId, FieldStorage, Mapping};
 
 pub use self::doc_order::DocMap;
 use self::doc_order::DocOrder;
@@ -117,27 +117,22 @@ impl<'a> MergeContext<'a> {
     }
 
     fn field(self, out: &mut SegmentFileWriter<'a>, field: FieldId) -> io::Result<FieldLayout> {
-        Ok(match self.mapping.field(field).kind {
-            FieldType::Text => FieldLayout::Text {
+        Ok(match self.mapping.field(field).kind.storage() {
+            FieldStorage::Text => FieldLayout::Text {
                 terms: self.terms(out, field)?.0,
                 stored: self.mapping.source.then(|| self.stored(out, field)).transpose()?,
             },
-            FieldType::Keyword { array: false } => {
+            FieldStorage::Keyword { array: false } => {
                 let (terms, ordinals) = self.terms(out, field)?;
                 let (codes, bases, zones) = self.keyword(out, field, ordinals)?;
                 FieldLayout::Keyword { terms, codes, bases, spans: None, zones }
             }
-            FieldType::Keyword { array: true } => {
+            FieldStorage::Keyword { array: true } => {
                 let (terms, ordinals) = self.terms(out, field)?;
                 let (codes, spans, zones) = self.arrays(out, field, &ordinals)?;
                 FieldLayout::Keyword { terms, codes, bases: None, spans: Some(spans), zones }
             }
-            FieldType::Long
-            | FieldType::Integer
-            | FieldType::Double
-            | FieldType::ScaledFloat { .. }
-            | FieldType::Boolean
-            | FieldType::Date => self.numbers(out, field)?,
+            FieldStorage::Integer | FieldStorage::Double => self.numbers(out, field)?,
         })
     }
 
