@@ -197,7 +197,7 @@ impl ChangeStream {
                         break "rejects this database process, because there is a new leader";
                     }
                     StreamState::Lost => {
-                        break "is out of step with the database; run `snapdex rebuild`";
+                        break "has lost step with the database; run `snapdex rebuild`";
                     }
                 }
                 // Remove waiters that have given up, so that they do not pile up on a stuck shard.
