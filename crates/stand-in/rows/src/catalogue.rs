@@ -1,8 +1,9 @@
-//! Which tables there are.
+//! The catalogue of tables.
 //!
-//! As in PostgreSQL, a statement finds tables as they are now, whatever its snapshot. A [`Table`]
-//! is immutable: a [`CatalogueChange`] makes a new one around the same rows. So a transaction sees its
-//! own definitions by playing them over the committed table, with the code that will commit them.
+//! As in PostgreSQL, a statement sees the latest catalogue, whatever its snapshot. A [`Table`] is
+//! immutable: a [`CatalogueChange`] returns a new one that shares the same rows. So a transaction
+//! sees its own DDL by applying its changes to the committed table, with the same code that commits
+//! them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::{Position, Schema};
 /// The committed tables, by name.
 pub(crate) type Catalogue = BTreeMap<String, Table>;
 
-/// Tells a table from an earlier one with its name.
+/// Distinguishes a table from an earlier table with the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u64);
 
@@ -28,7 +29,7 @@ pub struct Table {
     pub(crate) heap: Arc<Latch<Heap>>,
 }
 
-/// All that is known of a table, apart from its rows.
+/// Everything about a table except its rows.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TableMetadata {
     pub id: TableId,
@@ -38,25 +39,26 @@ pub(crate) struct TableMetadata {
     pub attachment: Option<AttachedSearchIndex>,
 }
 
-/// What `CREATE INDEX` said.
+/// A secondary index, as defined by `CREATE INDEX`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SecondaryIndexDefinition {
-    /// Its name, which no table or other index has.
+    /// Its name, which is unique among tables and indexes.
     pub name: String,
     /// The place of its column.
     pub column: usize,
 }
 
-/// A table's search index, of which this crate knows only that it comes and goes with commits.
+/// The search index of a table. This crate treats it as opaque bytes that commits attach and
+/// detach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachedSearchIndex {
-    /// What was attached.
+    /// The host's encoded description of the index.
     pub descriptor: Bytes,
     /// The commit that attached it. To the attaching transaction itself, this is position 0.
     pub since: Position,
 }
 
-/// A change to the table with some name.
+/// A DDL change to one table. The table's name is stored beside it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum CatalogueChange {
     Create(TableId, Schema),
@@ -86,7 +88,7 @@ impl Table {
         self.metadata.attachment.as_ref()
     }
 
-    /// The last commit that changed its rows. Snapshots from there on all see the same.
+    /// The last commit that changed its rows. All snapshots at or after it see the same rows.
     pub fn last_written(&self) -> Position {
         self.heap.read().last_written
     }
@@ -101,7 +103,8 @@ impl Table {
         Table { metadata: Arc::new(metadata), heap }
     }
 
-    /// Builds the indexes that the rows lack. Only the thread that applies commits may call it.
+    /// Builds the secondary indexes that are defined but do not exist yet. Only the thread that
+    /// applies commits may call it.
     pub(crate) fn build_indexes(&self) {
         for SecondaryIndexDefinition { column, .. } in self.indexes() {
             if self.heap.read().secondary(*column).is_none() {
@@ -113,7 +116,7 @@ impl Table {
 }
 
 impl CatalogueChange {
-    /// What becomes of `table` if this is committed at `position`.
+    /// Returns `table` as it is after this change commits at `position`.
     pub fn apply(&self, table: Option<Table>, position: Position) -> Option<Table> {
         let amend = |change: &dyn Fn(&mut TableMetadata)| {
             let mut table = table?;

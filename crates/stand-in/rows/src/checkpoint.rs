@@ -1,9 +1,9 @@
 //! Checkpoints: the whole database at one position, in one file.
 //!
-//! Versions never change, so a checkpoint is just a long read at a snapshot, and commits go on
-//! meanwhile. It includes old versions, because a pinned snapshot outlives a restart: hold such
-//! snapshots open until it is written. The file is a magic number and a run of frames, each with
-//! its length and checksum:
+//! Versions never change, so a checkpoint is just a long read at a snapshot, and commits continue
+//! meanwhile. It includes old versions, because a pin survives a restart. The caller must keep the
+//! pins' snapshots open until the checkpoint is written. The file is a magic number and a sequence
+//! of frames, each with its length and checksum:
 //!
 //! ```text
 //!   magic │ Begin │ Note … │ Table │ Versions … │ Table │ Versions … │ End
@@ -22,19 +22,20 @@ use crate::{Database, Position, Row, Snapshot, Table};
 /// The last two bytes are the format's version.
 const MAGIC: [u8; 8] = *b"SDXROW01";
 
-/// The most slots that are read under one hold of a table's lock. A commit takes that lock for each
-/// of its rows, and statements queue behind it, so a hold must be about as short as one of theirs.
+/// The maximum number of slots that are read while a table's latch is held. A commit takes that
+/// latch for each of its rows, and statements queue behind the commit. So a checkpoint must not
+/// hold the latch for longer than a statement does.
 const CHUNK: u32 = 8;
-/// Those of computed rows lie side by side, and are far quicker to read.
+/// The same for ended generated rows, which are adjacent in memory and much faster to read.
 const ENDED_CHUNK: usize = 256;
 
-/// A frame ends with the version that takes it past this size.
+/// A frame ends after the first version that makes it this large.
 const FRAME_BYTES: usize = 256 << 10;
 
-/// What a key held from a position on: a row, or none.
+/// The row that a key has from a position on, or `None` if it was deleted there.
 type StoredVersion = (Position, Option<Row>);
 
-/// A moment of the database, waiting to be written.
+/// The database at one position, ready to be written to a file.
 pub struct Checkpoint {
     catalogue: Arc<Catalogue>,
     snapshot: Snapshot,
@@ -45,21 +46,22 @@ enum CheckpointFrame<'a> {
     Begin(Position),
     Blob(&'a [u8]),
     Table(Box<TableMetadata>),
-    /// Slot after slot, oldest first. A deletion has no row, and the key of the version before it.
+    /// Versions in slot order, and oldest first within a slot. A deletion has no row. It applies to
+    /// the key of the version before it.
     Versions(#[serde(borrow)] Vec<(Position, Option<&'a [u8]>)>),
     End,
-    /// The slots of computed rows that have ended, and when. These come before a table's versions.
+    /// The slots of generated rows that have ended, and when. These come before a table's versions.
     Ended(Vec<(u32, Position)>),
 }
 
 impl Checkpoint {
-    /// Fixes the moment, which takes no time.
+    /// Takes the checkpoint's snapshot. This is instant.
     pub fn begin(database: &Database) -> Checkpoint {
         let (catalogue, snapshot) = database.catalogue_and_snapshot("checkpoint");
         Checkpoint { catalogue, snapshot }
     }
 
-    /// Writes it, along with `notes`: whatever else belongs to the same moment.
+    /// Writes the checkpoint, together with `blobs`: the caller's own state at the same position.
     pub fn write(&self, blobs: &[Bytes], out: &mut impl Write) -> io::Result<()> {
         out.write_all(&MAGIC)?;
         write_frame(out, &CheckpointFrame::Begin(self.snapshot.position()))?;
@@ -77,7 +79,7 @@ impl Checkpoint {
         write_frame(out, &CheckpointFrame::End)
     }
 
-    /// Reads back a database and its notes.
+    /// Reads back a database and the caller's blobs.
     pub fn read(input: &mut impl Read) -> io::Result<(Database, Vec<Bytes>)> {
         let mut magic = [0; MAGIC.len()];
         input.read_exact(&mut magic)?;
@@ -153,7 +155,8 @@ impl Checkpoint {
             let mut versions = heap.versions(RowSlot(slot)).peekable();
             while let Some(version) = versions.next() {
                 chunk.push((version.since, Some(version.row.clone())));
-                // A gap that cleanup left looks just like a deletion, and nobody will look into it.
+                // A gap that cleanup left between two versions is written as a deletion. That is
+                // safe, because no open snapshot is inside the gap.
                 if versions.peek().is_none_or(|next| next.since > version.until) {
                     chunk.push((version.until, None));
                 }
@@ -169,7 +172,8 @@ fn versions_frame(versions: &[StoredVersion]) -> CheckpointFrame<'_> {
     CheckpointFrame::Versions(borrowed.collect())
 }
 
-/// Where rows moved to is not kept: only a READ COMMITTED statement asks, and none outlives this.
+/// Changes of key are not restored. Only a running READ COMMITTED statement needs them, and no
+/// statement survives the loading of a checkpoint.
 fn load(table: &Table, versions: Vec<(Position, Option<&[u8]>)>, last_row: &mut Option<Row>) {
     let mut heap = table.heap.write();
     let key_column = table.schema().key;

@@ -1,10 +1,12 @@
 //! Writing a commit's versions to the tables.
 //!
-//! The versions are stamped with a position that no snapshot has yet, and that position is published
-//! last. So a commit can be written a little at a time, between readers, and still appear all at once.
+//! The versions are stamped with a position that no snapshot has yet, and that position is
+//! published last. So a commit can be written in small steps, between readers, and still become
+//! visible atomically.
 //!
 //! A large commit can also be written between other *commits*, if its position is far enough ahead
-//! to leave them room. They cannot change its rows, because its transaction still holds the locks.
+//! to leave positions for them. They cannot change its rows, because its transaction still holds
+//! the locks.
 
 use std::sync::Arc;
 
@@ -15,19 +17,20 @@ use crate::catalogue::{Catalogue, CatalogueChange};
 use crate::commit_record::RecordOperation;
 use crate::{CommitRecord, Database, Position, Result, Row, SqlState, Table};
 
-/// So many changes are read before any is written. Readers may have to sleep for all of them.
+/// This many changes are decoded before any is written. In the worst case, readers sleep while all
+/// of them are written.
 const CHANGES_PER_FLUSH: usize = 64;
-/// So few changes are written quickly enough that readers only spin.
+/// This many changes are written so quickly that readers only spin on the latch.
 const CHANGES_PER_HOLD: usize = 4;
 
-/// A commit that nobody can see yet. It must be published, or the database must not be used again.
+/// A commit that is not visible yet. It must be published, or the database must not be used again.
 pub struct PendingCommit {
     database: Database,
     position: Position,
-    /// What is left of the record: the piece that is being read, and those after it.
+    /// The unread part of the current piece of the record. `later_pieces` follow it.
     piece: Bytes,
     later_pieces: std::vec::IntoIter<Bytes>,
-    /// The tables as they were at `began_at`, with this commit's definitions.
+    /// The catalogue at `began_at`, with this commit's DDL applied.
     catalogue: Arc<Catalogue>,
     began_at: Position,
     has_definitions: bool,
@@ -42,8 +45,8 @@ enum HeapChange {
 }
 
 impl PendingCommit {
-    /// Begins to commit `record` at a future `position`. Other commits may come in between only if
-    /// it creates, drops and alters no table.
+    /// Begins to commit `record` at a future `position`. Other commits may be published in the
+    /// meantime only if `record` has no DDL.
     pub fn begin(database: &Database, record: CommitRecord, position: Position) -> PendingCommit {
         PendingCommit {
             database: database.clone(),
@@ -68,7 +71,7 @@ impl PendingCommit {
         self.piece.is_empty() && self.later_pieces.len() == 0
     }
 
-    /// Adds a commit at the next position. The two share their holds of the tables' locks, and are
+    /// Adds a commit at the next position. The two commits are written in the same batches, and are
     /// published together.
     pub fn append(&mut self, record: CommitRecord) -> Result<()> {
         self.read(usize::MAX)?;
@@ -100,7 +103,7 @@ impl PendingCommit {
         Ok(())
     }
 
-    /// Writes whatever is left, and makes the commit the present.
+    /// Writes the remaining changes, and makes the commit visible to new snapshots.
     pub fn publish(mut self) -> Result<Position> {
         self.write(usize::MAX)?;
         let present = self.database.position();
@@ -160,7 +163,8 @@ impl PendingCommit {
 
     fn flush(&mut self) {
         let Some(table) = self.table.as_ref().filter(|_| !self.changes.is_empty()) else { return };
-        // Nearly all of a change's time is cache misses, so those are taken under the read latch.
+        // Nearly all of a change's time goes on cache misses. So the memory is first read under the
+        // shared latch, which keeps the exclusive latch short.
         let prefetch = |changes: &[(Key, HeapChange, Position)]| {
             for some in changes.chunks(CHANGES_PER_HOLD) {
                 let heap = table.heap.read();
@@ -171,7 +175,8 @@ impl PendingCommit {
         while changes.len() > 0 {
             let (first, rest) = changes.as_slice().split_at(changes.len().min(CHANGES_PER_HOLD));
             prefetch(first);
-            // Scans hold the latch for long. If we must wait for those, we do it only once.
+            // Scans hold the latch for a long time. If we have to sleep, we write all the changes
+            // at once, so that we sleep only once.
             let (mut heap, count) = match table.heap.write_without_sleeping() {
                 Some(heap) => (heap, first.len()),
                 None => {

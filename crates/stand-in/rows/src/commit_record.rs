@@ -1,8 +1,9 @@
-//! A commit, as it is logged.
+//! The record that is logged for a commit.
 //!
-//! It holds a transaction's net effect: what was rolled back, or made and ended again, is left out.
-//! Definitions come first, then each table's removals, then its new versions. It is cut into pieces
-//! that fit a log entry, and means something only as a whole.
+//! It holds a transaction's net effect. Changes that were rolled back, and versions that were
+//! created and ended again, are left out. DDL comes first, then each table's removals, then its new
+//! versions. The record is split into pieces that fit in a log entry, and all pieces are applied
+//! together.
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -14,7 +15,7 @@ use crate::catalogue::CatalogueChange;
 use crate::row::{append, as_byte_string};
 use crate::write_set::WriteSet;
 
-/// A piece ends with the step that takes it past this size.
+/// A piece ends after the first operation that makes it this large.
 const PIECE_BYTES: usize = 512 << 10;
 const USUAL_STEP_BYTES: usize = 256;
 
@@ -28,7 +29,7 @@ pub struct CommitRecord {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RecordOperation<'a> {
     Define(&'a str, Box<CatalogueChange>),
-    /// The steps that follow concern this table.
+    /// The operations that follow apply to this table.
     Table(&'a str),
     Remove {
         key: Key,

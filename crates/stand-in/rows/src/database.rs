@@ -1,4 +1,4 @@
-//! The state that all transactions share, and the one way to change it.
+//! The state that all transactions share. It changes only when a commit is applied.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,11 +14,11 @@ use crate::{
     Table, TableId, VersionCounts,
 };
 
-/// The most that cleanup does under one hold of a table's latch, and how often before it rests.
+/// The maximum number of items that cleanup handles while it holds a table's latch.
 const CLEANUP_STEP_ITEMS: usize = 8;
 const STEPS_BETWEEN_PAUSES: usize = 16;
 
-/// A set of tables. Clones are handles on the same one.
+/// A set of tables. All clones refer to the same tables.
 #[derive(Clone, Default)]
 pub struct Database(Arc<DatabaseState>);
 
@@ -29,9 +29,10 @@ struct DatabaseState {
     locks: Arc<Latch<LockTable>>,
     /// Held while a commit is applied.
     applying: Mutex<()>,
-    /// Held throughout a cleanup, so that each works from a later [`RetainedPositions`] than the one before.
+    /// Held for a whole cleanup, so that each cleanup uses later [`RetainedPositions`] than the
+    /// last.
     cleaning: Mutex<()>,
-    /// Keeps cleanup from taking versions out from under a secondary index that is being built.
+    /// Stops cleanup from removing versions while a secondary index is built from them.
     indexing: Mutex<()>,
     last_table: AtomicU64,
     last_owner: AtomicU64,
@@ -48,12 +49,13 @@ impl Database {
         self.0.registry.present()
     }
 
-    /// Opens a snapshot of the present. `owner` says whose it is, in words for an operator.
+    /// Opens a snapshot at the last commit. `owner` describes its holder to operators.
     pub fn snapshot(&self, owner: impl Into<Arc<str>>) -> Snapshot {
         self.0.registry.open(None, owner.into(), SnapshotScope::Position)
     }
 
-    /// Opens a snapshot of a past position, which something else has kept open until now.
+    /// Opens a snapshot at a past position. Another open snapshot must already be at that position,
+    /// or cleanup may have removed its versions.
     pub fn snapshot_at(&self, position: Position, owner: impl Into<Arc<str>>) -> Snapshot {
         self.0.registry.open(Some(position), owner.into(), SnapshotScope::Position)
     }
@@ -68,8 +70,9 @@ impl Database {
         self.0.registry.retained()
     }
 
-    /// Removes every version that has ended by now and that no open snapshot sees. It works in
-    /// short steps, and after each calls `rest` with no lock held that others need.
+    /// Removes every ended version that no open snapshot sees, like PostgreSQL's VACUUM. It works
+    /// in short steps, and calls `pause` between them while it holds no lock that readers or
+    /// commits need.
     pub fn clean(&self, mut pause: impl FnMut()) {
         let _cleaning = self.0.cleaning.lock();
         let retained = self.retained();
@@ -85,7 +88,7 @@ impl Database {
         }
     }
 
-    /// How many versions its tables hold.
+    /// Counts the versions in all tables.
     pub fn version_counts(&self) -> VersionCounts {
         let retained = self.retained();
         let mut version_counts = VersionCounts::default();
@@ -100,7 +103,7 @@ impl Database {
         self.0.locks.read().wait_count()
     }
 
-    /// The transactions whose locks `waiter` is waiting for, as `pg_blocking_pids` tells.
+    /// The transactions whose locks `waiter` is waiting for, as in `pg_blocking_pids`.
     pub fn blockers(&self, waiter: LockOwner) -> Vec<LockOwner> {
         self.0.locks.read().awaited(waiter)
     }
@@ -115,13 +118,13 @@ impl Database {
         self.0.catalogue.read().values().cloned().collect()
     }
 
-    /// Every committed table, and the position of the last commit, at one moment.
+    /// Every committed table and the position of the last commit, read atomically.
     pub fn present(&self) -> (Vec<Table>, Position) {
         let catalogue = self.0.catalogue.read();
         (catalogue.values().cloned().collect(), self.position())
     }
 
-    /// Commits `record` at the next position, which even an empty record takes up. It fails only
+    /// Commits `record` at the next position. Even an empty record uses a position. This fails only
     /// if the record is corrupt, and the database must not be used after that.
     pub fn apply(&self, record: &CommitRecord) -> Result<Position> {
         let _applying = self.0.applying.lock();
@@ -137,7 +140,7 @@ impl Database {
         self.0.registry.publish(position);
     }
 
-    /// Publishes a catalogue and a position, so that whoever sees either sees both.
+    /// Publishes a catalogue and a position under one lock, so that readers see both or neither.
     pub(crate) fn install(&self, catalogue: Arc<Catalogue>, position: Position) {
         for table in catalogue.values() {
             self.0.last_table.fetch_max(table.id().0, Ordering::Relaxed);
@@ -149,7 +152,7 @@ impl Database {
         self.0.registry.publish(position);
     }
 
-    /// The tables, and a snapshot of the same moment.
+    /// The catalogue and a snapshot, read atomically.
     pub(crate) fn catalogue_and_snapshot(&self, owner: &str) -> (Arc<Catalogue>, Snapshot) {
         let catalogue = self.0.catalogue.read();
         (catalogue.clone(), self.snapshot(owner))

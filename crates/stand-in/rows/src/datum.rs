@@ -9,7 +9,7 @@ use snapdex_schema::{Key, Value};
 
 use crate::{Result, SqlState};
 
-/// One value. Its `==` is structural: SQL's comparisons belong to the layer above.
+/// One value. `==` compares structurally. SQL's comparison rules are in the SQL layer.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Datum {
     /// NULL, of any type.
@@ -54,7 +54,7 @@ pub enum ColumnType {
 /// The `(p,s)` of a `numeric`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PrecisionAndScale {
-    /// Digits in all.
+    /// The total number of digits.
     pub precision: u16,
     /// Digits after the point.
     pub scale: u16,
@@ -86,7 +86,7 @@ impl ColumnType {
         }
     }
 
-    /// Rounds `datum` as a column of this type stores it, or says why it does not fit.
+    /// Rounds `datum` as a column of this type stores it, or fails if it does not fit.
     pub fn fit(self, datum: &mut Datum) -> Result<()> {
         if !self.holds(datum) {
             return Err(SqlState::DATATYPE_MISMATCH.because(format!("value is not of type {self}")));
@@ -144,7 +144,8 @@ impl From<Datum> for Value {
             Datum::Bool(value) => Value::Bool(value),
             Datum::Int(value) => Value::Int(value),
             Datum::Double(value) => Value::Double(value),
-            // It has its column's scale. Only a routing value can be too long, and any shard will do.
+            // The value has its column's scale. Only a routing value can overflow an `i128`, and
+            // any shard is valid for such a value.
             Datum::Numeric(value) => {
                 value.into_bigint_and_scale().0.to_i128().map_or(Value::Null, Value::Decimal)
             }

@@ -13,7 +13,7 @@ pub struct Error {
     pub state: SqlState,
     /// What happened.
     pub message: String,
-    /// The particulars, such as the key that was taken.
+    /// Further detail, such as the value of a duplicate key.
     pub detail: Option<String>,
 }
 
@@ -95,7 +95,7 @@ impl SqlState {
 }
 
 impl Error {
-    /// The same error, with its particulars.
+    /// Adds a detail message to the error.
     pub fn with_detail(self, detail: impl Into<String>) -> Error {
         Error { detail: Some(detail.into()), ..self }
     }

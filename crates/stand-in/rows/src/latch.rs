@@ -1,9 +1,9 @@
 //! Latches: the locks that guard shared structures for a few microseconds at a time.
 //!
-//! Every statement takes several. An ordinary lock spins only for some nanoseconds, and then gives up
-//! its core. Getting the core back takes hundreds of microseconds on a busy machine, and meanwhile all
-//! the other sessions of that thread wait too. So a latch spins for longer than it is usually held,
-//! and sleeps only if its holder has long work or has been preempted.
+//! Every statement takes several latches. An ordinary lock spins for only nanoseconds, and then
+//! puts the thread to sleep. Waking up takes hundreds of microseconds on a busy machine, and
+//! meanwhile all the other sessions of that thread wait too. So a latch spins for longer than it is
+//! usually held, and sleeps only if its holder is doing long work or has been preempted.
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -27,9 +27,10 @@ impl<T> Latch<T> {
         self.write_without_sleeping().unwrap_or_else(|| self.0.write())
     }
 
-    /// Gives up when [`Latch::write`] would sleep. While it spins, it keeps no reader out.
+    /// Returns `None` where [`Latch::write`] would sleep. It does not block readers while it spins.
     pub fn write_without_sleeping(&self) -> Option<RwLockWriteGuard<'_, T>> {
-        // A failed attempt would take the cache line from the holder, so the state is read first.
+        // A failed attempt would take the cache line from the holder, so the state is read first
+        // (test-and-test-and-set).
         spin(|| if self.0.is_locked() { None } else { self.0.try_write() })
     }
 }

@@ -1,18 +1,18 @@
-//! The stand-in database's rows: many versions of each, with PostgreSQL's rules for who sees which.
+//! The stand-in database's multi-version row store, with PostgreSQL's visibility rules.
 //!
-//! Shared tables hold committed versions and nothing else. A [`Transaction`] keeps its writes to
-//! itself, and holds locks so that nobody makes conflicting ones. Its commit is then a plain
-//! [`CommitRecord`] that cannot fail, which every replica applies in the same way:
+//! Shared tables hold only committed versions. A [`Transaction`] keeps its writes private, and
+//! holds locks so that other transactions cannot make conflicting writes. Its commit is then a
+//! [`CommitRecord`] that cannot fail, and that every replica applies in the same way:
 //!
 //! ```text
 //!   Transaction ── record() ──► a replicated log ──► Database::apply ──► drop the transaction,
 //!   (own writes, locks)                              (a new position)    which frees its locks
 //! ```
 //!
-//! A statement goes: [`Transaction::begin_statement`], [`Transaction::open`], read through a
-//! [`TableView`], and [`Transaction::lock`] each row before changing it. A statement that fails, or
-//! whose future is dropped, may have done part of its work: roll back to a savepoint from before
-//! it, or drop the transaction.
+//! To run a statement, call [`Transaction::begin_statement`] and [`Transaction::open`], read
+//! through a [`TableView`], and [`Transaction::lock`] each row before changing it. A statement that
+//! fails, or whose future is dropped, may have done part of its work. In that case, roll back to an
+//! earlier savepoint, or drop the transaction.
 //!
 //! This crate shares no visibility code with the index, so that each can check the other.
 

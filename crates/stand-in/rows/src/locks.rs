@@ -1,8 +1,9 @@
-//! The lock table: who holds what, who waits, and whether they wait in a circle.
+//! The lock table, with deadlock detection.
 //!
-//! Locks are granted first come, first served. A circle of waits can only be closed by a new wait,
-//! so that is when we look for one, and the newcomer is the victim. As in PostgreSQL, a circle that
-//! exists only through the order of a queue is broken by letting someone jump it.
+//! Locks are granted first come, first served. Only a new wait can create a cycle in the wait-for
+//! graph. So each new wait searches for a cycle, and the new waiter is the victim. As in PostgreSQL
+//! (`src/backend/storage/lmgr/README`), a cycle that exists only because of the order of a queue is
+//! a "soft" deadlock, and is resolved by letting a waiter go ahead in that queue.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,11 +18,11 @@ use crate::partitioned_map::PartitionedHashMap;
 use crate::row::RowSlot;
 use crate::{Result, SqlState, TableId};
 
-/// The most locks that are released under one hold of the table's latch.
+/// The maximum number of locks that are released while the lock table's latch is held.
 const RELEASE_CHUNK: usize = 256;
 const FEW_LOCKS: usize = 16;
 
-/// What can be locked.
+/// Identifies a lockable object, like PostgreSQL's `LOCKTAG`.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum LockTag {
     /// A table's or an index's name: shared to use it, exclusive to create or drop it.
@@ -30,7 +31,8 @@ pub(crate) enum LockTag {
     Attachment(TableId),
     /// The right to end a committed row.
     Row(TableId, RowSlot),
-    /// Held by whoever has made or ended a version with this key. Unique checks wait for it.
+    /// Held by a transaction that has created or ended a version with this key. Uniqueness checks
+    /// wait for it.
     Key(TableId, Key),
 }
 
@@ -40,7 +42,7 @@ pub(crate) enum LockMode {
     Exclusive,
 }
 
-/// A transaction, as the holder of locks.
+/// Identifies a transaction in the lock table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LockOwner(pub(crate) u64);
 
@@ -54,9 +56,9 @@ struct LockWaiter {
     name: LockTag,
     claim: LockRequest,
     wake: Arc<Notify>,
-    /// How often the lock has changed hands during the wait.
+    /// How many times the lock has been released during this wait.
     handovers: u64,
-    /// How many of those the waiter knew of when it last chose to go on waiting.
+    /// The value of `handovers` when the waiter last decided to keep waiting.
     considered: Option<u64>,
 }
 
@@ -75,7 +77,8 @@ pub(crate) struct HeldLocks {
     waited: Duration,
 }
 
-/// A place in a queue. Dropping it gives up the place, or the lock if that came meanwhile.
+/// An entry in a wait queue. Dropping it leaves the queue, or releases the lock if that was granted
+/// in the meantime.
 struct WaitQueueGuard<'a> {
     table: &'a Latch<LockTable>,
     name: &'a LockTag,
@@ -87,8 +90,9 @@ impl LockRequest {
         self.owner != other.owner && self.mode.max(other.mode) == LockMode::Exclusive
     }
 
-    /// An owner holds a lock at most once in each mode, and an exclusive holder has no company. So
-    /// of three holders two are different owners, all are shared, and any others change nothing.
+    /// Three holders are enough to check. An owner holds a lock at most once in each mode, so three
+    /// holders include two different owners. An exclusive holder excludes other owners, so all the
+    /// holders are then shared, and checking more of them cannot change the result.
     fn is_compatible_with(self, holders: &[LockRequest]) -> bool {
         !holders.iter().take(3).any(|held| held.conflicts_with(self))
     }
@@ -108,7 +112,7 @@ impl HeldLocks {
         self.waited
     }
 
-    /// How many are held: a point that [`HeldLocks::release_from`] can return to.
+    /// The number of locks held. [`HeldLocks::release_from`] can return to this point.
     pub fn count(&self) -> usize {
         self.held.len()
     }
@@ -117,8 +121,9 @@ impl HeldLocks {
         self.acquire_while(name, mode, || true).await.map(drop)
     }
 
-    /// Waits for a lock, and says whether it got it. Whenever the lock changes hands the waiter is
-    /// asked whether it is still `wanted`, so that nobody queues for a row that has gone.
+    /// Waits for a lock, and returns whether it was acquired. Each time that the lock is released,
+    /// `wanted` is called, and the wait ends if it returns false. So a transaction does not keep
+    /// waiting for a row that has been deleted.
     pub async fn acquire_while(
         &mut self,
         name: LockTag,
@@ -126,8 +131,8 @@ impl HeldLocks {
         wanted: impl Fn() -> bool,
     ) -> Result<bool> {
         let claim = LockRequest { owner: self.owner, mode };
-        // A table's name has a holder for every open transaction, so a short list of our own is
-        // far quicker to search, and needs no latch.
+        // Every open transaction holds a lock on the table's name. So it is much faster to search
+        // our own short list than the lock's holders, and it needs no latch.
         let has_few = self.held.len() <= FEW_LOCKS;
         if has_few && self.held.iter().any(|held| held.0 == name && held.1 >= mode) {
             return Ok(true);
@@ -200,7 +205,7 @@ impl LockTable {
         self.holders.get(name).is_none_or(|holders| claim.is_compatible_with(holders))
     }
 
-    /// Grants the claim, or else queues it and returns what will wake its owner.
+    /// Grants the request, or else queues it and returns the notifier that will wake its owner.
     fn request(&mut self, name: &LockTag, claim: LockRequest) -> Result<Option<Arc<Notify>>> {
         if !self.queues.contains_key(name) {
             let holders = self.holders.get_or_default(name.clone());
@@ -251,7 +256,8 @@ impl LockTable {
         }
     }
 
-    /// Whom `waiter` is sure to be waiting for. One that has just been woken may be about to leave.
+    /// The transactions that `waiter` is certainly waiting for. A waiter that has just been woken
+    /// may be about to give up, so nothing is returned for it.
     pub fn awaited(&self, waiter: LockOwner) -> Vec<LockOwner> {
         let is_asleep = |wait: &LockWaiter| wait.considered == Some(wait.handovers);
         if self.waits.get(&waiter).is_some_and(is_asleep) {
@@ -278,7 +284,8 @@ impl LockTable {
         Some(wait)
     }
 
-    /// Fails, and takes `newcomer` out of its queue, if it would wait for ever.
+    /// Resolves soft deadlocks by granting a lock out of order. On a real deadlock, removes
+    /// `newcomer` from its queue and fails.
     fn break_cycles(&mut self, newcomer: LockOwner) -> Result<()> {
         while let Some(cycle) = self.cycle(newcomer) {
             let mut waits = cycle.iter().filter_map(|owner| self.waits.get(owner));
@@ -295,7 +302,7 @@ impl LockTable {
         Ok(())
     }
 
-    /// A chain of waits that leads from `start` back to it.
+    /// Finds a cycle through `start` in the wait-for graph, by depth-first search.
     fn cycle(&self, start: LockOwner) -> Option<Vec<LockOwner>> {
         let mut reached_from = HashMap::<LockOwner, LockOwner>::default();
         let mut frontier = vec![start];
@@ -314,8 +321,9 @@ impl LockTable {
         None
     }
 
-    /// The holders that are in `waiter`'s way and, where a lock can be shared, the queue ahead.
-    /// Elsewhere the queue adds nothing: all in it wait for the one holder.
+    /// The holders that conflict with `waiter`, and for a relation lock also the conflicting
+    /// waiters ahead of it. Other locks are always exclusive, so all their waiters wait for the
+    /// single holder, and the queue adds no edges.
     fn blockers(&self, waiter: LockOwner) -> Vec<LockOwner> {
         let Some(LockWaiter { name, claim, .. }) = self.waits.get(&waiter) else {
             return Vec::new();

@@ -1,7 +1,7 @@
-//! A hash map that never stops for long, and gives its memory back.
+//! A hash map that is split into partitions, like PostgreSQL's lock table.
 //!
-//! One large table would stall its users each time that it doubled, and then never shrink. This is
-//! many small ones, each of which grows and shrinks by itself.
+//! One large table would stall its users each time that it doubled, and would never shrink. Here
+//! each small partition grows and shrinks on its own.
 
 use std::hash::{BuildHasher, Hash};
 
@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use foldhash::quality::RandomState;
 
 const PARTITIONS: usize = 1024;
-/// A part with room for no more than this is not worth shrinking.
+/// A partition with at most this capacity is not worth shrinking.
 const SMALL_PARTITION: usize = 16;
 
 pub struct PartitionedHashMap<K, V> {

@@ -1,8 +1,8 @@
-//! Rows, packed.
+//! The packed format of a row.
 //!
-//! A row is one shared allocation in which each value is a tag and as few bytes as it needs. The
-//! same bytes go into the log and into checkpoints. Reading one column skips over those before it
-//! and allocates nothing for them.
+//! A row is one reference-counted allocation, in which each value is a tag and a variable-length
+//! encoding. The same bytes go into the log and into checkpoints. Reading one column skips the
+//! columns before it without allocating.
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,10 +15,11 @@ use snapdex_schema::{Key, Value};
 
 use crate::{Datum, Position};
 
-/// Room for so many values saves most rows from growing their list.
+/// The initial capacity of a list of values, which is enough for most rows.
 const USUAL_COLUMNS: usize = 16;
 
-// The tags that postcard gives some variants of `PackedValue` and of `Value`. A property test checks them.
+// The tags that postcard gives to some variants of `PackedValue` and `Value`. A property test
+// checks them.
 const PACKED_INT: u8 = 2;
 const PACKED_TEXT: u8 = 5;
 const PACKED_TIMESTAMP: u8 = 6;
@@ -28,11 +29,12 @@ const VALUE_DATE: u8 = 5;
 const VALUE_TEXT: u8 = 6;
 const VALUE_TEXTS: u8 = 7;
 
-/// The values of one version, cheap to clone. [`Schema::row`](crate::Schema::row) makes one.
+/// The values of one version, cheap to clone. [`Schema::row`](crate::Schema::row) creates one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Row(Arc<[u8]>);
 
-/// A row as a reader found it, which can be handed to [`lock`](crate::Transaction::lock).
+/// A row that a reader found, with its location. It can be passed to
+/// [`lock`](crate::Transaction::lock).
 #[derive(Clone, Debug)]
 pub struct Version {
     /// Its values.
@@ -40,19 +42,19 @@ pub struct Version {
     pub(crate) location: VersionLocation,
 }
 
-/// Where a version lives.
+/// Where a version is stored: in the table's heap, or in the transaction's write set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum VersionLocation {
     Committed(RowSlot, Position),
-    /// At this place in the transaction's own changes.
+    /// The index of the change in the transaction's write set.
     Own(usize),
 }
 
-/// Where a table keeps the committed versions of one key.
+/// The number of the heap slot that holds the committed versions of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct RowSlot(pub u32);
 
-/// One value as it is stored. Text stays bytes, so that skipping it costs no check of its UTF-8.
+/// One value in its stored form. Text is kept as bytes, so that skipping it needs no UTF-8 check.
 #[derive(Serialize, Deserialize)]
 enum PackedValue<'a> {
     Null,
@@ -73,7 +75,7 @@ impl Row {
         values
     }
 
-    /// Calls `each` with the place and value of each of these columns, which are in order.
+    /// Calls `each` with the ordinal and value of each of `columns`, which must be sorted.
     pub fn project(&self, columns: &[usize], mut each: impl FnMut(usize, Datum)) {
         let mut packed = self.packed();
         let mut next = 0;
@@ -85,8 +87,8 @@ impl Row {
 
     /// Appends the encoding of the [`snapdex_schema::Row`] that has this key and these columns.
     ///
-    /// Most values are stored as a [`Value`] is encoded, apart from their tags. To copy them takes a
-    /// quarter of the time that it takes to unpack and encode them.
+    /// Most values are stored in the same encoding as a [`Value`], apart from the tag. Copying them
+    /// takes a quarter of the time of unpacking and encoding them.
     pub fn encode_projection(&self, key_column: usize, columns: &[usize], out: &mut Vec<u8>) {
         let mut stored = SmallVec::<[&[u8]; USUAL_COLUMNS]>::new();
         let mut rest = self.bytes();
@@ -99,7 +101,7 @@ impl Row {
                 Some([PACKED_INT, payload @ ..]) => (VALUE_INT, payload),
                 Some([PACKED_TIMESTAMP, payload @ ..]) => (VALUE_DATE, payload),
                 Some([PACKED_TEXT, payload @ ..]) => (VALUE_TEXT, payload),
-                // An array is stored as its encoding, behind the length of that.
+                // An array is stored as a length followed by the array's encoding.
                 Some([PACKED_TEXT_ARRAY, sized @ ..]) => {
                     (VALUE_TEXTS, postcard::from_bytes(sized).unwrap_or_default())
                 }
@@ -137,7 +139,7 @@ impl Row {
         Row(bytes.into())
     }
 
-    /// This row with other values in some columns, which are in order.
+    /// A copy of this row with new values in some columns. `changes` must be sorted by column.
     pub(crate) fn with(&self, changes: &[(usize, Datum)]) -> Row {
         let mut bytes = Vec::with_capacity(2 * self.size_bytes());
         let mut changes = changes.iter().peekable();
@@ -197,7 +199,7 @@ pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("writing to memory cannot fail");
 }
 
-/// Encodes bytes just as a list of them would be, but not one at a time.
+/// Gives the same encoding as a list of bytes, but copies the bytes all at once.
 pub(crate) fn as_byte_string<S: Serializer>(
     bytes: &[u8],
     serializer: S,
@@ -227,7 +229,7 @@ impl PackedValue<'_> {
     }
 }
 
-/// How many bytes the first of some packed values takes.
+/// The size in bytes of the first value in `packed`.
 fn stored_size(packed: &[u8]) -> Option<usize> {
     let after = match packed {
         [PACKED_INT | PACKED_TIMESTAMP, varint @ ..] => {

@@ -1,4 +1,4 @@
-//! A table's columns, and the checks that a row passes on its way in.
+//! A table's columns, and the checks on new rows.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,10 +6,10 @@ use crate::{ColumnType, Datum, Result, Row, SqlState};
 
 const MAX_COLUMNS: usize = 1600;
 
-/// A row travels in one entry of the log, so it cannot be of any size.
+/// A row must fit in one log entry.
 const MAX_ROW_BYTES: usize = 16 << 20;
 
-/// What `CREATE TABLE` said.
+/// A table's definition, from `CREATE TABLE`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     /// The table's name.
@@ -27,9 +27,9 @@ pub struct Column {
     pub name: String,
     /// Its type.
     pub kind: ColumnType,
-    /// Whether NULL is refused. It always is in the primary key.
+    /// Whether NULL is rejected. This is always true for the primary key.
     pub not_null: bool,
-    /// The text of its `DEFAULT` expression, which means nothing here.
+    /// The text of its `DEFAULT` expression. Only the SQL layer interprets it.
     pub default: Option<String>,
 }
 

@@ -1,9 +1,9 @@
-//! Secondary indexes: twelve bytes an entry, whatever the column's type.
+//! Secondary indexes. An entry takes twelve bytes, whatever the column's type.
 //!
-//! An entry pairs a slot with a 64-bit *digest* of a value that some version in it has had. Digests
-//! of numbers and instants keep their order; those of text are hashes, and serve equality alone.
-//! An entry is thus only a hint, which holds for every snapshot. The reader checks it against the
-//! version that it sees.
+//! An entry pairs a slot with a 64-bit *digest* of the column's value in one of the slot's
+//! versions. Digests of numbers and timestamps preserve order. Digests of text are hashes, and
+//! support only equality. So the index is lossy, and one index serves all snapshots. A reader
+//! rechecks each entry against the version that it sees.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -12,7 +12,7 @@ use std::ops::{Bound, RangeInclusive};
 use crate::row::RowSlot;
 use crate::{ColumnType, Datum, Row};
 
-/// A digest, in halves so that the entry needs no padding, and a slot.
+/// A digest and a slot. The digest is split in two so that the entry needs no padding.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct IndexEntry([u32; 2], pub RowSlot);
 
@@ -20,7 +20,7 @@ pub(crate) struct IndexEntry([u32; 2], pub RowSlot);
 pub(crate) struct SecondaryIndex {
     pub column: usize,
     entries: BTreeSet<IndexEntry>,
-    /// How many more versions than one an entry stands for, where that is any.
+    /// For an entry that stands for several versions, the number of versions beyond the first.
     repeats: BTreeMap<IndexEntry, u64>,
 }
 
@@ -34,7 +34,8 @@ impl IndexEntry {
         digest(&row.get(column)).map(|digest| IndexEntry::new(digest, slot))
     }
 
-    /// The entries of all values from `low` to `high`, if digests can tell which those are.
+    /// The range of entries for values from `low` to `high`, or `None` if digests cannot express
+    /// it.
     pub fn between(
         kind: ColumnType,
         low: Option<&Datum>,

@@ -1,8 +1,8 @@
-//! Snapshots, and the register of those that are open.
+//! Snapshots, and the registry of open snapshots.
 //!
-//! Commits take effect one at a time, so a snapshot is a single position. Holding a [`Snapshot`]
-//! keeps it in the register, which is how cleanup can know what must stay, and how an operator can
-//! know who is holding it back.
+//! Commits take effect one at a time, so a snapshot is a single position. A [`Snapshot`] stays in
+//! the registry (compare PostgreSQL's ProcArray) until it is dropped. The registry tells cleanup
+//! which versions to keep, and tells operators what is holding cleanup back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,40 +17,41 @@ use crate::latch::Latch;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position(pub u64);
 
-/// Every commit up to a position. It stays open until its last clone is dropped.
+/// Sees every commit up to a position. It stays open until its last clone is dropped.
 #[derive(Clone)]
 pub struct Snapshot(Arc<RegisteredSnapshot>);
 
-/// What the register says of one snapshot.
+/// The registry's entry for one snapshot.
 #[derive(Clone, Debug)]
 pub struct OpenSnapshot {
-    /// What it sees.
+    /// The last commit that it sees.
     pub position: Position,
-    /// Who holds it, in words for an operator.
+    /// Describes its holder to operators.
     pub owner: Arc<str>,
     /// When it was opened.
     pub since: Instant,
     scope: SnapshotScope,
 }
 
-/// What the holder of a snapshot may look at.
+/// Which versions the holder of a snapshot may read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SnapshotScope {
-    /// The versions at its position.
+    /// Only the versions that are visible at its position.
     Position,
-    /// Those, and what has since become of their rows, as a READ COMMITTED statement does.
+    /// Those versions, and the newest version of each of their rows. A READ COMMITTED statement
+    /// needs the newest version when it locks a row that has been updated.
     FollowsUpdates,
 }
 
-/// The positions that may still be read, as of one moment. It stays true, because a later snapshot
-/// is either of a later present or a copy of one that was open.
+/// The positions that may still be read. The set remains valid after it is computed, because every
+/// later snapshot is either at or after `present`, or is a copy of one in `open`.
 #[derive(Clone, Debug)]
 pub struct RetainedPositions {
-    /// This position, and all that come after it.
+    /// This position and all later ones are retained.
     pub present: Position,
     /// The positions of open snapshots before it, in order.
     pub open: Vec<Position>,
-    /// No statement follows a row from before this position.
+    /// The oldest position from which a READ COMMITTED statement may follow a row's updates.
     pub(crate) followed_from: Position,
 }
 
@@ -60,7 +61,7 @@ struct RegisteredSnapshot {
     registry: Arc<SnapshotRegistry>,
 }
 
-/// The present position, and the snapshots that are open.
+/// The position of the last commit, and the open snapshots.
 #[derive(Default)]
 pub(crate) struct SnapshotRegistry {
     present: AtomicU64,
@@ -74,7 +75,8 @@ impl Snapshot {
         self.0.position
     }
 
-    /// Notes that it stands for a snapshot that was opened `age` ago, as before a restart.
+    /// Reports the snapshot as `age` older than it is. A pin that is restored after a restart uses
+    /// this.
     pub fn backdate(&self, age: Duration) {
         if let Some(open) = self.0.registry.open.write().get_mut(&self.0.number) {
             open.since = open.since.checked_sub(age).unwrap_or(open.since);
@@ -83,7 +85,7 @@ impl Snapshot {
 }
 
 impl RetainedPositions {
-    /// The first open snapshot before the present that is not before `position`.
+    /// The position of the oldest snapshot in `open` that is at or after `position`.
     pub(crate) fn first_from(&self, position: Position) -> Option<Position> {
         self.open.get(self.open.partition_point(|open| *open < position)).copied()
     }
@@ -102,7 +104,7 @@ impl SnapshotRegistry {
         self.present.store(position.0, Ordering::Release);
     }
 
-    /// Opens a snapshot at `position`, or else at the present.
+    /// Opens a snapshot at `position`, or by default at the last commit.
     pub fn open(
         self: &Arc<Self>,
         position: Option<Position>,
@@ -111,7 +113,8 @@ impl SnapshotRegistry {
     ) -> Snapshot {
         let number = self.opened.fetch_add(1, Ordering::Relaxed);
         let since = Instant::now();
-        // The present is read under the lock, so that no listing misses a snapshot of its past.
+        // The position is read under the lock. Otherwise `retained` could report a later position
+        // as the present, and miss this snapshot.
         let mut open = self.open.write();
         let position = position.unwrap_or_else(|| self.present());
         open.insert(number, OpenSnapshot { position, owner, since, scope });

@@ -1,11 +1,11 @@
 //! Reading a table as one statement sees it.
 //!
-//! A statement sees the committed versions that were current at its snapshot, less those that its
-//! transaction's earlier commands ended, plus those that they made. Under REPEATABLE READ that can
-//! be two rows with one key: one that others have since deleted, and one of its own.
+//! A statement sees the committed versions that were current at its snapshot, minus those that
+//! earlier commands of its transaction ended, plus those that they created. Under REPEATABLE READ
+//! it can see two rows with one key: one that another transaction has since deleted, and its own.
 //!
-//! None of this can change while the statement runs, so [`RowIterator`] takes a table's lock for one
-//! short chunk at a time, and may be left and resumed at will.
+//! None of this can change while the statement runs. So a [`RowIterator`] holds the table's latch
+//! for only one short chunk at a time, and can be paused and resumed at any point.
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -18,10 +18,10 @@ use crate::secondary_index::IndexEntry;
 use crate::write_set::WriteSet;
 use crate::{CommandId, Datum, Snapshot, Table, Version};
 
-/// The most slots or keys that are read under one hold of a lock.
+/// The maximum number of slots or keys that are read while a latch is held.
 const CHUNK: usize = 128;
 
-/// The slots, or own changes, in each piece of a split scan.
+/// The number of slots, or of the transaction's own changes, in each piece of a parallel scan.
 const SPLIT: usize = 1 << 14;
 
 /// One table at one snapshot, cheap to clone. It does not see the writes of its own statement.
@@ -35,9 +35,9 @@ pub struct TableView {
 /// Which rows to read.
 #[derive(Clone, Debug)]
 pub enum RowSelection {
-    /// All, in no promised order.
+    /// All rows, in no particular order.
     All,
-    /// Exactly those with keys in a range, in the order of keys.
+    /// Exactly the rows whose keys are in a range, in key order.
     Keys {
         /// The lower end.
         low: Bound<Key>,
@@ -46,23 +46,24 @@ pub enum RowSelection {
         /// Whether to start from the upper end.
         descending: bool,
     },
-    /// *At least* those with a value in a range, each once: the caller must still filter them.
-    /// That is all rows if the column has no index, or is text and the two ends differ.
+    /// *At least* the rows whose value is in a range, each once. The caller must still filter them.
+    /// All rows are returned if the column has no index, or if it is text and the two ends differ.
     Values {
         /// The place of the column.
         column: usize,
-        /// The least value, if there is one, in the column's type.
+        /// The inclusive lower bound, if any, in the column's type.
         low: Option<Datum>,
-        /// The greatest value, likewise.
+        /// The inclusive upper bound, if any.
         high: Option<Datum>,
     },
 }
 
-/// The rows of a [`RowSelection`]. It borrows nothing, so it can cross threads and awaits.
+/// Iterates over the rows of a [`RowSelection`]. It borrows nothing, so it can be sent to another
+/// thread or held across an await.
 #[derive(Clone)]
 pub struct RowIterator {
     view: TableView,
-    /// What is left to read, last first.
+    /// The phases that remain, in reverse order.
     phases: Vec<ScanPhase>,
     chunk: std::vec::IntoIter<Version>,
 }
@@ -84,7 +85,7 @@ impl TableView {
         TableView { table, snapshot, own }
     }
 
-    /// What is committed in `table` at `snapshot`.
+    /// A view of the rows of `table` that are committed at `snapshot`.
     pub fn committed(table: &Table, snapshot: &Snapshot) -> TableView {
         TableView::new(table.clone(), snapshot.clone(), None)
     }
@@ -116,7 +117,7 @@ impl TableView {
         })
     }
 
-    /// All rows, in pieces of some thousands that can be read in parallel.
+    /// Splits a scan of all rows into pieces that can be read in parallel.
     pub fn split(&self) -> Vec<RowIterator> {
         let pieces = |Range { start, end }| {
             (start..end).step_by(SPLIT).map(move |at| at..usize::min(at + SPLIT, end))
@@ -131,8 +132,9 @@ impl TableView {
         RowIterator { view: self.clone(), phases, chunk: Vec::new().into_iter() }
     }
 
-    /// How many stored slots there are, which are computed, and how many own changes there are.
-    /// Later ones hold nothing for this view.
+    /// Returns the number of stored slots, the range of generated slots, and the number of the
+    /// transaction's own changes. Slots and changes that are added later are invisible to this
+    /// view.
     fn extent(&self) -> (usize, Range<usize>, usize) {
         let own = self.own.as_ref().map_or(0, |(own, _)| own.read().len());
         let heap = self.table.heap.read();
@@ -157,7 +159,7 @@ impl TableView {
         })
     }
 
-    /// The next chunk of `pass`, which may hold no row, or `None` at its end.
+    /// Returns the next chunk of `phase`, which may be empty, or `None` when the phase is finished.
     fn advance(&self, phase: &mut ScanPhase) -> Option<Vec<Version>> {
         let position = self.snapshot.position();
         let mut chunk: Vec<Version> = match phase {
@@ -193,7 +195,8 @@ impl TableView {
         Some(chunk)
     }
 
-    /// The first keys in a range that anyone, committed or own, has used.
+    /// The first keys in a range, from the stored rows, the generated rows and the write set
+    /// together. Some of them may have no visible version.
     fn next_keys(&self, low: Bound<&Key>, high: Bound<&Key>, descending: bool) -> Vec<Key> {
         if crossed(low, high) {
             return Vec::new();

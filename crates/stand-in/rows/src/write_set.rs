@@ -1,8 +1,9 @@
-//! What one transaction has done to one table.
+//! A transaction's write set: its uncommitted changes to one table.
 //!
-//! It is a list of changes in the order they were made, each of which makes a version or ends one;
-//! an update does both. Rolling back pops the list. Two maps lay it over the committed rows: the
-//! latest version made for each key, and the committed versions that were ended.
+//! The changes are listed in the order in which they were made. Each one creates a version or ends
+//! one, and an update does both. A rollback pops changes off the list. Readers use two maps into
+//! it: `latest` has the last version created for each key, and `hidden` has the committed versions
+//! that were ended.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -13,7 +14,7 @@ use snapdex_schema::Key;
 use crate::row::{RowSlot, VersionLocation};
 use crate::{Row, Version};
 
-/// An entry, and its share of the maps here and of the table of locks.
+/// The approximate memory for one change, including its entries in the maps and the lock table.
 const CHANGE_OVERHEAD_BYTES: usize = 192;
 
 /// A statement's number within its transaction. Numbers are not reused after a rollback.
@@ -48,9 +49,10 @@ struct WriteSetEntry {
 
 enum WriteEffect {
     Created {
-        /// The change that made the version before, for the same key.
+        /// The index of the change that created the previous version of the same key.
         previous: Option<usize>,
-        /// The slot of the committed row that this is an update of, however many times over.
+        /// The slot of the committed row that this version replaces, directly or through other
+        /// updates.
         origin: Option<RowSlot>,
         ended: Option<CommandId>,
     },
@@ -62,7 +64,7 @@ pub(crate) struct WriteSet {
     entries: Vec<WriteSetEntry>,
     latest: BTreeMap<Key, usize>,
     hidden: HashMap<RowSlot, CommandId>,
-    /// Of the rows that it has made. Those that it has ended are the table's.
+    /// The size of the rows that the transaction created. Rows that it ended belong to the table.
     created_bytes: usize,
 }
 
@@ -76,7 +78,7 @@ impl WriteSet {
         self.entries.len()
     }
 
-    /// About how much memory it takes, with the locks on its rows.
+    /// The approximate memory that the write set uses, including the locks on its rows.
     pub fn size_bytes(&self) -> usize {
         self.created_bytes + self.entries.len() * CHANGE_OVERHEAD_BYTES
     }
@@ -120,7 +122,7 @@ impl WriteSet {
         self.entries.push(WriteSetEntry { command, row: version.row.clone(), effect });
     }
 
-    /// Undoes `command` and all after it.
+    /// Undoes `command` and all later commands.
     pub fn roll_back(&mut self, command: CommandId) {
         while let Some(entry) = self.entries.pop_if(|entry| entry.command >= command) {
             match entry.effect {
@@ -148,7 +150,8 @@ impl WriteSet {
         }
     }
 
-    /// The version made by change `at`, if `reader` sees it. A command does not see itself.
+    /// The version created by change number `at`, if the command `reader` sees it. A command does
+    /// not see its own changes.
     pub fn visible(&self, at: usize, reader: CommandId) -> Option<Version> {
         let entry = self.entries.get(at).filter(|entry| entry.command < reader)?;
         let WriteEffect::Created { ended, .. } = entry.effect else { return None };
@@ -176,7 +179,7 @@ impl WriteSet {
         self.latest.range((low, high)).map(|(key, _)| key)
     }
 
-    /// The versions that were made and not ended, each with the slot of the row that it updates.
+    /// The versions that were created and not ended, each with the slot of the row that it updates.
     pub fn surviving_versions(&self) -> impl Iterator<Item = (&Row, Option<RowSlot>)> {
         self.entries.iter().filter_map(|entry| match entry.effect {
             WriteEffect::Created { origin, ended: None, .. } => Some((&entry.row, origin)),

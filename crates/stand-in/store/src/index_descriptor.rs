@@ -1,4 +1,4 @@
-//! A search index as the database keeps it, and a table's rows as that index takes them.
+//! The database's description of a search index, and the conversion of table rows for that index.
 
 use std::sync::Arc;
 
@@ -11,14 +11,15 @@ use snapdex_query as query;
 use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
-/// One packed byte can stand for a whole [`Value`], and for no more than that.
+/// A row of at most this packed size cannot exceed the link's limit, because each packed byte
+/// unpacks to at most one [`Value`].
 const MAX_UNCHECKED_ROW_BYTES: usize = MAX_ROW_BYTES / (2 * size_of::<Value>());
 
-/// What is attached to an indexed table.
+/// The description of a search index that is stored with its table.
 #[derive(Serialize, Deserialize)]
 pub struct IndexDescriptor {
     pub generation: Generation,
-    /// If it took the place of one with the same mapping, the first snapshot that it can answer.
+    /// The first position that it can answer at, if it replaced an index with the same mapping.
     pub answers_since: Option<Position>,
     pub definition: Arc<IndexDefinition>,
 }
@@ -40,7 +41,8 @@ impl IndexDescriptor {
     }
 }
 
-/// The table's index, as nodes hear of it. This is asked often, so it reads only the first fields.
+/// The table's index, as it is described to nodes. This is called often, so it decodes only the
+/// first fields of the descriptor.
 pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
     let attachment = table.attachment()?;
     let ((generation, answers_since), _): ((_, Option<_>), _) =
@@ -96,8 +98,8 @@ impl Projection {
         row.get(self.routing).into()
     }
 
-    /// Adds a row to a build. A small one cannot be too large for an index, and has its column's
-    /// types, so it needs no checks and is copied without being unpacked.
+    /// Adds a row to a backfill. A small row cannot be too large for an index, and its values have
+    /// the columns' types. So it needs no checks, and is copied without being unpacked.
     pub fn add_to_backfill(&self, row: &rows::Row, sender: &mut BackfillSender) -> Result<()> {
         if row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
             return Ok(sender.add(&self.routing(row), self.row(row))?);

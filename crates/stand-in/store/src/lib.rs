@@ -8,8 +8,8 @@
 //!                    replica: the Raft log, applied to tables, feed and pins; checkpoints
 //! ```
 //!
-//! Every store is a replica. The one that leads is a leader too, and all that it knows beyond the
-//! log ends with its incarnation. `docs/store.md` follows a commit through.
+//! Every store is a replica. The elected store also runs a `Leader`, whose state is not replicated
+//! and ends with its incarnation. `docs/store.md` describes the steps of a commit.
 
 mod index_descriptor;
 mod leader;
@@ -49,16 +49,17 @@ pub struct Config {
     pub dir: PathBuf,
     /// The address to serve SQL on.
     pub sql: String,
-    /// The address to serve peers on, if not the one at which they reach it.
+    /// The address to listen on for peers, if it differs from the address that they connect to.
     pub listen: Option<String>,
-    /// What open transactions' changes may take, if not a quarter of the machine's memory.
+    /// The memory for the changes of open transactions. The default is a quarter of the machine's.
     pub max_changes_bytes: Option<u64>,
-    /// What sessions may hold besides, if not an eighth of the machine's memory.
+    /// The memory for everything else that sessions hold. The default is an eighth of the
+    /// machine's.
     pub session_memory_bytes: Option<u64>,
 }
 
-/// Runs a store, on a multi-threaded runtime, until something fails that it cannot work around. It
-/// returns `Ok` when the process should start again, because its disk failed and has recovered.
+/// Runs a store on a multi-threaded runtime, until a fatal error. It returns `Ok` if the process
+/// should restart, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
     let Config { cluster, name, dir, sql, listen, max_changes_bytes, session_memory_bytes } =
         config;
@@ -87,10 +88,11 @@ async fn serve(
     sql_listener: TcpListener,
 ) -> Result<()> {
     let sessions = session_threads::SessionThreads::start()?;
-    // Clients decide how large the replies to their searches are, so Raft's threads do not read them.
+    // Clients control the size of search responses, so these are read on the sessions' threads and
+    // not on Raft's.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = NodeDiscovery::open(folder.path(), network.clone());
-    // A change of leader ends every session, so the lead is never moved for tidiness.
+    // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) = StoreReplica::join(folder.path(), disk, &consensus, cluster).await?;

@@ -1,12 +1,12 @@
-//! What the stores do when disks run short.
+//! What the stores do when they are low on disk space.
 //!
-//! While a majority has room, a store that has none abstains, and the others go on without it. If
-//! all abstained there would be no snapshots to search at, and no way to delete anything. So once
-//! there is no such majority they all take part, on their reserves, and the leader refuses whatever
-//! would add a row.
+//! While a majority has space, a store without space abstains from the Raft group, and the others
+//! continue without it. If all stores abstained, there would be no snapshots to search at, and no
+//! way to delete anything. So when no majority has space, all stores take part, using their
+//! reserved space, and the leader rejects any commit that would add a row.
 //!
-//! Each store decides for itself from what the others said a moment ago. If they disagree for that
-//! moment, it costs a little of the reserve or a little time.
+//! Each store decides for itself, from the others' latest reports. A brief disagreement costs only
+//! a little reserved space or a little time.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::replica::StoreReplica;
 const INTERVAL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Keeps the replica's part in step with the stores' disks, for ever.
+/// Applies this policy as the state of the stores' disks changes. It never returns.
 pub async fn handle_low_disk(
     me: MemberId,
     disk: DiskMonitor,

@@ -1,8 +1,9 @@
 //! The threads that SQL sessions run on.
 //!
-//! They are apart from the threads that talk to peers and fill the log. A commit passes through half
-//! a dozen tasks there, each of which serves every session. Among the sessions' own tasks each would
-//! queue behind a burst of statements, and the next burst would be the larger for it.
+//! They are separate from the threads that talk to peers and write the log. A commit passes through
+//! about six tasks on those threads, and each of these tasks serves every session. If they shared
+//! the sessions' threads, each would queue behind a burst of statements, which would make the next
+//! burst larger.
 
 use std::io;
 use std::sync::Arc;
@@ -16,12 +17,12 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{Instant, sleep_until};
 
-/// A scan that is under way is not waited for longer than this.
+/// The longest that shutdown waits for a running scan.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const CORES_PER_WORKER: usize = 4;
 const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Ends the sessions when it is dropped.
+/// The runtimes of the sessions. Dropping this ends the sessions.
 pub struct SessionThreads {
     /// The runtime for short statements, and the one for large statements.
     runtimes: Option<[Runtime; 2]>,
@@ -34,13 +35,14 @@ pub fn memory_budget(limit_bytes: Option<u64>) -> MemoryBudget {
     )
 }
 
-/// How many workers the runtime that is given to [`run`](crate::run) needs. Sessions have others.
+/// The number of worker threads for the runtime that calls [`run`](crate::run). Sessions have their
+/// own threads.
 pub fn workers() -> usize {
     (cores() / CORES_PER_WORKER).clamp(2, 4)
 }
 
-/// Statements come in bursts. If sessions had every core, the threads that they are about to wait for
-/// would have none during a burst: the network's, Raft's and the one that applies commits.
+/// Statements arrive in bursts. Some cores are left for the threads that sessions are about to wait
+/// for: the network's, Raft's, and the one that applies commits.
 fn session_workers() -> usize {
     cores().saturating_sub(workers() + 1).max(cores().min(3))
 }
@@ -53,7 +55,8 @@ impl SessionThreads {
     pub fn start() -> io::Result<SessionThreads> {
         let runtime = |name, priority: Priority| {
             let mut builder = Builder::new_multi_thread();
-            // If these ran out, a worker that meets large work could not hand its tasks over.
+            // A worker that meets large work hands its tasks to one of the blocking threads, so
+            // these must not run out.
             builder.worker_threads(session_workers()).max_blocking_threads(2 * MAX_SESSIONS);
             snapdex_runtime::memory::runtime(builder.thread_name(name).enable_all(), priority)
         };
@@ -90,7 +93,7 @@ async fn sample_queue() {
 
 impl Drop for SessionThreads {
     fn drop(&mut self) {
-        // One runtime may not be waited for on a thread of another.
+        // Tokio does not allow waiting for a runtime on a thread of another runtime.
         for runtime in self.runtimes.take().into_iter().flatten() {
             let _ = std::thread::spawn(|| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT)).join();
         }

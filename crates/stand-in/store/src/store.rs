@@ -1,6 +1,6 @@
-//! The store as others see it: SQL clients on one side, and search nodes on the other.
+//! The store's interfaces to SQL sessions and to search nodes.
 //!
-//! Both are passed on to the [`Leader`], while there is one.
+//! Requests from both go to the [`Leader`], if this store has one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,8 @@ use crate::replica::{LogOperation, RowCleaner, StoreReplica};
 use crate::transaction::StoreTransaction;
 use crate::write_budget::WriteMemoryBudget;
 
-/// Between two incarnations, lest a Raft leader whose proposals all fail should spin.
+/// The pause between two incarnations. It stops a Raft leader whose proposals all fail from
+/// spinning.
 const PAUSE_AFTER_LEADING: Duration = Duration::from_millis(20);
 
 /// A report lists no more snapshots than this, oldest first.
@@ -38,10 +39,10 @@ pub struct Store {
     leader: RwLock<Option<Arc<Leader>>>,
 }
 
-/// A leader, as its sessions hold it.
+/// What SQL sessions use while this store leads.
 struct StoreLeadership(Arc<Leader>, Arc<WriteMemoryBudget>);
 
-/// Ends the store's incarnation when it is dropped, however that comes about.
+/// Ends the store's incarnation when it is dropped, including on cancellation or a panic.
 struct LeadershipGuard<'a>(&'a Store);
 
 impl Store {
@@ -91,7 +92,7 @@ impl Store {
         self.leader.read().clone().filter(|leader| !leader.has_ended()).ok_or(LeadershipLost)
     }
 
-    /// Why a session cannot be had here.
+    /// The error for a client that connects while this store does not lead.
     fn not_leader_error(&self) -> rows::Error {
         let leader = self.replica.group.status().borrow().leader;
         SqlState::CANNOT_CONNECT_NOW.because(match leader {
@@ -122,7 +123,8 @@ impl Drop for LeadershipGuard<'_> {
 #[async_trait]
 impl snapdex_sql::Host for Store {
     async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Leadership>> {
-        // A leader that has been cut off must not take the sessions that its successor could serve.
+        // A leader that is cut off from the majority must not accept sessions. The client should
+        // try the new leader instead.
         match self.leader() {
             Ok(leader) if leader.confirm().await.is_ok() => {
                 Ok(Arc::new(StoreLeadership(leader, self.write_budget.clone())))

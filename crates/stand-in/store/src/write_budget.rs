@@ -1,9 +1,9 @@
-//! The memory that open transactions' changes may take between them.
+//! The memory budget for the uncommitted changes of all transactions.
 //!
-//! A transaction keeps its changes in memory until it commits. One that would take the total past
-//! the limit is refused there and then, long before the machine runs out. Only whole units are
-//! counted, so a small transaction touches nothing that is shared, and no bulk edit can get it
-//! refused; the limit on sessions bounds what those take.
+//! A transaction keeps its changes in memory until it commits. A statement that would take the
+//! total past the limit fails at once, long before the machine runs out of memory. Only whole units
+//! are counted. So a small transaction never touches the shared counter, and cannot fail because of
+//! another's bulk edit. The limit on sessions bounds the memory of small transactions.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,16 +12,17 @@ use snapdex_rows::Result;
 use snapdex_schema::ErrorKind;
 
 const UNIT_BYTES: usize = 64 << 10;
-/// By default one part in this many. A commit needs as much again, and the tables the rest.
+/// The default budget is the machine's memory divided by this. A commit needs as much again, and
+/// the tables need the rest.
 const MEMORY_DIVISOR: u64 = 4;
 
-/// What all the transactions of a store may take.
+/// The memory that the changes of all open transactions may use.
 pub struct WriteMemoryBudget {
     limit_units: usize,
     taken_units: AtomicUsize,
 }
 
-/// What one of them has taken, until this is dropped.
+/// One transaction's part of the budget. Dropping it returns the memory.
 pub struct WriteMemoryReservation {
     write_budget: Arc<WriteMemoryBudget>,
     units: usize,
@@ -41,7 +42,7 @@ impl WriteMemoryBudget {
 }
 
 impl WriteMemoryReservation {
-    /// Follows a transaction that has grown to `bytes`. If it is refused, it must roll back.
+    /// Grows the reservation to `bytes`. If this fails, the transaction must roll back.
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
         let more = (bytes / UNIT_BYTES).saturating_sub(self.units);
         if more == 0 {
@@ -60,7 +61,7 @@ impl WriteMemoryReservation {
         Ok(())
     }
 
-    /// Follows a transaction that has rolled back to `bytes`.
+    /// Shrinks the reservation to `bytes`, after a rollback.
     pub fn shrink_to(&mut self, bytes: usize) {
         let fewer = self.units.saturating_sub(bytes / UNIT_BYTES);
         if fewer > 0 {

@@ -1,4 +1,4 @@
-//! Forgetting what no snapshot can reach, without looking at anything that must stay.
+//! Removing versions that no snapshot can see, without scanning the table.
 //!
 //! ```text
 //!   a commit ──► ended ── no open snapshot sees it ──► gone ── the slot's last ──► vacant ──► free
@@ -7,12 +7,13 @@
 //!                  held
 //! ```
 //!
-//! A version is looked at when it has ended, and again only when the snapshot that held it closes.
+//! A version is examined once after it ends, and again only when the snapshot that retained it
+//! closes.
 //!
-//! A READ COMMITTED statement needs more than it sees: on meeting a row that has changed, it
-//! follows that row to the present. It skips the versions in between, but must learn whether the
-//! row moved, or was deleted and its key used again. So departures and vacant slots, which are
-//! small, stay until no such statement precedes them.
+//! A READ COMMITTED statement needs more than its snapshot sees. When it locks a row that has
+//! changed, it follows the row to its newest version. It skips the versions in between, but it must
+//! learn whether the row changed its key, or was deleted and had its key reused. So redirects and
+//! vacant slots, which are small, stay until no such statement is older than they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
@@ -24,32 +25,33 @@ use crate::Position;
 use crate::row::RowSlot;
 use crate::snapshot::RetainedPositions;
 
-/// What cleanup has yet to do in one table. A version goes by its end and its slot.
+/// The work that cleanup has yet to do in one table. A version is identified by the position at
+/// which it ended and by its slot.
 #[derive(Default)]
 pub(super) struct CleanupQueue {
-    /// Versions that have not been looked at.
+    /// Ended versions that have not been examined.
     pub ended: BTreeSet<(Position, RowSlot)>,
-    /// Versions that had to stay, under the oldest snapshot that saw them.
+    /// Versions that had to stay, keyed by the oldest open snapshot that sees them.
     held: BTreeMap<Position, Vec<(Position, RowSlot)>>,
-    /// Every departure.
+    /// Every entry of [`Heap::redirects`], in order of position.
     pub redirects: BTreeSet<(Position, RowSlot)>,
-    /// Keys of which nothing is left but a deletion.
+    /// Deleted keys that have no versions left.
     vacant: BTreeSet<(Position, Key)>,
 }
 
-/// How many versions some tables hold.
+/// The number of versions in each state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct VersionCounts {
     /// Those that have not ended.
     pub live: u64,
-    /// Those that cleanup has left for a snapshot that is still open.
+    /// Ended versions that cleanup has kept for a snapshot that is still open.
     pub pinned: u64,
-    /// The other ended ones, which cleanup has yet to look at.
+    /// The other ended versions, which cleanup has yet to examine.
     pub removable: u64,
 }
 
 impl Heap {
-    /// As [`Heap::prefetch`], for the next `limit` versions that have ended.
+    /// Like [`Heap::prefetch`], for the next `limit` ended versions.
     pub fn prefetch_for_cleanup(&self, retained: &RetainedPositions, limit: usize) {
         let due =
             self.cleanup_queue.ended.iter().take_while(|(until, _)| *until <= retained.present);
@@ -59,7 +61,7 @@ impl Heap {
         }
     }
 
-    /// Does up to `limit` chores, and says whether there may be more.
+    /// Handles up to `limit` items of the cleanup queue, and returns whether there may be more.
     pub fn clean(&mut self, retained: &RetainedPositions, key_column: usize, limit: usize) -> bool {
         let mut versions = self.cleanup_queue.take_released(retained, limit);
         while versions.len() < limit
@@ -89,7 +91,7 @@ impl Heap {
         true
     }
 
-    /// Adds this table's versions to `census`.
+    /// Adds this table's versions to the counts.
     pub fn count(&self, retained: &RetainedPositions, version_counts: &mut VersionCounts) {
         let held = self.cleanup_queue.held.iter().filter(|(holder, _)| retained.includes(**holder));
         let pinned: usize = held.map(|(_, versions)| versions.len()).sum();
@@ -98,7 +100,7 @@ impl Heap {
         version_counts.removable += (self.history.len() - pinned) as u64;
     }
 
-    /// Forgets an ended version, or else files it under a snapshot that sees it.
+    /// Removes an ended version, or else lists it under the oldest open snapshot that sees it.
     fn remove_or_retain(
         &mut self,
         slot: RowSlot,
@@ -118,8 +120,8 @@ impl Heap {
         }
     }
 
-    /// Lets another key have the slot, unless this one has been used since it was `deleted`. A scan
-    /// that is under way sees nothing there either way, since the next row is after its snapshot.
+    /// Frees the slot of `key`, unless the key has been used again since it was `deleted`. This is
+    /// safe for a running scan: any row that reuses the slot is newer than the scan's snapshot.
     fn free_slot(&mut self, key: &Key, deleted: Position) {
         let is_unused = |slot: &RowSlot| self.slots[*slot].since == deleted;
         let Some(slot) = self.slot(key).filter(is_unused) else { return };
@@ -133,7 +135,7 @@ impl Heap {
 }
 
 impl CleanupQueue {
-    /// Up to `limit` versions whose holder has closed.
+    /// Takes up to `limit` versions that were retained for a snapshot that has now closed.
     fn take_released(
         &mut self,
         retained: &RetainedPositions,

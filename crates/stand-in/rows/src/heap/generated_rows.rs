@@ -1,12 +1,13 @@
-//! Rows that are computed, and not stored.
+//! Rows that are generated on demand instead of stored.
 //!
-//! A benchmark needs a table that is larger than any one machine's memory. So a binary may install
-//! a [`RowGenerator`], as it does an allocator: a table that it claims has the keys from 1 up, since before
-//! its first commit. `snapdex` installs none.
+//! A benchmark needs a table that is larger than one machine's memory. So a binary may install a
+//! process-wide [`RowGenerator`]. A table that the generator serves starts with rows whose keys
+//! count up from 1, and which are older than every commit. `snapdex` installs no generator.
 //!
-//! Each such row has a slot of its own, above those that are stored, and all that is kept of it is
-//! when it ended. To update one is to move it to an ordinary slot under the same key, so locks and
-//! READ COMMITTED follow it as they follow any row that moves. Secondary indexes do not cover it.
+//! Each generated row has its own slot number, above those of stored rows. Only the position at
+//! which it ended is stored. An update moves the row to an ordinary slot under the same key, so
+//! locks and READ COMMITTED follow it like any other row that moves. Secondary indexes do not cover
+//! generated rows.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
@@ -21,7 +22,7 @@ const FIRST_SLOT: u32 = 1 << 31;
 
 static INSTALLED: OnceLock<&'static dyn RowGenerator> = OnceLock::new();
 
-/// Where a table's first rows come from. Every store must have the same, at every start.
+/// Generates a table's initial rows. Every store must use the same generator at every start.
 pub trait RowGenerator: Sync {
     /// How many rows a table of this schema begins with: 0 for most, and fewer than 2³¹.
     fn rows(&self, schema: &Schema) -> u32;
@@ -30,12 +31,13 @@ pub trait RowGenerator: Sync {
     fn values(&self, key: i64) -> Vec<Datum>;
 }
 
-/// Gives `base` to every table that is created or read from now on. Only the first call counts.
+/// Uses `generator` for every table that is created or loaded from now on. Only the first call has
+/// an effect.
 pub fn install_row_generator(generator: &'static dyn RowGenerator) {
     INSTALLED.get_or_init(|| generator);
 }
 
-/// One table's computed rows. Usually there are none.
+/// One table's generated rows. Usually there are none.
 #[derive(Default)]
 pub(crate) struct GeneratedRows {
     rows: u32,
@@ -56,7 +58,7 @@ impl GeneratedRows {
         u64::from(self.rows) - self.ended.len() as u64
     }
 
-    /// The slot of the row that had `key` at first, whether or not it has ended.
+    /// The slot of the generated row with `key`, whether or not that row has ended.
     pub fn slot(&self, key: &Key) -> Option<RowSlot> {
         let Key::Int(key) = *key else { return None };
         (1..=self.rows.into()).contains(&key).then(|| RowSlot(FIRST_SLOT + (key - 1) as u32))
@@ -86,7 +88,7 @@ impl GeneratedRows {
         Some(Version { row, location: VersionLocation::Committed(slot, Position(0)) })
     }
 
-    /// Ends the row in `slot`, and says whether it had lasted until now.
+    /// Ends the row in `slot`. Returns false if it had already ended.
     pub fn end(&mut self, slot: RowSlot, at: Position) -> bool {
         let before = self.ended.len();
         self.ended.entry(slot).or_insert(at);

@@ -6,8 +6,9 @@
 //!   secondary ──┘       [ 12: deleted ]              [ 3..12: row ]
 //! ```
 //!
-//! Each key has a slot. Old versions are kept apart, where a fresh snapshot never looks. Each knows
-//! its own beginning and end, so cleanup can take one from between two others.
+//! Each key has a slot. Old versions are stored separately, so a snapshot at the last commit never
+//! reads them. Each old version records its own start and end, so cleanup can remove one from
+//! between two others.
 
 mod cleanup;
 mod generated_rows;
@@ -30,7 +31,8 @@ use crate::{Position, Row, Schema, Version};
 
 const NEVER: Position = Position(u64::MAX);
 
-/// What a key has held since a position: a row, or none.
+/// The latest state of a key: its row, or `None` if it was deleted, and the position of that
+/// change.
 #[derive(Default)]
 struct NewestVersion {
     since: Position,
@@ -43,7 +45,7 @@ struct OldVersion {
     row: Row,
 }
 
-/// A version, and the positions that see it.
+/// A version, and the range of positions `since..until` at which it is visible.
 pub(crate) struct VersionLifetime<'a> {
     pub since: Position,
     pub until: Position,
@@ -56,11 +58,11 @@ pub(crate) struct Heap {
     int_keys: BTreeMap<i64, RowSlot>,
     text_keys: BTreeMap<String, RowSlot>,
     slots: SlotArray,
-    /// The slots that no key has.
+    /// The slots that are free for reuse.
     free: Vec<RowSlot>,
     history: BTreeMap<(RowSlot, Position), OldVersion>,
-    /// Rows that left their slot at a position: for another key, or (`None`) by a deletion after
-    /// which the key was used again.
+    /// Records that a row left its slot at a position. The value is the row's new key. It is `None`
+    /// if the row was deleted and its key was later used for a different row.
     redirects: BTreeMap<(RowSlot, Position), Option<Key>>,
     secondaries: Vec<SecondaryIndex>,
     cleanup_queue: CleanupQueue,
@@ -133,8 +135,9 @@ impl Heap {
         self.older(slot, Position(0)).chain(newest)
     }
 
-    /// What the row that was in `slot` at `since` has become by `present`, under whatever key. Read
-    /// `present` under the table's lock, or cleanup may have passed it.
+    /// Follows the row that was in `slot` at `since` to its version at `present`, through any
+    /// changes of key. The caller must read `present` while it holds the table's latch. Otherwise
+    /// cleanup may already have removed that version.
     pub fn follow(
         &self,
         mut slot: RowSlot,
@@ -153,7 +156,7 @@ impl Heap {
         self.secondaries.iter().find(|secondary| secondary.column == column)
     }
 
-    /// Makes an index of every version, which [`Heap::add_secondary`] then keeps up.
+    /// Builds an index over every version. After [`Heap::add_secondary`], the heap maintains it.
     pub fn build_secondary(&self, column: usize) -> SecondaryIndex {
         let rows = (0..self.slot_count())
             .map(RowSlot)
@@ -165,8 +168,8 @@ impl Heap {
         self.secondaries.push(secondary);
     }
 
-    /// Reads what a change to `key` will touch. Fetching that from memory is nearly all of a change's
-    /// time, and this way readers are not shut out for it.
+    /// Loads the memory that a change to `key` will touch into the CPU cache. Cache misses are
+    /// nearly all of a change's time, and this call needs only the shared latch.
     pub fn prefetch(&self, key: &Key) {
         if let Some(slot) = self.generated.slot(key) {
             black_box(self.generated.ended(slot..=slot).next());
@@ -189,7 +192,7 @@ impl Heap {
         }
     }
 
-    /// Ends the row with this key, which lives on if it has `moved_to` another.
+    /// Ends the row with this key. `moved_to` is its new key, if an update changed the key.
     pub fn remove(&mut self, key: Key, moved_to: Option<Key>, since: Position) {
         let generated = self.end_generated(&key, since);
         let slot = generated.unwrap_or_else(|| self.store(key, NewestVersion { since, row: None }));
@@ -198,7 +201,7 @@ impl Heap {
         }
     }
 
-    /// Ends the computed row with this key, if there still is one.
+    /// Ends the generated row with this key, if it has not ended yet.
     fn end_generated(&mut self, key: &Key, at: Position) -> Option<RowSlot> {
         let slot = self.generated.slot(key).filter(|&slot| self.generated.end(slot, at))?;
         self.last_written = self.last_written.max(at);
@@ -250,12 +253,12 @@ impl Heap {
     }
 }
 
-/// All that happened in `slot` after `position`.
+/// The range of map keys for `slot` with positions after `position`.
 fn after(slot: RowSlot, position: Position) -> impl RangeBounds<(RowSlot, Position)> {
     (Bound::Excluded((slot, position)), Bound::Included((slot, NEVER)))
 }
 
-/// `bound` in one type of key, unless it is of the other.
+/// Converts `bound` to one key type. Returns `None` if it has the other type.
 fn narrow<T>(bound: Bound<&Key>, convert: impl Fn(&Key) -> Option<T>) -> Option<Bound<T>> {
     Some(match bound {
         Bound::Included(key) => Bound::Included(convert(key)?),

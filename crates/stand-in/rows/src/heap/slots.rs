@@ -1,7 +1,7 @@
-//! A table's slots: an array that grows without moving.
+//! A table's slots, in an array that grows without reallocating.
 //!
-//! It grows while a commit holds the table's lock. Copying ten million slots would stop every session
-//! for a tenth of a second, so they are kept in pages.
+//! The array grows while a commit holds the table's latch. Copying ten million slots would stop
+//! every session for a tenth of a second, so the slots are kept in pages.
 
 use std::ops::{Index, IndexMut};
 

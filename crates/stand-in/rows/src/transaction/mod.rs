@@ -1,6 +1,6 @@
 //! Transactions: snapshots, commands and savepoints.
 //!
-//! Nothing that a transaction does is shared, apart from its locks. So to abort one is to drop it,
+//! A transaction shares nothing with others except its locks. So dropping a transaction aborts it,
 //! and a savepoint is only a command number and a count of locks.
 
 mod tables;
@@ -29,11 +29,11 @@ pub enum Isolation {
     /// Each statement has a snapshot of its own.
     #[default]
     ReadCommitted,
-    /// The first statement's snapshot serves for all.
+    /// All statements use the first statement's snapshot.
     RepeatableRead,
 }
 
-/// A point to roll back to, any number of times. To release one is to forget it.
+/// A point to roll back to, any number of times. Releasing a savepoint needs no call.
 #[derive(Clone, Copy, Debug)]
 pub struct Savepoint {
     first_command: CommandId,
@@ -63,7 +63,7 @@ impl Savepoint {
 }
 
 impl Transaction {
-    /// Begins at READ COMMITTED. `owner` says whose its snapshots are, in words for an operator.
+    /// Begins at READ COMMITTED. `owner` describes the holder of its snapshots to operators.
     pub fn begin(database: &Database, owner: impl Into<Arc<str>>) -> Transaction {
         Transaction {
             database: database.clone(),
@@ -78,7 +78,7 @@ impl Transaction {
         }
     }
 
-    /// What [`Database::blockers`] calls it.
+    /// The transaction's id in the results of [`Database::blockers`].
     pub fn lock_owner(&self) -> LockOwner {
         self.locks.owner()
     }
@@ -156,7 +156,7 @@ impl Transaction {
         self.command
     }
 
-    /// The running statement's snapshot; between statements, that of the present.
+    /// The running statement's snapshot. Between READ COMMITTED statements, it returns a new one.
     pub fn snapshot(&self) -> Snapshot {
         self.snapshot.clone().unwrap_or_else(|| self.database.snapshot(self.owner.clone()))
     }
@@ -188,12 +188,12 @@ impl Transaction {
         !self.definitions.is_empty() || !self.writes.is_empty()
     }
 
-    /// About how much memory its changes take.
+    /// The approximate memory that its changes use.
     pub fn size_bytes(&self) -> usize {
         self.writes.values().map(|(_, own)| own.read().size_bytes()).sum()
     }
 
-    /// Whether committing it would write any row, as opposed to deleting some.
+    /// Whether committing it would insert or update any row, and not only delete rows.
     pub fn makes_rows(&self) -> bool {
         self.writes.values().any(|(_, own)| own.read().surviving_versions().next().is_some())
     }
@@ -220,8 +220,9 @@ impl Transaction {
         own.map(|(_, own)| own.read().changes(from).take(limit).collect()).unwrap_or_default()
     }
 
-    /// What committing it would do. Keep the transaction until the record has been applied, or
-    /// surely never will be: its locks are what make the record valid.
+    /// Builds the transaction's commit record. Keep the transaction until the record has been
+    /// applied, or certainly never will be, because the record is valid only while the locks are
+    /// held.
     pub fn record(&self) -> CommitRecord {
         let mut builder = CommitRecordBuilder::default();
         for (_, name, definition) in &self.definitions {
@@ -243,7 +244,7 @@ impl Transaction {
     fn take_snapshot(&mut self) {
         let scope = match self.isolation {
             Isolation::ReadCommitted => SnapshotScope::FollowsUpdates,
-            // It asks only whether the version that it sees is still the newest.
+            // REPEATABLE READ only checks whether the version that it sees is still the newest.
             Isolation::RepeatableRead => SnapshotScope::Position,
         };
         self.snapshot = Some(self.database.snapshot_with_scope(scope, self.owner.clone()));

@@ -1,8 +1,9 @@
 //! Finding, creating and dropping tables.
 //!
-//! Using a table takes a shared lock on its name, and creating or dropping it an exclusive one.
-//! Indexes block nobody: a secondary index is built when its commit is applied, from the versions
-//! that are there, and a search index catches up with open transactions by itself.
+//! Using a table takes a shared lock on its name. Creating or dropping it takes an exclusive lock.
+//! Creating an index blocks no writer. A secondary index is built from the committed versions when
+//! its commit is applied, and open transactions send their earlier changes to a new search index
+//! themselves.
 
 use bytes::Bytes;
 
@@ -11,12 +12,14 @@ use crate::catalogue::CatalogueChange;
 use crate::locks::{LockMode, LockTag};
 use crate::{Error, Position, Result, Schema, SecondaryIndexDefinition, SqlState, Table};
 
-/// Every fresh snapshot goes through all the tables, on a thread that commits need. Transactions that
-/// create tables at the same time do not see one another's, and so may pass this limit together.
+/// Every fresh search snapshot iterates over all tables, on a thread that commits also need.
+/// Concurrent transactions do not see each other's new tables, so together they can exceed this
+/// limit.
 const MAX_RELATIONS: usize = 4096;
 
 impl Transaction {
-    /// The table with this name, unlocked: enough to describe a statement, but not to run it.
+    /// The table with this name, without a lock. That is enough to plan a statement, but not to run
+    /// it.
     pub fn table(&self, name: &str) -> Option<Table> {
         let own = self.definitions.iter().filter(|(_, table, _)| table == name);
         own.fold(self.database.table(name), |table, (.., definition)| {
@@ -34,7 +37,7 @@ impl Transaction {
         names.into_iter().filter_map(|name| self.table(name)).collect()
     }
 
-    /// The table with this name, which nobody else can drop until the transaction ends.
+    /// Opens the table with this name. No other transaction can drop it until this one ends.
     pub async fn open(&mut self, name: &str) -> Result<Table> {
         let table = self.lock_table(name, LockMode::Shared).await?.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
@@ -59,8 +62,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// `DROP TABLE`. It waits for all who use the table, and fails with
-    /// [`SqlState::UNDEFINED_TABLE`], having changed nothing, if there is none.
+    /// `DROP TABLE`. It waits for all transactions that use the table. If the table does not exist,
+    /// it fails with [`SqlState::UNDEFINED_TABLE`] and changes nothing.
     pub async fn drop_table(&mut self, name: &str) -> Result<()> {
         self.lock_table(name, LockMode::Exclusive).await?.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.because(format!("table \"{name}\" does not exist"))
@@ -80,14 +83,16 @@ impl Transaction {
         Ok(())
     }
 
-    /// Like [`open`](Self::open), and nobody else can change the table's attachment either.
+    /// Like [`open`](Self::open), but also stops other transactions from changing the table's
+    /// search index.
     pub async fn open_to_attach(&mut self, name: &str) -> Result<Table> {
         let table = self.open(name).await?;
         self.locks.acquire(LockTag::Attachment(table.id()), LockMode::Exclusive).await?;
         self.open(name).await
     }
 
-    /// Replaces the attachment of a table from [`open_to_attach`](Self::open_to_attach).
+    /// Attaches or detaches the search index of a table from
+    /// [`open_to_attach`](Self::open_to_attach).
     pub fn attach(&mut self, table: &Table, descriptor: Option<Bytes>) {
         self.define(&table.schema().name, CatalogueChange::Attach(descriptor));
     }

@@ -1,9 +1,9 @@
 //! Changing rows, by PostgreSQL's rules.
 //!
 //! Two locks do the work of PostgreSQL's `xmax`. A *row* lock is the right to end a committed
-//! version, and is all that `FOR UPDATE` takes. A *key* lock says that the key's fate is undecided,
-//! and is what a unique check waits for. Both are freed only after their commit is applied, so
-//! whoever gets one finds the outcome in the table.
+//! version. It is the only lock that `FOR UPDATE` takes. A *key* lock means that an open
+//! transaction has written the key, and uniqueness checks wait for it. Both are released only after
+//! their transaction's commit is applied, so the next holder finds the outcome in the table.
 
 use std::sync::Arc;
 
@@ -21,8 +21,9 @@ use crate::{CommandId, Error, Position, Result, Row, SqlState, Table, Version};
 pub enum RowLockOutcome {
     /// The version is still the row's newest, and is now locked.
     Unchanged,
-    /// Others have updated the row, perhaps its key too. This is its newest version, which is now
-    /// locked: check the statement's condition again, and work from these values.
+    /// Another transaction has updated the row, and perhaps its key. This is the newest version,
+    /// which is now locked. The caller must check the statement's condition again on these values,
+    /// as PostgreSQL's EvalPlanQual does.
     Newer(Version),
     /// The row has been deleted. A later row with the same key is another row.
     Gone,
@@ -35,7 +36,7 @@ pub enum OnConflict {
     Fail,
     /// `DO NOTHING`.
     Skip,
-    /// `DO UPDATE`: lock the row that is in the way.
+    /// `DO UPDATE`: lock the conflicting row.
     Lock,
 }
 
@@ -44,7 +45,8 @@ pub enum OnConflict {
 pub enum InsertOutcome {
     /// It inserted the row.
     Done,
-    /// Nothing, because this version has the key. The statement's snapshot need not see it.
+    /// Nothing was inserted, because this version has the key. It may be invisible to the
+    /// statement's snapshot.
     Conflict(Version),
 }
 
@@ -131,7 +133,8 @@ impl Transaction {
         Ok(conflicting)
     }
 
-    /// Locks the row in an upsert's way, unless it changes first and the upsert must start again.
+    /// Locks the row that an upsert conflicts with. Returns false if the row changed first, in
+    /// which case the upsert must start again.
     async fn lock_conflicting(
         &mut self,
         table: &Table,
@@ -192,7 +195,8 @@ impl Transaction {
         Ok(None)
     }
 
-    /// Takes a row lock, provided that it is `wanted` all along, even once it is ours.
+    /// Takes a row lock if `wanted` stays true during the wait and after the lock is granted.
+    /// Returns whether the lock is held.
     async fn lock_slot(
         &mut self,
         table: &Table,

@@ -1,10 +1,15 @@
-//! Which generations want to hear of changes to which tables.
+//! Change capture: which generations must receive the changes to which tables.
 //!
-//! A generation captures from before its base is scanned until no table has it and no open
-//! transaction is building it. The race that matters is between a commit and the start of a
-//! capture: the commit must either be in the base, or have sent its changes. One lock settles it.
-//! A commit is queued under that lock, having checked that no capture has begun since it caught up; a build takes the lock
-//! to start capturing, and then queues a barrier that every earlier commit is ahead of.
+//! A generation captures changes from before its backfill is scanned. It stops when no table has it
+//! and no open transaction is building it.
+//!
+//! A commit can race with the start of a capture. It must then either be in the backfill, or have
+//! sent its changes to the new generation. One lock ensures this:
+//!
+//! - A commit is queued under the lock, after checking that no capture has started since it sent
+//!   its changes.
+//! - An index build takes the lock to start its capture, and then queues a barrier. Every earlier
+//!   commit is ahead of the barrier in the log, and so is in the backfill.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -16,7 +21,7 @@ use snapdex_rows::{Database, TableId};
 
 use crate::index_descriptor::{Projection, catalogue_entry};
 
-/// One generation, and how to feed it.
+/// A generation that receives a table's changes, and the columns that it needs.
 pub struct ChangeCapture {
     pub table: TableId,
     pub index: Index,
@@ -34,7 +39,7 @@ pub enum CaptureOwner {
 #[derive(Default)]
 pub struct ChangeCaptureRegistry {
     all: RwLock<Vec<(Arc<ChangeCapture>, CaptureOwner)>>,
-    /// How many have ever started. It changes only under the write lock.
+    /// The number of captures that have ever started. It changes only under the write lock.
     starts: AtomicU64,
 }
 
@@ -61,7 +66,8 @@ impl ChangeCaptureRegistry {
         self.all.read().iter().find(|(capture, _)| wanted(capture)).map(|found| found.0.clone())
     }
 
-    /// Does `action` if there have been no more than so many `starts`, and lets none start meanwhile.
+    /// Runs `action` if the number of started captures is still `starts`. No capture can start
+    /// while it runs.
     pub fn unless_started_since(&self, starts: u64, action: impl FnOnce()) {
         let _all = self.all.read();
         if self.starts() == starts {
@@ -69,10 +75,11 @@ impl ChangeCaptureRegistry {
         }
     }
 
-    /// Drops every generation that nothing keeps, now that the builder of `finished` has let go.
+    /// Drops every generation that has no owner. The transaction that was building `finished` no
+    /// longer owns it.
     pub fn sweep(&self, finished: Option<Generation>, database: &Database, link: &Link) {
-        // The tables are read under the lock, or they might predate a commit whose builder has
-        // since let go.
+        // The tables are read under the lock. Otherwise they could be from before the commit that
+        // attached an index, whose builder has since given it up.
         let mut captures = self.all.write();
         let attached: Vec<_> = database.tables().iter().filter_map(catalogue_entry).collect();
         captures.retain_mut(|(capture, owner)| {

@@ -1,12 +1,12 @@
-//! Telling the index which snapshots it may still be asked about.
+//! Computing the horizon: the snapshots that searches may still use.
 //!
-//! Statements, transactions, tokens, pins and builds all hold a snapshot in the database's
-//! register, and the register is read in one step with the present. A snapshot that is opened after
-//! that is of a later present, or a copy of one that was listed. So a horizon is true from the
-//! moment that it is worked out, however long it takes to reach the log and the replicas.
+//! Statements, transactions, tokens, pins and index builds all hold a snapshot in the database's
+//! registry. The registry is read atomically with the position of the last commit. Any snapshot
+//! that is opened later is at or after that position, or is a copy of a listed one. So a horizon
+//! stays valid, however long it takes to reach the log and the replicas.
 //!
-//! A horizon takes up a position itself. It therefore never passes the last commit that changed an
-//! index, or an idle cluster would chase its own tail.
+//! A horizon uses up a position itself. So it never passes the last commit that changed an index.
+//! Otherwise an idle cluster would log new horizons for ever.
 
 use std::time::{Duration, Instant};
 
@@ -24,17 +24,18 @@ use crate::replica::{CleanupState, LogOperation, ReplicatedState};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
-/// What the leader knows of the horizon, beyond the log.
+/// What holds the horizon back, as far as only the leader knows it.
 pub struct HorizonHolders {
     network: Network,
     leases: HorizonLeases,
-    /// The oldest that held back the last horizon.
+    /// The oldest snapshot or search that held back the last horizon.
     oldest: Mutex<Option<OpenSnapshot>>,
-    /// Held from working out a horizon until it is applied, so that each starts from the last.
+    /// Held from computing a horizon until it is applied, so that each one builds on the previous
+    /// one.
     advancing: tokio::sync::Mutex<()>,
 }
 
-/// The horizon, as the leader moves it.
+/// The leader's operations on the horizon.
 pub struct HorizonManager<'a> {
     pub holders: &'a HorizonHolders,
     pub state: &'a ReplicatedState,
@@ -64,8 +65,8 @@ impl HorizonManager<'_> {
         }
     }
 
-    /// Gives the leases time to catch up with the present, and returns a position by which the feed
-    /// has the horizon that results.
+    /// Waits for the nodes' leases to reach the last change, and advances the horizon. Returns a
+    /// position at which the feed contains that horizon.
     pub async fn settle(&self) -> Result<Position, LeadershipLost> {
         let last_change = self.state.cleanup().last_change;
         self.holders.leases.reach(last_change).await;
@@ -107,7 +108,7 @@ impl HorizonManager<'_> {
     }
 }
 
-/// A snapshot in the register, as an operator sees it.
+/// Describes an open snapshot for operators.
 pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
     OpenSnapshot {
         position: Position(snapshot.position.0),
@@ -116,8 +117,9 @@ pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
     }
 }
 
-/// The horizon to follow the `last`. It takes nothing back: a lease that ran out may be renewed too
-/// late, and a checkpoint may have begun while this store followed, unknown to its leader.
+/// Computes the horizon that follows `last`. It never retains a snapshot that `last` gave up,
+/// although two things may ask for that: an expired lease that is renewed late, and a checkpoint
+/// that began while this store was a follower, which the old leader did not know about.
 fn next(last: &CleanupState, retained: &RetainedPositions, leased: Option<Position>) -> Horizon {
     let present = Position(retained.present.0).min(last.last_change);
     let position = leased.map_or(present, |leased| leased.min(present));

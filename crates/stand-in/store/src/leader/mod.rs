@@ -1,12 +1,13 @@
-//! One incarnation: all that the leading store knows beyond the log.
+//! The leader's state for one incarnation. None of it is replicated.
 //!
-//! A store that is elected logs an incarnation, and serves only once it has applied that. It has
-//! then applied every commit of its predecessors, and nothing else of theirs can ever commit. If
-//! the fate of any entry becomes unknown the incarnation ends, with all its sessions, and the next
-//! one's record settles the matter.
+//! A newly elected store logs a new incarnation, and serves only after it has applied that entry.
+//! By then it has applied every commit of earlier leaders, and none of their other proposals can
+//! ever commit. If the outcome of any proposal becomes unknown, the incarnation ends with all its
+//! sessions. The next incarnation's entry then decides the outcome.
 //!
-//! Nobody hears of a commit before it has been applied here. So the present of a leader that still
-//! leads holds all that anyone has seen, and [`Leader::confirm`] need not wait for the log.
+//! No client or node learns of a commit before the leader has applied it. So a leader that still
+//! leads has applied everything that anyone has seen, and [`Leader::confirm`] does not need to wait
+//! for the log.
 
 mod change_capture;
 mod horizons;
@@ -56,14 +57,14 @@ pub struct Leader {
     ended: CancellationToken,
 }
 
-/// What a transaction's token stands for.
+/// The snapshot behind a transaction's token, like one from `pg_export_snapshot`.
 #[derive(Clone)]
 pub struct ExportedSnapshot {
     pub snapshot: Snapshot,
     pub own: Option<OwnChanges>,
-    /// The indexes that the transaction has made, and nobody else knows of yet.
+    /// The indexes that the transaction has created, which other transactions do not see yet.
     pub own_indexes: Vec<CatalogueEntry>,
-    /// Those that it has dropped, and everybody else still has.
+    /// The indexes that it has dropped, which other transactions still see.
     pub own_drops: Vec<Generation>,
 }
 
@@ -84,7 +85,7 @@ impl Leader {
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
-        // Had we been deposed since our entry, what we have just read might be another's.
+        // If we had lost leadership since our entry, the state just read could be a later leader's.
         confirm(&replica, term).await?;
         let indexed =
             || tables.iter().filter_map(|table| Some((table, IndexDescriptor::of(table)?)));
@@ -135,7 +136,7 @@ impl Leader {
     }
 
     pub async fn ended(&self) {
-        // Each poll locks the token, so every session has one of its own.
+        // Polling a cancellation token locks it, so every session polls its own child token.
         self.ended.child_token().cancelled().await;
     }
 
@@ -143,7 +144,9 @@ impl Leader {
         self.ended.is_cancelled()
     }
 
-    /// Proves, by a round begun after this call, that no later incarnation had committed anything.
+    /// Confirms that no later incarnation had committed anything when this was called. It uses a
+    /// round of heartbeats that starts after the call, as in Raft's ReadIndex (section 6.4 of
+    /// Ongaro's dissertation, "Consensus: Bridging Theory and Practice").
     pub async fn confirm(&self) -> Result<(), LeadershipLost> {
         match confirm(&self.replica, self.term).await {
             Ok(()) if !self.has_ended() => Ok(()),
@@ -158,7 +161,7 @@ impl Leader {
         self.queue.push(LogOperation::Publish(position)).await
     }
 
-    /// Whether the stores are so short of room that no row may be added.
+    /// Whether the stores are so low on disk space that no row may be added.
     pub fn is_low_on_disk(&self) -> bool {
         self.replica.is_low_on_disk.load(Ordering::Relaxed)
     }
@@ -168,8 +171,8 @@ impl Leader {
         self.last_writer.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    /// Drops the generations that are no longer needed. Once the incarnation has ended we cannot
-    /// tell which those are, and leave it to the next.
+    /// Drops the generations that are no longer needed. After the incarnation has ended we cannot
+    /// tell which those are, so the next leader drops them.
     pub fn sweep_generations(&self, finished: Option<Generation>) {
         if !self.has_ended() {
             self.captures.sweep(finished, &self.database, &self.link);
@@ -184,16 +187,17 @@ impl Leader {
         HorizonManager { holders: &self.holders, state: &self.replica.state, queue: &self.queue }
     }
 
-    /// The snapshot at `position`, as the nodes hear of it.
+    /// The snapshot at `position` in the form that nodes use, with this incarnation's nonce.
     pub fn sign(&self, position: rows::Position, own: Option<OwnChanges>) -> mvcc::Snapshot {
         let position = Position(position.0);
         mvcc::Snapshot { position, running: None, own, nonce: self.nonce }
     }
 
-    /// Leave to search at the present.
+    /// Returns a search snapshot at the last commit, after confirming leadership.
     pub async fn fresh(&self) -> Result<SearchSnapshot, LeadershipLost> {
-        // As in Raft's ReadIndex, the position is read first. It is recent enough, and during the
-        // round the feed has time to bring it to the nodes.
+        // As in Raft's ReadIndex, the position is read before the confirmation. It includes every
+        // commit acknowledged before this call, and the feed has time to reach it on the nodes
+        // during the round.
         let present = self.present();
         if !Bug::DeposedLeaderGrants.is_planted() {
             self.confirm().await?;
@@ -201,16 +205,17 @@ impl Leader {
         Ok(present)
     }
 
-    /// The present as this store has it, which nothing has shown to be current.
+    /// A search snapshot at this store's last commit. It may be stale, since leadership is not
+    /// confirmed.
     pub fn present(&self) -> SearchSnapshot {
-        // Read apart, the position could be later than the drop of a listed index, which no longer
-        // hears of commits.
+        // The tables and the position are read atomically. Otherwise the position could be after
+        // the drop of a listed index, which no longer receives commits.
         let (tables, position) = self.database.present();
         let indexes = Arc::new(tables.iter().filter_map(catalogue_entry).collect());
         SearchSnapshot { snapshot: self.sign(position, None), indexes, pinned_index: None }
     }
 
-    /// The snapshot behind an open token of either kind, for SQL and for the nodes.
+    /// Looks up the snapshot behind a transaction's token or a pin's token.
     pub async fn resolve(
         &self,
         token: &str,

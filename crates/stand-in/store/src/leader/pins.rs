@@ -1,8 +1,9 @@
-//! Pins: snapshots that last for a time, and not for a transaction.
+//! Pins: snapshots that stay open for a period of time, outside any transaction.
 //!
-//! That a pin exists is in the log. When it expires is the leader's own business, by its monotonic
-//! clock, and a new leader starts every clock afresh: a pin may last too long, but never too short.
-//! Nobody is told that a pin has ended until the log says so, or a new leader could revive it.
+//! The log records that a pin exists. Only the leader tracks its expiry, by a monotonic clock, and
+//! a new leader restarts every pin's timer. So a pin may last too long, but never too short. A
+//! client is told that a pin has ended only after that is in the log. Otherwise a new leader could
+//! revive the pin.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -17,15 +18,15 @@ use crate::replica::{LogOperation, PinnedSnapshot, ReplicatedState};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The pins, as the leader changes them.
+/// The leader's operations on pins.
 pub struct PinManager<'a> {
     pub deadlines: &'a PinDeadlines,
     pub state: &'a ReplicatedState,
     pub queue: &'a ProposalQueue,
 }
 
-/// Starts every logged pin's clock afresh. From then on, a pin that is in the state and has no
-/// deadline is on its way out.
+/// Restarts the timer of every pin in the log. From then on, a pin that is in the replicated state
+/// but has no deadline is being released.
 pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
     let deadlines = PinDeadlines::default();
     state
@@ -37,7 +38,7 @@ pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
 }
 
 impl PinManager<'_> {
-    /// Pins the present.
+    /// Pins a snapshot at the last commit.
     pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, DatabaseError> {
         let token = self.deadlines.reserve(keep_alive)?;
         let index = index.into();
@@ -47,7 +48,7 @@ impl PinManager<'_> {
         Ok(token)
     }
 
-    /// The pin, if it is open. It is then kept for at least `keep_alive` longer.
+    /// Returns the pin if it is open, and keeps it open for at least `keep_alive` longer.
     pub async fn find(
         &self,
         token: Token,

@@ -1,8 +1,9 @@
-//! The leader's queue for the log.
+//! The leader's queue of operations to propose to the Raft log.
 //!
-//! Operations are logged in the order in which they were queued, many to an entry. A few entries
-//! are in flight at once, and what arrives while they all are makes the next. Each entry also
-//! becomes a batch of the feed for every node, so under load operations gather for a moment first.
+//! Operations are logged in queue order, many in each entry (group commit). A few entries are in
+//! flight at once, and the operations that arrive meanwhile form the next entry. Each entry also
+//! becomes a batch of the feed for every node. So under load, operations wait briefly to form
+//! larger entries.
 
 use std::time::Duration;
 
@@ -14,20 +15,21 @@ use tokio::sync::oneshot;
 
 use crate::replica::{LogOperation, StoreReplica};
 
-/// An entry ends with the operation that takes it past this size.
+/// An entry ends after the first operation that makes it this large.
 const ENTRY_BYTES: usize = 512 << 10;
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
-/// An entry that takes longer than this has the next sent after it.
+/// The longest that the next entry waits for the previous one to finish.
 const MAX_BATCH_WAIT: Duration = Duration::from_millis(1);
 
-/// Is sent when this store has applied an operation, and dropped if the incarnation ends first.
+/// Fires when this store has applied an operation. It is dropped if the incarnation ends first.
 pub type ApplyNotifier = oneshot::Sender<()>;
 
-/// The incarnation is over. What it had queued may yet be committed, by the next.
+/// The error for an incarnation that has ended. Operations that it had proposed may still commit
+/// under the next leader.
 #[derive(Clone, Copy, Debug)]
 pub struct LeadershipLost;
 
-/// Operations on their way to the log.
+/// The operations that wait to be proposed.
 pub struct ProposalQueue(Batcher<(LogOperation, ApplyNotifier)>);
 
 impl ProposalQueue {
@@ -48,7 +50,7 @@ impl ProposalQueue {
         }
     }
 
-    /// Queues `operation` for a caller that has the other end of `receipt`.
+    /// Queues `operation`. The caller waits on the receiver of `notifier`.
     pub fn push_with(&self, operation: LogOperation, notifier: ApplyNotifier) -> BatchGuard {
         self.0.push((operation, notifier))
     }

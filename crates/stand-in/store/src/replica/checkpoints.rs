@@ -1,13 +1,15 @@
-//! The one checkpoint file, and when to write the next.
+//! The store's checkpoint file (Raft's snapshot), and when to write the next one.
 //!
-//! A checkpoint is due when the log since the last is as large as that checkpoint was. So each byte
-//! logged causes at most about two more to be written, and a restart replays no more than it loads.
+//! A checkpoint is due when the log since the last one is as large as that checkpoint. So each
+//! logged byte causes at most about two more bytes to be written, and a restart replays no more
+//! than it loads.
 //!
-//! At rest there is time to do better. Then one is written if it would free a fair share of the
-//! folder: by letting the log be cut, or by leaving out what has been removed since the last.
+//! An idle store also writes a checkpoint if that would free a significant part of its folder,
+//! either by letting the log be truncated, or by leaving out rows that have been removed.
 //!
-//! Nothing can be freed without writing one first, so the disk keeps room for another of the same
-//! size. One that turns out not to fit is given up before the disk is full, and tried again later.
+//! No space can be freed without first writing a checkpoint, so the disk keeps space for another of
+//! the same size. A checkpoint that does not fit is abandoned before the disk is full, and tried
+//! again later.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
@@ -26,36 +28,37 @@ const DRAFT: &str = "checkpoint.draft";
 /// Less log than this is never worth a checkpoint.
 const MIN_LOG_BYTES: u64 = 16 << 20;
 
-/// At rest, a checkpoint is worth writing if it frees one part in this many, and at least so much.
+/// An idle store writes a checkpoint if that frees at least the checkpoint's size divided by this,
+/// and at least [`MIN_WASTE_BYTES`].
 const WASTE_DIVISOR: u64 = 16;
 const MIN_WASTE_BYTES: u64 = 64 << 10;
 
-/// An attempt that ran out of room is followed by a pause this many times as long.
+/// After an attempt runs out of space, the next waits this many times as long as that attempt took.
 const PAUSE_PER_ATTEMPT: u32 = 10;
 const MIN_PAUSE: Duration = Duration::from_secs(2);
 
-/// The durable checkpoint in a store's folder.
+/// Schedules checkpoints, and replaces the checkpoint file in a store's folder.
 pub struct CheckpointManager {
     dir: PathBuf,
     disk: DiskMonitor,
     log_index: u64,
     size_bytes: u64,
     logged_since_bytes: u64,
-    /// About how many versions and records of the feed it holds.
+    /// The approximate number of versions and feed records in the checkpoint.
     items: u64,
     postponed_until: Option<Instant>,
 }
 
-/// A whole checkpoint file that is not yet the folder's.
+/// A complete checkpoint file that has not replaced the current one yet.
 pub struct CheckpointDraft {
     path: PathBuf,
     log_index: u64,
 }
 
-/// How an attempt to write one ended.
+/// The result of an attempt to write a checkpoint.
 pub enum CheckpointOutcome {
     Complete(CheckpointDraft),
-    /// The counts are those that the attempt replaced.
+    /// The disk was too full. The fields restore the counters that the attempt had reset.
     NoSpace {
         logged_bytes: u64,
         items: u64,
@@ -64,8 +67,9 @@ pub enum CheckpointOutcome {
 }
 
 impl CheckpointManager {
-    /// Reads the checkpoint in `dir`. If there is none it writes `empty`, so that there is always
-    /// one to give a peer. So it does if that is damaged, and a peer can make up for it.
+    /// Reads the checkpoint in `dir`. If there is none, it writes `empty`, so that there is always
+    /// a checkpoint to send to a peer. It does the same if the file is damaged and there are peers
+    /// to recover from.
     pub fn open(
         dir: &Path,
         disk: &DiskMonitor,
@@ -121,12 +125,13 @@ impl CheckpointManager {
         self.logged_since_bytes >= self.size_bytes.max(MIN_LOG_BYTES)
     }
 
-    /// Notes how many items the newest checkpoint holds.
+    /// Records how many items the newest checkpoint holds.
     pub fn count_items(&mut self, items: u64) {
         self.items = items;
     }
 
-    /// Whether a checkpoint of so many `items` would free enough to be worth an idle store's while.
+    /// Whether a new checkpoint with this many `items` would free enough space for an idle store to
+    /// write it.
     pub fn is_wasteful(&self, items: u64) -> bool {
         let removed_bytes =
             self.items.saturating_sub(items) * (self.size_bytes / self.items.max(1));
@@ -134,12 +139,13 @@ impl CheckpointManager {
             >= MIN_WASTE_BYTES.max(self.size_bytes / WASTE_DIVISOR)
     }
 
-    /// Whether the last attempt ran out of room too lately for another.
+    /// Whether it is too soon to retry after an attempt that ran out of space.
     pub fn is_postponed(&self) -> bool {
         self.postponed_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// The work of writing `frozen`, of so many `items`, for another thread. One runs at a time.
+    /// Returns a closure that writes `input`, which has this many `items`, on another thread. Only
+    /// one may run at a time.
     pub fn writer(
         &mut self,
         input: CheckpointInput,
@@ -169,7 +175,7 @@ impl CheckpointManager {
         }
     }
 
-    /// Takes in what a writer did.
+    /// Handles the result of a closure from [`Self::writer`].
     pub fn finish(&mut self, written: CheckpointOutcome) -> Result<()> {
         match written {
             CheckpointOutcome::Complete(draft) => return self.adopt(draft),
@@ -191,8 +197,9 @@ impl CheckpointManager {
         }
         let file = File::open(&draft.path)?;
         file.sync_all()?;
-        // Freeing a gigabyte takes half a second, which commits would wait for. It is done by
-        // whoever closes the old file last.
+        // Freeing a gigabyte takes half a second, and commits would wait for it. The thread that
+        // closes the old file last does that work, so we keep the file open and close it on another
+        // thread.
         let old = File::open(self.path());
         fs::rename(&draft.path, self.path())?;
         File::open(&self.dir)?.sync_all()?;

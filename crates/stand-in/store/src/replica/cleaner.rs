@@ -1,9 +1,9 @@
-//! Cleaning this store's own rows.
+//! Cleanup of this store's own rows.
 //!
-//! It goes by this store's register of open snapshots, and not by the horizons in the log. Only
-//! this store's readers can see its rows, and the register knows them all: pins, which every store
-//! holds, a checkpoint being written, and the sessions of a leader, even of one that is deposed and
-//! does not know it. So the oracle owes nothing to the reasoning that it is there to check.
+//! It uses this store's registry of open snapshots, and not the horizons in the log. Only this
+//! store's readers see its rows, and the registry lists them all: the pins, a checkpoint that is
+//! being written, and the sessions of a leader, even one that has lost leadership without knowing
+//! it. So the oracle does not depend on the horizon logic that it is meant to check.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use super::ReplicatedState;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 
-/// A step that took longer than this was waiting, not working.
+/// The longest pause. A step that took longer than this was waiting, and not working.
 const MAX_PAUSE: Duration = Duration::from_millis(1);
 
 /// Runs the cleanups of one store, one at a time.
@@ -32,7 +32,7 @@ impl RowCleaner {
         RowCleaner { state, running: Arc::default() }
     }
 
-    /// Cleans now and then, unless cleanup is off. It never ends.
+    /// Cleans periodically, unless cleanup is off. It never returns.
     pub async fn run(&self) {
         loop {
             sleep(INTERVAL).await;
@@ -42,8 +42,8 @@ impl RowCleaner {
         }
     }
 
-    /// Cleans for an operator, once this store has applied the log `through` a position, and then
-    /// waits for `shrinking` with what time is left.
+    /// Runs an operator's cleanup, once this store has applied the log `through` a position. It
+    /// then waits for `shrinking` for the time that remains.
     pub async fn clean_now(&self, through: Position, shrinking: impl Future) -> CleanupProgress {
         let until = tokio::time::Instant::now() + CLEANUP_ROUND;
         let cleaning = async {
@@ -51,7 +51,8 @@ impl RowCleaner {
             self.clean().await;
         };
         let done = timeout_at(until, cleaning).await.is_ok();
-        // Under writes there is always another checkpoint to wait for, so this is not insisted on.
+        // Under writes there is always another checkpoint to wait for, so a timeout here is not a
+        // failure.
         let _ = timeout_at(until, shrinking).await;
         CleanupProgress {
             done,
@@ -59,7 +60,7 @@ impl RowCleaner {
         }
     }
 
-    /// It rests for as long as it works, which leaves the tables' locks free half of the time.
+    /// Pauses for as long as it works, which leaves the tables' latches free half of the time.
     async fn clean(&self) {
         let running = self.running.clone().lock_owned().await;
         let database = self.state.database();
@@ -69,7 +70,8 @@ impl RowCleaner {
                 std::thread::sleep(working_since.elapsed().min(MAX_PAUSE));
                 working_since = Instant::now();
             });
-            // Cleanups take turns on the threads that other work has left, which keeps them alive.
+            // Regular cleanups keep the blocking threads alive, so these never free their cached
+            // memory by exiting.
             snapdex_runtime::memory::flush_thread_cache();
         })
         .await;

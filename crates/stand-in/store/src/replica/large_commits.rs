@@ -1,23 +1,23 @@
 //! Large commits, which take a later position so that small ones can go ahead of them.
 //!
-//! One thread applies the log, and a row takes it some microseconds. If a commit of thousands of rows
-//! were applied in its turn, every commit behind it would wait. So it *reserves* a position some way
-//! ahead, and its rows are written a few at a time between the entries that follow:
+//! One thread applies the log, and takes a few microseconds per row. If a commit of thousands of
+//! rows were applied all at once, every later commit would wait. So it *reserves* a position some
+//! way ahead, and its rows are written a few at a time between the entries that follow:
 //!
 //! ```text
 //!   log         CommitLater(gap 5)   Commit   Commit   Publish   Commit
 //!   position    reserves 15          11       12       15        16
 //! ```
 //!
-//! `CommitLater` is the commit point, for nothing can undo it. The commit takes effect, in the tables
-//! and in the feed, at the first of these:
+//! `CommitLater` is the commit point, because nothing can undo it. The commit takes effect, in the
+//! tables and in the feed, at the first of these:
 //!
 //! - `Publish`, which the leader logs once it has written the rows;
 //! - an operation that would otherwise take the reserved position;
 //! - a new incarnation, which knows nothing of the writer's locks and would end it on the shards.
 //!
-//! All three are in the log, so every store gives the commit the same place. Only the pace at which
-//! the rows are written is each store's own, and no snapshot can see that.
+//! All three are in the log, so every store gives the commit the same position and order. Only the
+//! speed at which the rows are written differs between stores, and no snapshot can observe that.
 
 use std::collections::VecDeque;
 
@@ -31,7 +31,7 @@ pub struct ReservedPositions(VecDeque<ReservedPosition>);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReservedPosition {
     pub position: Position,
-    /// The commit's pieces stay staged under this name, so that a checkpoint includes them.
+    /// The commit's pieces stay staged under this id, so that a checkpoint includes them.
     pub writer: u64,
     pub for_feed: Option<Commit>,
 }

@@ -1,7 +1,8 @@
 //! What every store does, leader or not: apply the log, keep a checkpoint, and clean its rows.
 //!
-//! One thread does the applying, since a new index can take seconds. It also
-//! decides which file is the checkpoint, so a peer is never offered one that is being replaced.
+//! A dedicated thread applies the log, because building a secondary index can take seconds. The
+//! same thread replaces the checkpoint file, so a peer is never offered a file that is being
+//! replaced.
 
 mod checkpoints;
 mod cleaner;
@@ -35,22 +36,24 @@ const GROUP: GroupId = GroupId(0);
 /// What an entry costs in the log, beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
-/// This much of a large commit is written at a time, which takes a fraction of a millisecond.
+/// The number of a large commit's changes that are written at a time. They take a fraction of a
+/// millisecond.
 const ROWS_BETWEEN_ENTRIES: usize = 64;
 
-/// A store is at rest if it has logged less than this in such a period.
+/// A store is idle if it has logged less than this during one [`IDLE_PERIOD`].
 const MAX_IDLE_BYTES: usize = 16 << 10;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 
-/// This store's part in the database's Raft group.
+/// This store's member of the database's Raft group.
 #[derive(Clone)]
 pub struct StoreReplica {
     pub group: Group,
     pub state: Arc<ReplicatedState>,
-    /// Whether the stores are so short of room that no row may be added.
+    /// Whether the stores are so low on disk space that no row may be added.
     pub is_low_on_disk: Arc<AtomicBool>,
     consensus: Consensus,
-    /// Asks the applier for a checkpoint, if one would free space. It answers by hanging up.
+    /// Asks the applier to write a checkpoint, if that would free space. The applier drops the
+    /// inner sender when it is done.
     shrinking: mpsc::Sender<oneshot::Sender<()>>,
 }
 
@@ -59,14 +62,14 @@ struct LogApplier {
     disk: DiskMonitor,
     checkpoints: CheckpointManager,
     writing: JoinSet<Result<CheckpointOutcome>>,
-    /// Whoever asked for the checkpoint that is being written.
+    /// Dropped to notify the caller that requested the checkpoint being written.
     requester: Option<oneshot::Sender<()>>,
     logged_lately_bytes: usize,
 }
 
 impl StoreReplica {
-    /// Loads the checkpoint and joins the group. The log is applied for as long as the future
-    /// lives, which resolves only if that fails.
+    /// Loads the checkpoint and joins the Raft group. The log is applied until the returned future
+    /// is dropped. That future resolves only if applying fails.
     pub async fn join(
         dir: &Path,
         disk: &DiskMonitor,
@@ -81,7 +84,7 @@ impl StoreReplica {
         state.restore(loaded);
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
-        // An empty folder may be one that was lost, so we never claim to be new.
+        // An empty folder may mean that the data was lost, so we never claim to be a new member.
         let (group, events) =
             consensus.join(GROUP, &members, state.log_index(), StartMode::Unknown)?;
         group.checkpointed(state.log_index());
@@ -113,7 +116,8 @@ impl StoreReplica {
         Ok((replica, async move { failure.await.unwrap_or_else(panicked) }))
     }
 
-    /// Gives back the space that the checkpoint and the log waste, without waiting for a rest.
+    /// Frees the space that the checkpoint and the log waste, without waiting until the store is
+    /// idle.
     pub async fn shrink(&self) {
         let (requester, answered) = oneshot::channel();
         let _ = self.shrinking.send(requester).await;
@@ -161,7 +165,8 @@ impl LogApplier {
                 () = yield_now(), if self.replica.state.has_rows_to_write() => {}
                 event = events.next() => match event {
                     Some(Event::Committed(entries)) => self.apply(&entries)?,
-                    // The peer has lost state for which its log was cut. It will ask again.
+                    // The peer needs a newer checkpoint than ours: it has lost state that its log
+                    // no longer covers. Start one if we can. The peer will ask again.
                     Some(Event::Export(export)) if export.at_least() > self.checkpoints.log_index() => {
                         if export.at_least() <= self.replica.state.log_index() {
                             self.start_checkpoint();
@@ -181,10 +186,11 @@ impl LogApplier {
         }
     }
 
-    /// What is in memory was read when the file was sound, so no peer is needed.
+    /// Replaces a damaged checkpoint. The state in memory was read while the file was intact, so no
+    /// peer is needed.
     fn repair(&mut self, damage: &DamagedFile) {
         self.disk.note_damage(&damage.description);
-        // It may be that there is nothing left to keep.
+        // This fails if the file is already gone, which is harmless.
         let _ = self.disk.set_aside(&damage.path);
         self.start_checkpoint();
     }

@@ -1,4 +1,5 @@
-//! What the log says, and the state that every store builds from it.
+//! The replicated state machine: the operations in the log, and the state that every store builds
+//! from them.
 //!
 //! An entry of the log is a list of [`LogOperation`]s. Each commit, incarnation and horizon takes the
 //! next position, which is the same number in the tables and in the feed. A large commit takes a
@@ -25,10 +26,10 @@ use tokio::sync::watch;
 
 use super::large_commits::{ReservedPosition, ReservedPositions};
 
-/// One change to the replicated state. Writers are named by their ids within the incarnation.
+/// One change to the replicated state. A writer's id is unique within its incarnation.
 #[derive(Serialize, Deserialize)]
 pub enum LogOperation {
-    /// A leader takes over, which ends every writer that has not committed.
+    /// A new leader takes over. This aborts every writer that has not committed.
     Incarnation {
         random: u64,
     },
@@ -37,7 +38,7 @@ pub enum LogOperation {
         writer: u64,
         piece: Bytes,
     },
-    /// The writer gave up after staging some pieces.
+    /// The writer aborted after staging some pieces.
     Discard {
         writer: u64,
     },
@@ -54,7 +55,7 @@ pub enum LogOperation {
         for_feed: Option<Commit>,
         gap: u32,
     },
-    /// Makes the large commits take effect that have reserved this position or an earlier one.
+    /// Makes visible all large commits that reserved this position or an earlier one.
     Publish(Position),
     /// Pins the position at which it is applied.
     Pin {
@@ -70,14 +71,14 @@ pub enum LogOperation {
     },
     Unpin(Vec<Token>),
     TrimFeed(FeedTrim),
-    /// Tells the index, through the feed, which snapshots it may still be asked about.
+    /// A new horizon, which the feed carries to the shards.
     Horizon(Arc<Horizon>),
     SetCleanup {
         automatic: bool,
     },
 }
 
-/// What is left to do for an entry, once its positions have been given out and the feed extended.
+/// The work on the tables that remains for an operation after it has been added to the feed.
 enum ApplyAction {
     Perform(LogOperation),
     Commit { writer: u64, last_piece: Bytes },
@@ -85,29 +86,29 @@ enum ApplyAction {
     PublishLargeCommit { writer: u64 },
 }
 
-/// A snapshot that is held open on every store.
+/// A pin's snapshot, which every store holds open.
 #[derive(Clone)]
 pub struct PinnedSnapshot {
     pub snapshot: Snapshot,
     pub details: PinDetails,
 }
 
-/// All that is known of a pin, apart from its token and its position.
+/// Everything about a pin except its token and its position.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PinDetails {
-    /// What operators know it by.
+    /// The id that operators use.
     pub id: u64,
     pub index: String,
-    /// The longest that has been asked for. A new leader grants it in full.
+    /// The longest keep-alive that has been requested. A new leader restarts the timer with it.
     pub keep_alive: Duration,
-    /// This is only for showing.
+    /// Only for display. Expiry does not depend on the wall clock.
     pub created: SystemTime,
 }
 
-/// What the log has said that bears on cleanup.
+/// The replicated state that concerns cleanup.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CleanupState {
-    /// The last that was logged.
+    /// The last horizon in the log.
     pub horizon: Arc<Horizon>,
     /// The last commit that changed an index.
     pub last_change: Position,
@@ -133,24 +134,25 @@ pub struct ReplicatedState {
     applied: watch::Sender<u64>,
 }
 
-/// The state after one entry, ready to be written while later ones are applied.
+/// The state after one log entry. It can be written to a file while later entries are applied.
 pub struct CheckpointInput {
     tables: Checkpoint,
-    /// A pin that is released meanwhile is still in this checkpoint, so its versions must be too.
+    /// Keeps the pins' snapshots open. A pin that is released during the write is still in this
+    /// checkpoint, so its versions must be too.
     _pinned: Vec<Snapshot>,
     metadata: CheckpointMetadata,
     pieces: Vec<Bytes>,
     applied: watch::Receiver<u64>,
 }
 
-/// The state as a checkpoint held it.
+/// The state that was read from a checkpoint.
 pub struct LoadedCheckpoint {
     database: Database,
     metadata: CheckpointMetadata,
     pieces: Vec<Bytes>,
 }
 
-/// A checkpoint's first note. The staged pieces follow it, a note each.
+/// The first blob of a checkpoint. Each staged piece follows as a blob of its own.
 #[derive(Serialize, Deserialize)]
 struct CheckpointMetadata {
     log_index: u64,
@@ -164,7 +166,7 @@ struct CheckpointMetadata {
 }
 
 impl LogOperation {
-    /// About how much room it takes in an entry.
+    /// Its approximate size in a log entry.
     pub fn size_bytes(&self) -> usize {
         64 + match self {
             LogOperation::Stage { piece, .. } => piece.len(),
@@ -182,7 +184,7 @@ impl ReplicatedState {
         self.database.read().clone()
     }
 
-    /// How the last incarnation began.
+    /// The record that started the latest incarnation.
     pub fn incarnation_start(&self) -> IncarnationStart {
         *self.incarnation_start.lock()
     }
@@ -191,7 +193,7 @@ impl ReplicatedState {
         self.cleanup.lock().clone()
     }
 
-    /// How many versions and records of the feed a checkpoint would hold.
+    /// The number of versions and feed records that a checkpoint would hold.
     pub fn items(&self) -> u64 {
         let VersionCounts { live, pinned, removable } = self.database().version_counts();
         live + pinned + removable + self.feed.records_after(Position(0)) as u64
@@ -220,9 +222,10 @@ impl ReplicatedState {
             _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
         };
         let database = self.database();
-        // The feed goes first, so that it has reached any snapshot that the tables can give.
+        // The feed is extended first, so that it has always reached any snapshot that the tables
+        // can give.
         let actions = self.extend_feed(operations);
-        // Consecutive commits are written together. Any other action must find them published.
+        // Consecutive commits are written together. They must be published before any other action.
         let mut commits: Option<PendingCommit> = None;
         for action in actions {
             if !matches!(action, ApplyAction::Commit { .. }) {
@@ -285,7 +288,8 @@ impl ReplicatedState {
     pub async fn has_written(&self, writer: u64) -> Position {
         let mut changes = self.rows_written.subscribe();
         let reserved = self.reservations.lock().iter().find(|it| it.writer == writer).cloned();
-        // If the reservation is gone, the commit is in an entry that is being applied, or was.
+        // If the reservation is gone, an entry that publishes the commit is being applied or has
+        // been.
         let position = reserved.map_or(Position(0), |reserved| reserved.position);
         let is_unwritten =
             |commit: &PendingCommit| commit.position().0 == position.0 && !commit.is_written();
@@ -295,14 +299,14 @@ impl ReplicatedState {
         position
     }
 
-    /// Gives out the positions of an entry, and adds its records to the feed.
+    /// Assigns positions to an entry's operations, and adds their records to the feed.
     fn extend_feed(&self, operations: Vec<LogOperation>) -> Vec<ApplyAction> {
         let mut reservations = self.reservations.lock();
         let mut head = self.feed.head();
         let mut records = Vec::with_capacity(operations.len());
         let mut actions = Vec::with_capacity(operations.len());
         for operation in operations {
-            // First the large commits that must take effect before this operation does.
+            // First publish the large commits that must take effect before this operation.
             let due_through = |head: Position| match &operation {
                 LogOperation::Publish(position) => *position,
                 LogOperation::Incarnation { .. } => Position(u64::MAX),
@@ -398,7 +402,8 @@ impl ReplicatedState {
         Ok(())
     }
 
-    /// Fixes the present for a checkpoint. Only the thread that applies entries may call it.
+    /// Captures the current state for a checkpoint. Only the thread that applies entries may call
+    /// it.
     pub fn checkpoint_input(&self) -> CheckpointInput {
         let staged = self.staged.lock();
         let pins = self.pins.lock();
@@ -437,7 +442,8 @@ impl ReplicatedState {
             (token, PinnedSnapshot::new(&database, position, details))
         });
         *self.pins.lock() = pins.collect();
-        // A checkpoint has no version from after its position, so large commits start again.
+        // A checkpoint has no versions from after its position, so unpublished large commits are
+        // written again from the start.
         let begin = |reserved: &ReservedPosition| {
             let pieces = staged.get(&reserved.writer).cloned().unwrap_or_default();
             PendingCommit::begin(
@@ -480,7 +486,7 @@ impl CheckpointInput {
         self.metadata.log_index
     }
 
-    /// The last entry that the state has applied, as it moves on from here.
+    /// Watches the index of the last applied entry, which advances while the checkpoint is written.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.applied.clone()
     }

@@ -1,8 +1,9 @@
-//! A large file, written so as to leave the log its share of the disk's time and room.
+//! Writing a large file without starving the log of disk time or space.
 //!
-//! It leaves commits their cores too. All stores have the same log, so their checkpoints fall due
-//! together, and each would take a whole core for seconds. So while entries are being applied, the
-//! writer rests for longer than it works. A nicer thread would not do: it holds tables' locks.
+//! It also limits CPU use. All stores have the same log, so their checkpoints are due at the same
+//! time, and each would use a whole core for seconds. So while entries are being applied, the
+//! writer pauses for longer than it works. A low-priority thread would cause priority inversion,
+//! because the writer holds tables' latches.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -13,15 +14,15 @@ use tokio::sync::watch;
 
 /// Flushing this often keeps the log's own fsyncs from queueing behind a gigabyte of ours.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
-/// After a spell of work in which an entry was applied, it rests.
+/// The writer pauses after working this long, if an entry was applied meanwhile.
 const WORK_TIME: Duration = Duration::from_millis(2);
 const PAUSE_TIME: Duration = Duration::from_millis(8);
 
-/// It ends with its checksum, for the scrubber.
+/// A file that is written slowly. It ends with its checksum, for the scrubber.
 pub struct ThrottledFile {
     file: File,
     disk: DiskMonitor,
-    /// How much more it is expected to take, which the disk keeps free.
+    /// The number of bytes that are still expected. The disk monitor keeps this much space free.
     expected_bytes: u64,
     unsynced_bytes: usize,
     sum: crc32fast::Hasher,

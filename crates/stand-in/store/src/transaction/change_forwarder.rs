@@ -1,8 +1,9 @@
-//! Passing a transaction's changes to the link.
+//! Forwarding a transaction's changes to the link.
 //!
-//! The transaction keeps a list of its changes to each table, and the relay keeps a cursor into
-//! that list for each generation. A generation that it meets for the first time starts at zero.
-//! That is the whole of back-filling, and the reason that a build never waits for a writer.
+//! The transaction keeps a list of its changes to each table. The forwarder keeps a cursor into
+//! that list for each generation. The cursor of a new generation starts at zero, so that generation
+//! also gets the transaction's earlier changes. This is why an index build never waits for a
+//! writer.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,8 @@ use crate::leader::{ChangeCapture, Leader};
 /// How many changes are copied out of the transaction at a time.
 const CHUNK: usize = 256;
 
-/// One transaction's dealings with the link. Dropping it tells the shards that it aborted.
+/// Sends one transaction's changes to the link. Dropping it tells the shards that the transaction
+/// aborted.
 pub struct ChangeForwarder {
     writer: u64,
     link: link::Transaction,
@@ -33,12 +35,12 @@ impl ChangeForwarder {
         self.writer
     }
 
-    /// Whether `capture` has yet to hear of some change.
+    /// Whether some change has not been sent to `capture` yet.
     fn has_unsent(&self, transaction: &Transaction, capture: &ChangeCapture) -> bool {
         self.sent(capture) < transaction.change_count(capture.table)
     }
 
-    /// Sends every generation all that it is owed.
+    /// Sends all unsent changes to every generation.
     pub async fn catch_up(&mut self, leader: &Leader, transaction: &Transaction) -> Result<()> {
         while let Some(capture) =
             leader.captures.find(|capture| self.has_unsent(transaction, capture))
@@ -52,7 +54,8 @@ impl ChangeForwarder {
         Ok(())
     }
 
-    /// Notes a rollback. If it undid nothing that was sent, the shards need not hear of it.
+    /// Records a rollback to a savepoint. The shards are told only if it undid a change that was
+    /// sent.
     pub fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
         let undone = Command(savepoint.first_command().0)..Command(transaction.command().0 + 1);
         for (table, sent) in self.cursors.values_mut() {
@@ -64,22 +67,23 @@ impl ChangeForwarder {
         }
     }
 
-    /// The transaction's view of itself, once it has caught up.
+    /// Describes the transaction's own changes for a search. Call [`Self::catch_up`] first.
     pub fn own(&self, transaction: &Transaction) -> Option<OwnChanges> {
         self.link.own(Command(transaction.last_change()?.0 + 1))
     }
 
-    /// All that was sent, to be made durable.
+    /// The prepare phase of the commit, which makes all sent changes durable on the shards.
     pub fn preparation(&self) -> link::PendingCommit {
         self.link.preparation()
     }
 
-    /// Waits until all that was sent is durable.
+    /// Waits until all sent changes are durable.
     pub async fn durable(&self) -> Result<()> {
         Ok(self.link.durable().await?)
     }
 
-    /// Leaves the outcome to the feed.
+    /// Drops the forwarder without sending an abort. The shards will learn the outcome from the
+    /// feed.
     pub fn hand_over(self) {
         self.link.disarm_abort();
     }

@@ -1,4 +1,5 @@
-//! Committing.
+//! Committing a transaction. This is a two-phase commit: the shards prepare, and the store's log
+//! holds the decision.
 //!
 //! ```text
 //!   stage all pieces but the last ─► catch up ─► prepare ─► queue the commit ─► applied ─► unlock
@@ -6,10 +7,11 @@
 //!                                       └── a capture has begun ──┘
 //! ```
 //!
-//! A large commit is applied between later ones, and is then published by a second operation.
+//! A large commit is written between later commits. A second operation then makes it visible.
 //!
-//! Until the commit is queued, any failure is an abort. From then on the outcome is the log's: we
-//! either see the commit applied, or end the incarnation and say that we do not know.
+//! Until the commit is queued, any failure aborts the transaction. After that, the log decides.
+//! Either we see the commit applied, or we end the incarnation and report that the outcome is
+//! unknown.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -29,27 +31,28 @@ use super::change_forwarder::ChangeForwarder;
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
 use crate::replica::LogOperation;
 
-/// How many pieces of one commit wait in the queue, ahead of whoever comes next.
+/// The maximum number of pieces of one commit in the queue. This limits how long it delays others.
 const PIECES_IN_FLIGHT: usize = 2;
 
-/// Going through more changes than this would hold up the other sessions of our thread.
+/// Processing more changes than this inline would delay the other sessions on the thread.
 const MAX_INLINE_CHANGES: usize = 2000;
 
-/// Applying more changes than this in one go would hold up other commits for milliseconds. An update
-/// counts twice.
+/// Applying more changes than this at once would delay other commits for milliseconds. An update
+/// counts as two changes.
 const MAX_CHANGES_APPLIED_AT_ONCE: usize = 500;
 
-/// A commit that has taken this long checks whether it is still on its way to the log.
+/// After this time, a waiting session checks whether its commit has been queued.
 const CHECK_AFTER: Duration = Duration::from_millis(100);
 
-/// A commit between its session and the link's thread. Whoever takes `ready` decides its fate.
+/// Passes a commit from its session to the link's thread. The side that takes `unqueued` owns the
+/// commit: the link's thread queues it, and the session retries or aborts it.
 #[derive(Default)]
 struct CommitHandoff {
     unqueued: Option<UnqueuedCommit>,
     queued: Option<(BatchGuard, Instant)>,
 }
 
-/// A commit that waits only for its shards.
+/// A commit that will be queued as soon as its changes are durable on the shards.
 struct UnqueuedCommit {
     forwarder: ChangeForwarder,
     notifier: ApplyNotifier,
@@ -97,7 +100,8 @@ async fn prepare_and_log(
     last_piece: Bytes,
 ) -> Result<()> {
     let writer = forwarder.writer();
-    // The gap leaves room for more small commits than can be applied in the time that this one takes.
+    // The gap leaves positions for more small commits than can be applied while this one is
+    // written.
     let changes = change_count(transaction);
     let gap = (changes > MAX_CHANGES_APPLIED_AT_ONCE && !transaction.has_definitions())
         .then(|| u32::try_from(changes).unwrap_or(u32::MAX));
@@ -105,8 +109,8 @@ async fn prepare_and_log(
         let starts = leader.captures.starts();
         forwarder.catch_up(leader, transaction).await?;
 
-        // The link's thread queues the commit as soon as the shards have answered. To wake this
-        // session for that would put it behind every statement that is waiting for a thread.
+        // The link's thread queues the commit as soon as the shards have answered. If this session
+        // were woken to do that, it would wait behind every statement that needs a thread.
         let preparation = forwarder.preparation();
         let (notifier, mut applied) = oneshot::channel();
         let last_piece = last_piece.clone();
@@ -122,8 +126,9 @@ async fn prepare_and_log(
         if let Some((_batch_guard, queued_at)) = queued {
             break (if let Ok(outcome) = early { outcome } else { applied.await }, queued_at);
         }
-        // It was not queued, and now cannot be. Either a shard is slow or has failed, or a capture
-        // has begun or ended, or the incarnation is over.
+        // The commit was not queued, and the link's thread can no longer queue it. A shard is slow
+        // or has failed, or a capture has started or ended, or the incarnation is over. Wait for
+        // the shards here, where an error can be returned, and then try again.
         forwarder = unqueued.expect("it is taken only to be queued").forwarder;
         forwarder.durable().await?;
         if leader.has_ended() {
@@ -165,7 +170,8 @@ fn queue(
         forwarder.hand_over();
         handoff.queued = Some((leader.queue.push_with(commit, notifier), Instant::now()));
     });
-    // If a capture has begun, the commit was not queued. Dropping its receipt tells the session so.
+    // If a capture has started, the commit was not queued. Dropping its notifier wakes the session,
+    // which retries.
     if let Some(unqueued) = &mut handoff.lock().unqueued {
         unqueued.notifier = oneshot::channel().0;
     }

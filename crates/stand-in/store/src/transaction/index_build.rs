@@ -1,16 +1,16 @@
-//! Building an index while its table takes writes.
+//! Building an index while its table takes writes (compare `CREATE INDEX CONCURRENTLY`).
 //!
 //! ```text
 //!   create the generation ─► start capturing ─► barrier ─► snapshot B ─► send the base ─► attach
 //! ```
 //!
-//! A commit that was queued before the capture began is ahead of the barrier, and so in the base.
-//! Any other sends its changes first, however long ago it made them. The shards discard the changes
-//! of commits that B includes, and apply the rest on top of it.
+//! A commit that was queued before the capture started is ahead of the barrier, and so is in the
+//! backfill. Every other commit first sends its changes, however long ago it made them. The shards
+//! discard the changes of commits that B includes, and apply the rest on top of the backfill.
 //!
-//! The barrier is an empty commit, and so has a position. Any snapshot from B on was therefore taken
-//! after the capture began, and a token for it has marks in the new generation too. So a generation
-//! that replaces another can answer for the searches that are under way when it takes over.
+//! The barrier is an empty commit, so it has a position. Any snapshot from B on was therefore taken
+//! after the capture started, and its token has high-water marks for the new generation too. So a
+//! generation that replaces another can answer the searches that are running when it takes over.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -34,30 +34,32 @@ use crate::session_threads::cores;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// All builds together scan on one thread per core. These are not the sessions' threads, which are
-/// fewer, and which must stay free for statements.
+/// All builds together scan on at most one thread per core. They do not use the sessions' worker
+/// threads, which are fewer and must stay free for statements.
 static SCAN_THREADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores()));
 
-/// A generation whose base an open transaction has sent.
+/// A generation that an open transaction has created and backfilled.
 pub struct IndexBuild {
     guard: GenerationGuard,
     /// The command that created it.
     pub command: CommandId,
-    /// The snapshot that was scanned. The builder searches at it, however long it goes on.
+    /// The snapshot that was scanned. It stays open, because the building transaction may search at
+    /// it.
     pub backfill_snapshot: Snapshot,
-    /// Snapshots from here to the base saw the same rows in the table.
+    /// All snapshots from this position to `backfill_snapshot` see the same rows in the table.
     pub same_since: Position,
 }
 
-/// A builder's hold on its generation. When this is dropped, so is the generation, unless a
-/// committed table has it by then.
+/// Keeps a generation alive for the transaction that builds it. Dropping the guard drops the
+/// generation, unless it is attached to a committed table by then.
 struct GenerationGuard {
     leader: Arc<Leader>,
     capture: Arc<ChangeCapture>,
 }
 
 impl IndexBuild {
-    /// Makes a generation that holds `table`'s committed rows, and hears of all changes to them.
+    /// Creates a generation that holds the committed rows of `table`, and receives all later
+    /// changes.
     pub async fn run(
         leader: &Arc<Leader>,
         table: &Table,
@@ -71,7 +73,8 @@ impl IndexBuild {
         leader.captures.start(capture.clone(), CaptureOwner::Builder);
         let guard = GenerationGuard { leader: leader.clone(), capture };
 
-        // A large commit that is logged and not yet visible has sent us nothing, so the base needs it.
+        // A large commit that is logged but not yet visible has sent nothing to this generation. It
+        // is published first, so that the backfill includes it.
         leader.queue.push(LogOperation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
         let writer = leader.new_writer();
         let last_piece = Default::default();
@@ -135,7 +138,8 @@ impl Drop for GenerationGuard {
     }
 }
 
-/// Encodes the rows of `piece` on a scan thread, and queues them from here, a part at a time.
+/// Encodes the rows of `piece` on a scan thread, one batch at a time, and sends each batch from
+/// this task.
 async fn send_piece(
     mut sender: BackfillSender,
     capture: &Arc<ChangeCapture>,
@@ -167,7 +171,7 @@ async fn send_piece(
     Ok(sender)
 }
 
-/// Goes on until it is dropped. A short build says nothing.
+/// Sends a progress notice every second until it is dropped, so a short build sends none.
 async fn report_progress(sent: &AtomicUsize, rows: u64, notices: &NoticeSender) -> Result<()> {
     loop {
         tokio::time::sleep(NOTICE_INTERVAL).await;

@@ -1,4 +1,5 @@
-//! What goes with each transaction, beyond its rows: its writer, its tokens and its builds.
+//! The store's state for one transaction, apart from its rows: its change forwarder, snapshot
+//! tokens and index builds.
 
 mod change_forwarder;
 mod commit;
@@ -22,15 +23,15 @@ use self::tokens::TransactionTokens;
 use crate::leader::{Leader, LeadershipLost};
 use crate::write_budget::WriteMemoryReservation;
 
-/// One transaction's state. The order of the fields is that of an abort: tokens are closed before
-/// the shards hear of it, since a token that is still open promises that its writes are there.
+/// The store's hooks for one transaction. An abort drops the fields in order. Tokens must be closed
+/// before the shards learn of the abort, because an open token promises that its writes are there.
 pub struct StoreTransaction {
     exports: TransactionTokens,
     forwarder: ChangeForwarder,
     builds: Vec<IndexBuild>,
     memory: WriteMemoryReservation,
     leader: Arc<Leader>,
-    /// Whether it read at a snapshot that nothing has yet shown to be current.
+    /// Whether the transaction used a snapshot for which leadership has not been confirmed.
     is_unconfirmed: bool,
 }
 
@@ -52,7 +53,8 @@ impl StoreTransaction {
 #[async_trait]
 impl snapdex_sql::TransactionHooks for StoreTransaction {
     async fn confirm(&mut self, purpose: SnapshotPurpose) -> Result<()> {
-        // A commit that reaches the log in our term proves as much as a round would.
+        // A commit that reaches the log in our Raft term also proves leadership, so a write needs
+        // no round of heartbeats.
         self.is_unconfirmed = purpose == SnapshotPurpose::Write;
         if !self.is_unconfirmed {
             self.leader.confirm().await?;

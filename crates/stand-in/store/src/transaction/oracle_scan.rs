@@ -1,4 +1,4 @@
-//! `snapdex.scan`: handing a statement's view of a table to the oracle.
+//! `snapdex.scan`: answers a search with the oracle, from the statement's view of the table.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,7 +15,7 @@ use crate::index_descriptor::Projection;
 struct OracleRowSource {
     pieces: Vec<RowIterator>,
     projection: Projection,
-    /// Once nobody waits for the answer, the remaining pieces are skipped.
+    /// Cancelled when the caller stops waiting. The remaining pieces are then skipped.
     abandoned: CancellationToken,
 }
 
@@ -31,7 +31,7 @@ impl snapdex_oracle::TableRows for OracleRowSource {
     }
 }
 
-/// The response to `body`, from the rows of `view` alone.
+/// Computes the response to `body` from only the rows of `view`.
 pub async fn answer(
     view: TableView,
     projection: Projection,

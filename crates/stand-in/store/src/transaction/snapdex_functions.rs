@@ -34,7 +34,8 @@ impl StoreTransaction {
         Ok(())
     }
 
-    /// Builds a new generation beside the old, of which it needs nothing but the definition.
+    /// Builds a new generation beside the old one. Only the old one's definition is used, so its
+    /// data may be lost.
     pub(super) async fn rebuild_index(
         &mut self,
         transaction: &mut Transaction,
@@ -48,7 +49,8 @@ impl StoreTransaction {
             Some(body) => parse_definition(table.schema(), body)?,
             None => IndexDefinition::clone(&old.definition),
         };
-        // One snapshot has one answer, so another mapping must wait for the commit.
+        // A search at one snapshot must always give the same answer. So a generation with a
+        // different mapping may answer only for snapshots from its commit on.
         let answers_alike = definition.mapping == old.definition.mapping
             && self.own_build(old.generation).is_none();
         let command = transaction.command();
@@ -77,7 +79,8 @@ impl StoreTransaction {
         loop {
             let table = transaction.open(name).await?;
             let (generation, position) = self.locate(transaction, &table)?;
-            // A node would refuse it too, but only after it had been copied several times and sent.
+            // A node would also reject the body, but only after it had been copied several times
+            // and sent.
             if body.len() > MAX_BODY_BYTES {
                 let reason =
                     format!("the body has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
@@ -89,7 +92,8 @@ impl StoreTransaction {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            // Shards refuse a deposed leader's snapshots, and then that is what the client must hear.
+            // Shards reject the snapshots of a former leader. In that case the client must be told
+            // that leadership was lost, and not the shard's error.
             self.leader.confirm().await?;
             let now = transaction.table(name).as_ref().and_then(catalogue_entry);
             let Some(now) = now.filter(|_| error.kind == ErrorKind::NoIndex) else {
@@ -117,8 +121,9 @@ impl StoreTransaction {
     }
 
     pub(super) async fn snapshot(&mut self, transaction: &Transaction) -> Result<String> {
-        // An index that starts capturing after this begins after the snapshot too, so the token
-        // has marks in every index that it can be used with.
+        // The snapshot is taken before the changes are sent. An index that starts capturing later
+        // cannot answer at this snapshot. So the token has high-water marks for every index that it
+        // can be used with.
         let snapshot = transaction.snapshot();
         self.forwarder.catch_up(&self.leader, transaction).await?;
         let own_index = |table: &Table| {
@@ -144,7 +149,8 @@ impl StoreTransaction {
         Ok(self.exports.token(transaction.last_change(), export)?.to_string())
     }
 
-    /// The generation, and the position in it, that show `table` as the statement sees it.
+    /// Returns the generation and the position at which a search sees `table` as the statement
+    /// does.
     fn locate(
         &self,
         transaction: &Transaction,
@@ -153,7 +159,8 @@ impl StoreTransaction {
         let name = &table.schema().name;
         let CatalogueEntry { generation, since, .. } =
             catalogue_entry(table).ok_or_else(|| no_index(name))?;
-        // A builder's own snapshot precedes its base, which will do if the table has not changed.
+        // The snapshot of the transaction that built the index may be older than the backfill's. It
+        // can search at the backfill's snapshot if the table did not change in between.
         let (since, base) = match self.own_build(generation) {
             Some(build) => (build.same_since, build.backfill_snapshot.position()),
             None => (Position(since.0), Position(since.0)),

@@ -1,7 +1,8 @@
-//! The tokens that one transaction has given out.
+//! The snapshot tokens that one transaction has issued.
 //!
-//! What a statement sees is fixed by its snapshot's position and by the last command that changed
-//! anything. Those two identify a token, and the second says which rollbacks close it.
+//! What a statement sees depends only on its snapshot's position and on the last command that
+//! changed anything. Those two values identify a token. The command also determines which rollbacks
+//! close it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +46,8 @@ impl TransactionTokens {
         Ok(token)
     }
 
-    /// Closes the tokens that include a change by `first` or a later command; with `None`, all.
+    /// Closes the tokens that include a change by command `first` or a later one. `None` closes
+    /// all.
     pub fn close_from(&mut self, first: Option<CommandId>) {
         for token in self.tokens.split_off(&(first, Position(0))).into_values() {
             self.leader.exports.lock().remove(&token);

@@ -19,7 +19,7 @@ fn restarted(state: &ReplicatedState) -> ReplicatedState {
     restored
 }
 
-/// What stages, and what then commits, a table of a few megabytes.
+/// The operations that stage and then commit a table of a few megabytes.
 fn large_commit(writer: u64) -> (Vec<LogOperation>, LogOperation) {
     let columns = vec![Column::new("id", ColumnType::Text)];
     let mut transaction = Transaction::begin(&Database::new(), "a test");
