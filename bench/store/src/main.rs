@@ -1,7 +1,8 @@
-//! `snapdex store`, for a catalogue that no machine could hold.
+//! `snapdex store`, for a catalogue that is too large for one machine's memory.
 //!
-//! Here the table `listings` is born with every row of one catalogue, and a row takes no memory
-//! until it is changed. All else is the real store: its SQL, locks, log and link.
+//! The table `listings` starts with every row of one catalogue. The rows are generated on demand,
+//! and take no memory until they are changed. Everything else is the real store: its SQL, locks,
+//! log and link.
 
 use std::path::PathBuf;
 
@@ -14,9 +15,10 @@ use snapdex_rows::{Datum, RowGenerator, Schema};
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
-/// Run one store, whose table of listings begins with rows that are computed
+/// Run one store whose table of listings starts with generated rows
 ///
-/// Every store needs the same --rows and --seed at every start. The rest is as for `snapdex store`.
+/// Every store needs the same --rows and --seed at every start. The other options are those of
+/// `snapdex store`.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, value_parser = value_parser!(u32).range(1..1 << 31))]

@@ -1,6 +1,5 @@
-//! The sessions of one server, as they know one another: by a number that stands in for
-//! PostgreSQL's process id. It lets one connection cancel another's statement, or see whom that
-//! is waiting for.
+//! The registry of one server's sessions. Each has a number in place of PostgreSQL's process id.
+//! With it, one connection can cancel another's statement, or see which sessions block another.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::error::{Result, SqlState};
 
-/// The most sessions of one server.
+/// The maximum number of sessions on one server.
 pub const MAX_SESSIONS: usize = 4096;
 
 #[derive(Default)]
@@ -30,7 +29,7 @@ struct BackendEntry {
     owner: Mutex<Option<LockOwner>>,
 }
 
-/// One session's place in the register, until it is dropped.
+/// One session's entry in the registry. Dropping it removes the entry.
 pub(crate) struct Backend {
     pub pid: i32,
     entry: Arc<BackendEntry>,
@@ -76,7 +75,7 @@ impl Backend {
         *self.entry.owner.lock() = Some(transaction);
     }
 
-    /// The sessions that hold what session `pid` is waiting for.
+    /// The sessions that hold the lock that session `pid` is waiting for.
     pub fn blocking_pids(&self, pid: i32, database: &Database) -> Vec<i32> {
         let entries = &self.all.0.lock().entries;
         let waiter = entries.get(&pid).and_then(|entry| *entry.owner.lock());

@@ -1,5 +1,5 @@
-//! Errors that arise in many places. Where PostgreSQL has the same error, the words are its own,
-//! because programs match on them.
+//! Errors that are used in many places. Where PostgreSQL has the same error, we use its wording,
+//! because programs match on it.
 
 use std::fmt::Display;
 

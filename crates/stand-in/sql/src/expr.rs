@@ -1,8 +1,8 @@
 //! Typed expressions, and their evaluation.
 //!
-//! Binding has already resolved every name, chosen every function and spelt out every conversion.
-//! So evaluation is a plain walk of the tree, and all nodes have one shape, which makes any other
-//! walk a few lines. Binding also bounds the depth.
+//! Binding has already resolved every name, chosen every function, made every conversion explicit,
+//! and limited the depth. So evaluation is a simple walk of the tree. All nodes have the same
+//! shape, which keeps other walks short.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -26,30 +26,31 @@ pub(crate) enum ExprKind {
     Constant(Value),
     Column(usize),
     Parameter(usize),
-    /// A value that was worked out before the statement read any row.
+    /// The result of an init plan, which was evaluated before the statement read any row.
     InitPlan(usize),
     Cast(TypeModifier),
     Arithmetic(ArithmeticOperator),
     Compare(ComparisonOperator),
     /// Compares a value with each item of an array, and is true if any comparison is.
     Any(ComparisonOperator),
-    /// `= ANY` of an array that is [`ExprKind::Sorted`].
+    /// `= ANY` by binary search, in an array from [`ExprKind::Sorted`].
     Member,
-    /// An array's items in order, each once.
+    /// Sorts an array's items, and removes duplicates.
     Sorted,
     /// `IS NOT DISTINCT FROM`, of which `IS NULL` and `IS TRUE` are cases.
     Same,
     And,
     Or,
     Not,
-    /// Conditions and results in turn, and then the result if none holds.
+    /// The arguments are pairs of a condition and a result, followed by the ELSE result.
     Case,
     Coalesce,
     /// `greatest` or `least`.
     Extreme(Ordering),
     Array,
     Call(&'static Function),
-    /// Of an argument and a filter. Grouping replaces it with a column before anything runs.
+    /// The arguments are the aggregate's input and its filter. Binding replaces this node with a
+    /// column.
     Aggregate(Aggregate),
 }
 
@@ -77,7 +78,7 @@ pub(crate) enum AggregateFunction {
     Extreme(Ordering),
 }
 
-/// All that expressions refer to, apart from a row.
+/// Everything that expressions can refer to, apart from the input row.
 pub(crate) struct EvalContext {
     pub parameters: Vec<Value>,
     pub init_plans: Vec<Value>,
@@ -149,7 +150,7 @@ impl Expr {
         self.nodes().any(|node| matches!(node.op, ExprKind::Aggregate(_)))
     }
 
-    /// That of this node alone, given its arguments' values.
+    /// The volatility of this node alone, ignoring that of its arguments.
     pub fn volatility(&self) -> Volatility {
         let is_zoned = |kind: Type| kind.element().unwrap_or(kind) == Type::Timestamptz;
         match self.op {
@@ -173,7 +174,8 @@ impl Expr {
         Ok(self.eval(row, env)?.truth() == Some(true))
     }
 
-    /// Like [`eval`](Self::eval), but does not copy a value that is at hand.
+    /// Like [`eval`](Self::eval), but borrows a constant, column or parameter instead of copying
+    /// it.
     fn operand<'a>(&'a self, row: &'a [Value], env: &'a EvalContext) -> Result<Cow<'a, Value>> {
         Ok(Cow::Borrowed(match &self.op {
             ExprKind::Constant(value) => value,
@@ -238,7 +240,7 @@ pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &EvalContext) -> Resu
     count_work(bytes).map(|()| values)
 }
 
-/// Whichever lies further to `side`, of those that are not NULL.
+/// The lesser or the greater value, according to `side`. NULL is ignored.
 pub(crate) fn extreme(side: Ordering, best: Value, next: Value) -> Value {
     if best.is_null() || (!next.is_null() && next.cmp(&best) == side) { next } else { best }
 }

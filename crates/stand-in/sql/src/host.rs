@@ -1,7 +1,7 @@
-//! What sessions need from the process around them.
+//! The interface between SQL sessions and the process that hosts them.
 //!
-//! Sessions know SQL and rows, and nothing of replication or search. Three traits, each made by the
-//! one before, let the process add those:
+//! Sessions know about SQL and rows, but not about replication or search. The host adds those
+//! through three traits, each of which creates the next:
 //!
 //! ```text
 //!   Host ── admit ──► Tenure ── escort ──► Escort
@@ -9,8 +9,9 @@
 //!                     serving sessions     one transaction
 //! ```
 //!
-//! Any future but that of [`TransactionHooks::commit`] may be dropped while it waits, because of a cancel
-//! request, a timeout or the client's death. A rollback, to a savepoint or entire, then follows.
+//! Any future except that of [`TransactionHooks::commit`] may be dropped while it waits, because of
+//! a cancel request, a timeout or a lost connection. A rollback then follows, either to a savepoint
+//! or of the whole transaction.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,37 +27,38 @@ pub trait Host: Send + Sync + 'static {
     async fn admit(&self) -> Result<Arc<dyn Leadership>>;
 }
 
-/// A spell in which the host serves sessions, such as one term as leader.
+/// A period during which the host serves sessions, such as one Raft term as leader.
 #[async_trait]
 pub trait Leadership: Send + Sync {
     /// The tables.
     fn database(&self) -> &Database;
 
-    /// Resolves when the spell is over. Its sessions then tell their clients this, and close.
+    /// Resolves when the period is over. Its sessions then send this error to their clients, and
+    /// close.
     async fn ended(&self) -> Error;
 
-    /// The state for a transaction that is beginning.
+    /// Creates the hooks for a new transaction.
     fn hooks(&self) -> Box<dyn TransactionHooks>;
 }
 
-/// Goes with one transaction from beginning to end. Unless it commits, it is dropped
-/// just before the [`Transaction`] is.
+/// The host's state and callbacks for one transaction, like PostgreSQL's `XactCallback`. On abort,
+/// it is dropped just before the [`Transaction`].
 #[async_trait]
 pub trait TransactionHooks: Send {
-    /// Returns once the database's present holds every commit that was acknowledged before the
-    /// call. A statement that needs a new snapshot takes it straight afterwards.
+    /// Returns once the database has applied every commit that was acknowledged before the call. A
+    /// statement that needs a new snapshot takes it straight afterwards.
     async fn confirm(&mut self, purpose: SnapshotPurpose) -> Result<()>;
 
-    /// The transaction may have new changes. Called after each statement that writes, and about
-    /// every thousand rows within one, which waits meanwhile.
+    /// Tells the host that the transaction may have new changes. It is called after each statement
+    /// that writes, and after each batch of rows within one. The statement waits for it.
     async fn advance(&mut self, transaction: &Transaction) -> Result<()>;
 
-    /// A statement has changed rows or found none to change, and has no rows to return. It `took` this long, and `lock_wait`
-    /// was the part that it spent waiting for other transactions. This is only for metrics.
+    /// Records metrics for a write that returned no rows. `took` is its duration, and `lock_wait`
+    /// is the part of it that was spent waiting for other transactions.
     fn record_write(&self, _took: Duration, _lock_wait: Duration) {}
 
-    /// The transaction has just rolled back to `savepoint`. A statement that fails after a
-    /// savepoint does that at once, so this may come twice.
+    /// The transaction has just rolled back to `savepoint`. A failed statement rolls back at once,
+    /// and the client's `ROLLBACK TO` repeats that, so this may be called twice.
     fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint);
 
     /// The snapshot that a token names, for `SET TRANSACTION SNAPSHOT`.
@@ -71,25 +73,27 @@ pub trait TransactionHooks: Send {
         notices: &NoticeSender,
     ) -> Result<String>;
 
-    /// Commits a transaction that ran any statement, even if that changed nothing.
-    /// It is always awaited to its end, so it must bound its
-    /// own wait. An error means that nothing was committed, unless it is 08007.
+    /// Commits a transaction that ran any statement, even if it changed nothing. The future is
+    /// never dropped early, so it must limit its own wait. Any error except 08007 means that
+    /// nothing was committed.
     async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()>;
 }
 
-/// What a statement wants a snapshot for.
+/// Why a statement needs a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotPurpose {
-    /// Anything that shows the client what the snapshot holds before the transaction commits.
+    /// The client will see data from the snapshot before the transaction commits.
     Read,
     /// A write that returns no rows, and whose snapshot no later statement will use. Until
-    /// [`TransactionHooks::commit`] has succeeded, the client can learn only how many rows it would change.
-    /// A host whose commits, even the empty ones, prove that it was current need not confirm this.
-    /// If the write fails or changes nothing, a confirmation for [`SnapshotPurpose::Read`] follows.
+    /// [`TransactionHooks::commit`] has succeeded, the client can learn only the number of changed
+    /// rows. So a host may skip the confirmation, if each of its commits (even an empty one) proves
+    /// that it was up to date. If the write fails or changes nothing, a confirmation for
+    /// [`SnapshotPurpose::Read`] follows.
     Write,
 }
 
-/// A call of a `snapdex.*` function. One with a NULL argument is NULL, and is never made.
+/// A call of a `snapdex.*` function. A call with a NULL argument returns NULL without reaching the
+/// host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names are those of the functions and their arguments")]
 pub enum SnapdexFunctionCall<'a> {
@@ -106,7 +110,7 @@ pub enum SnapdexFunctionCall<'a> {
 pub struct NoticeSender(pub(crate) mpsc::Sender<Error>);
 
 impl NoticeSender {
-    /// Never waits: a notice is left out if the client is far behind.
+    /// Sends a notice without waiting. The notice is dropped if the client is far behind.
     pub fn send(&self, message: impl Into<String>) {
         self.send_as(SqlState::SUCCESSFUL_COMPLETION, message);
     }

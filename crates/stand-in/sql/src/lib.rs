@@ -6,9 +6,10 @@
 //!            blocks      a tree     and types         writes ──────► Host
 //! ```
 //!
-//! A statement is parsed and bound once, and its plan runs any number of times. Each session is one
-//! task, which yields during long work and can be interrupted wherever it waits. The process around
-//! it is a [`Host`], which adds replication and search. `docs/sql.md` is the reference for users.
+//! A statement is parsed and bound once, and its plan can run any number of times. Each session is
+//! one task, which yields during long work and can be cancelled wherever it waits. The process that
+//! runs the sessions is a [`Host`], which adds replication and search. `docs/sql.md` is the
+//! reference for users.
 
 mod backends;
 mod bind;

@@ -1,11 +1,11 @@
 //! The memory that sessions hold, within one budget for all of them.
 //!
-//! Whatever a client can make large, and keep while its session waits, owns a [`MemoryCharge`]: a message,
-//! a parsed statement, parameters, a sort's rows, and results that have not been read. A
-//! transaction's changes are limited by the host instead.
+//! Anything that a client can make large, and that lives while its session waits, owns a
+//! [`MemoryCharge`]: a message, a parsed statement, parameters, a sort's rows, and unread results.
+//! The host limits a transaction's changes separately.
 //!
-//! The budget refuses large holders long before small ones, and a session's first mebibyte is not
-//! taken from it at all. So hostile sessions cannot get an ordinary statement refused.
+//! The budget rejects large reservations long before small ones, and a session's first mebibyte is
+//! not charged to it at all. So hostile sessions cannot make an ordinary statement fail.
 
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ tokio::task_local! {
     static ACCOUNT: Arc<Mutex<SessionMemoryAccount>>;
 }
 
-/// All that one session holds.
+/// The total memory that one session holds.
 struct SessionMemoryAccount {
     held_bytes: usize,
     reservation: Reservation,

@@ -15,7 +15,7 @@ pub(crate) struct Plan {
     pub parameters: Vec<Type>,
     /// The rest of the plan names these by their place here.
     pub tables: Vec<(String, TableId)>,
-    /// Worked out in order, once, before the action.
+    /// They are evaluated once, in order, before the action.
     pub init_plans: Vec<InitPlan>,
 }
 
@@ -35,7 +35,8 @@ pub(crate) struct Field {
     pub modifier: TypeModifier,
 }
 
-/// A value that is the same for every row, and is costly or must be waited for.
+/// A value that is computed once per execution, like PostgreSQL's InitPlan. It is the same for
+/// every row, and is expensive or needs to wait.
 pub(crate) enum InitPlan {
     Value(Expr),
     Call(SessionFunction, Vec<Expr>),
@@ -67,10 +68,11 @@ pub(crate) enum SubqueryKind {
 
 pub(crate) struct Query {
     pub source: QuerySource,
-    /// Over the source's rows.
+    /// Evaluated on the source's rows.
     pub filter: Option<Expr>,
     pub grouping: Option<Grouping>,
-    /// Over the source's rows, or the groups. Those beyond `fields` serve only for sorting.
+    /// Evaluated on the source's rows, or on the groups. Outputs beyond `fields` are used only for
+    /// sorting.
     pub outputs: Vec<Expr>,
     pub fields: Vec<Field>,
     pub is_distinct: bool,
@@ -121,7 +123,7 @@ pub(crate) enum LockWaitPolicy {
 pub(crate) struct Write {
     pub table: usize,
     pub change: WriteKind,
-    /// Over the row that was written or deleted.
+    /// Evaluated on the row that was written or deleted.
     pub returning: Vec<Expr>,
     pub fields: Vec<Field>,
 }
@@ -140,7 +142,7 @@ pub(crate) enum WriteKind {
 pub(crate) enum ConflictAction {
     Fail,
     Skip,
-    /// Over the row that is in the way, followed by the one that was to be inserted.
+    /// Evaluated on the conflicting row followed by the row that was to be inserted.
     Update(Update),
 }
 
@@ -176,7 +178,7 @@ impl Plan {
         }
     }
 
-    /// What the statement is called in its completion tag.
+    /// The statement's name in its command tag.
     pub fn verb(&self) -> &'static str {
         match &self.action {
             PlanAction::Query(_) => "SELECT",

@@ -1,13 +1,14 @@
 //! Keeping large work off the threads that serve short statements.
 //!
-//! A commit needs several turns on the sessions' threads, and Tokio cannot interrupt a task. So there
-//! are two pools of threads, as in a multilevel feedback queue. A session starts in the *foreground*,
-//! and moves to the *background*, whose threads have a low priority, when
+//! A commit needs several time slices on the sessions' threads, and Tokio cannot preempt a task. (A
+//! *time slice* is one poll of a session's future.) So there are two thread pools, as in a
+//! multilevel feedback queue. A session starts in the *foreground*, and moves to the *background*,
+//! whose threads have a low priority, when
 //!
 //! - it is about to do something large, such as parsing a long statement ([`prepare_for`]), or
 //! - it has used a few milliseconds of CPU time, in long turns or with little waiting in between.
 //!
-//! It returns between two messages, once it has been light for a while.
+//! It moves back between two messages, once it has used little CPU time for a while.
 //!
 //! A session can move only where it awaits, and an expression may turn out to be large in the middle
 //! of a row ([`count_work`]). The thread then hands its other sessions to a new thread, and finishes
@@ -30,25 +31,27 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Result, SqlState};
 
-/// The most work of one turn in the foreground. It takes up to about a millisecond.
+/// The maximum work of one time slice in the foreground. It takes up to about a millisecond.
 pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
-/// The most work of any turn. A turn cannot be cancelled, and other large statements wait for it.
+/// The maximum work of any time slice. A slice cannot be cancelled, and other large statements wait
+/// for it.
 const MAX_SLICE_BYTES: usize = 1 << 30;
 /// Smaller amounts are not counted, so ordinary rows cost one comparison.
 const MIN_COUNTED_BYTES: usize = 1 << 10;
 
-/// A session's *usage* is a leaky bucket of CPU time. It leaks at one part in this many of the time
-/// for which the session waits, but not while the session has only yielded.
+/// A session's *usage* is a leaky bucket of CPU time. It drains by the time that the session waits,
+/// divided by this. It does not drain while the session has only yielded.
 const LEAK_RATIO: u32 = 10;
-/// A wait includes the queue for a thread. If long waits leaked more, then enough heavy sessions
-/// would all look light, because each would get so small a share.
+/// A wait includes the time in the queue for a thread. Without this limit, a crowd of heavy
+/// sessions would all look light, because each would get only a small part of the CPU.
 const MAX_LEAK_PER_WAIT: Duration = Duration::from_micros(500);
-/// A session that has waited this long starts afresh.
+/// After a wait this long, a session's usage is reset.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 const MAX_FOREGROUND_USAGE: Duration = Duration::from_millis(4);
 const MAX_USAGE: Duration = Duration::from_millis(8);
-/// Below this usage, turns are timed by the wall clock, which is cheap to read but also counts the
-/// time for which the thread was preempted. So a turn that is timed in that way adds at most this.
+/// At low usage, time slices are measured by the wall clock. It is cheap to read, but also counts
+/// time when the thread was preempted. So a slice that is measured in that way adds at most this
+/// much.
 const MAX_ROUGH_USAGE: Duration = Duration::from_millis(1);
 
 const WORKERS_PER_DETACHED_THREAD: usize = 8;
@@ -78,7 +81,7 @@ enum PauseReason {
 }
 
 thread_local! {
-    /// Where the session that has this thread is running. It is `None` outside a session's turn.
+    /// The pool of the session that is running on this thread, or `None` outside a time slice.
     static POOL: Cell<Option<ThreadPool>> = const { Cell::new(None) };
     static SLICE_BYTES: Cell<usize> = const { Cell::new(0) };
     /// Whether the session has met large work in this turn.
@@ -109,7 +112,8 @@ pub(crate) async fn yield_now() {
     }
 }
 
-/// Announces work. It begins a new turn if this one is full, and in the background if it is large.
+/// Counts work that is about to be done. It starts a new time slice if this one is full, and moves
+/// to the background if the work is large.
 pub(crate) async fn prepare_for(bytes: usize) {
     let total = SLICE_BYTES.get().saturating_add(bytes);
     if total <= MAX_FOREGROUND_BYTES {
@@ -120,14 +124,15 @@ pub(crate) async fn prepare_for(bytes: usize) {
     SLICE_BYTES.set(bytes.min(MAX_FOREGROUND_BYTES));
 }
 
-/// Moves the session to the background. Threads for blocking work that it then uses are there too.
+/// Moves the session to the background. Blocking tasks that it then spawns also run there.
 pub(crate) async fn move_to_background() {
     if POOL.get() == Some(ThreadPool::Foreground) {
         prepare_for(usize::MAX).await;
     }
 }
 
-/// Announces work where the session cannot await. It fails if one turn would have too much.
+/// Counts work at a point where the session cannot await. It fails if the time slice would exceed
+/// [`MAX_SLICE_BYTES`].
 #[inline]
 pub(crate) fn count_work(bytes: usize) -> Result<()> {
     if bytes < MIN_COUNTED_BYTES { Ok(()) } else { count_large_work(bytes) }
@@ -166,7 +171,8 @@ pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
     .await
 }
 
-/// Gives this thread's other tasks to a new thread, and waits for leave to finish the turn.
+/// Hands this thread's other tasks to a new thread, and waits for a permit to finish the time
+/// slice.
 fn detach() {
     if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
         let permits = &*DETACHED_THREADS;
@@ -179,12 +185,12 @@ fn detach() {
     }
 }
 
-/// A session, and what decides where it runs.
+/// A session's future, and the state that decides which pool it runs in.
 struct SessionTask {
     future: BoxFuture<'static, ()>,
     usage: Duration,
     last_slice_end: Instant,
-    /// These are as the last turn left them.
+    /// `is_large` and `pause` are from the end of the last time slice.
     is_large: bool,
     pause: PauseReason,
 }
@@ -206,7 +212,8 @@ impl SessionTask {
 
     /// Returns true when the session should move to the other pool, and false when it has ended.
     async fn run_in(&mut self, pool: ThreadPool) -> bool {
-        // The first turn is always taken, so that the session's wakers lead to this task.
+        // The first time slice always runs, so that the session's wakers are registered for this
+        // task.
         let mut may_move = false;
         poll_fn(|context| {
             let now = Instant::now();
@@ -280,7 +287,7 @@ mod tests {
         Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap()
     });
 
-    /// Goes by the runtime that really has the session, and not only by what the session believes.
+    /// Returns the pool whose runtime is really running the session, and checks that `POOL` agrees.
     fn pool() -> ThreadPool {
         let is_background = Handle::current().id() == BACKGROUND.handle().id();
         let pool = if is_background { ThreadPool::Background } else { ThreadPool::Foreground };

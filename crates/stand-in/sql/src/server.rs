@@ -18,13 +18,14 @@ use crate::settings::Settings;
 use crate::wire::{Connection, StartupRequest};
 use crate::{Host, memory_accounting, scheduling};
 
-/// Beyond the sessions, there is room to turn clients away and to hear requests to cancel.
+/// The extra connections allow us to reject clients with an error, and to receive cancel requests.
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-/// Connections that have yet to greet. At this limit, the oldest is closed once it has had its grace.
+/// The limit on connections that have not sent a startup message. At the limit, the oldest one is
+/// closed once its grace period is over.
 const MAX_AWAITING_STARTUP: usize = 1024;
 const STARTUP_GRACE: Duration = Duration::from_millis(500);
-/// Accepting fails when the process is out of descriptors, which takes a while to change.
+/// Accepting fails when the process is out of file descriptors, so an immediate retry is useless.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What all the sessions of a server share.
@@ -46,8 +47,8 @@ impl Default for ServerResources {
 pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: ServerResources) {
     let backends = Arc::new(BackendRegistry::default());
     let mut connections = JoinSet::new();
-    // For each recent connection, the end of its grace, and a channel that closes when it has greeted.
-    // Dropping the channel before then closes the connection.
+    // For each recent connection: the end of its grace period, and a channel that closes when its
+    // startup message has arrived. Dropping the receiver before then closes the connection.
     let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
     loop {
         if recent.len() >= MAX_AWAITING_STARTUP

@@ -1,4 +1,4 @@
-//! A transaction as a session holds it: its rows, its host's state, and its modes.
+//! A session's open transaction: the row store's transaction, the host's hooks, and its modes.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use crate::value::time;
 use crate::{Leadership, TransactionHooks};
 
 pub(crate) struct SessionTransaction {
-    /// Before the transaction, so that it is dropped while the locks are still held.
+    /// Declared before `transaction`, so that it is dropped while the locks are still held.
     pub hooks: Box<dyn TransactionHooks>,
     pub transaction: Transaction,
     pub began_micros: i64,

@@ -1,7 +1,7 @@
 //! What SET changes and SHOW shows.
 //!
-//! Settings are transactional. [`Settings`] is two shared pointers, so a transaction or savepoint
-//! simply keeps a copy to go back to.
+//! Settings are transactional. [`Settings`] is only a few shared pointers, so a transaction or
+//! savepoint keeps a copy to restore on rollback.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ const MAX_VALUE_BYTES: usize = 1 << 16;
 #[derive(Clone, Copy)]
 enum SettingKind {
     Fixed,
-    /// Can be set, but only to a value that begins as the default does.
+    /// Can be set only to a value whose first word is that of the default.
     DefaultOnly,
     Text,
     Boolean,
@@ -75,13 +75,13 @@ const UNITS: [(&str, u64); 5] =
 #[derive(Clone)]
 pub(crate) struct Settings {
     now: Arc<SettingValues>,
-    /// Without what SET LOCAL has done.
+    /// The values without the effects of SET LOCAL.
     lasting: Arc<SettingValues>,
     /// What RESET goes back to.
     initial: Arc<SettingValues>,
 }
 
-/// Every setting's text, and in a handier form those that each statement needs.
+/// Every setting as text, and parsed copies of those that each statement needs.
 #[derive(Clone)]
 pub(crate) struct SettingValues {
     texts: BTreeMap<String, String>,
@@ -147,7 +147,7 @@ impl SettingValues {
         self.texts.get(name).map(String::as_str).ok_or_else(|| unknown(name))
     }
 
-    /// What a client that knows the `earlier` values must be told.
+    /// The reported settings that differ from `earlier`, for ParameterStatus messages.
     pub fn changes_since(
         &self,
         earlier: Option<&SettingValues>,

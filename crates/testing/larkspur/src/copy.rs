@@ -1,7 +1,7 @@
 //! Loading a table through several `COPY` sessions at once.
 //!
-//! Rows are made from their numbers, so each session takes the next run of numbers that nobody has
-//! had, spells it out on a thread of its own, and copies it as one transaction.
+//! Rows are generated from their numbers. Each session takes the next unused range of numbers,
+//! generates its text on a blocking thread, and copies it in one transaction.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -19,7 +19,7 @@ use crate::Catalogue;
 
 const ROWS_PER_BATCH: i64 = 5_000;
 
-/// Rows that are made from their numbers, in `COPY`'s text format.
+/// Generates rows from their numbers, in `COPY`'s text format.
 #[derive(Clone)]
 pub struct CopyRowSource {
     numbers: Range<i64>,
@@ -27,7 +27,7 @@ pub struct CopyRowSource {
 }
 
 impl CopyRowSource {
-    /// The rows with these numbers, any run of which `text` can spell out.
+    /// The rows with these numbers. `text` generates any range of them.
     pub fn new(
         numbers: Range<i64>,
         text: impl Fn(Range<i64>) -> String + Send + Sync + 'static,
@@ -41,7 +41,7 @@ impl CopyRowSource {
         CopyRowSource::new(catalogue.ids(), move |ids| catalogue.copy_text(ids))
     }
 
-    /// The same rows, with each run of them translated into another format.
+    /// The same rows, with each batch translated into another format.
     pub fn map(
         self,
         translate: impl Fn(String) -> String + Send + Sync + 'static,
@@ -49,7 +49,7 @@ impl CopyRowSource {
         CopyRowSource::new(self.numbers, move |run| translate((self.text)(run)))
     }
 
-    /// Gives every row to one of the `takers`, a run at a time. They all work at once.
+    /// Distributes the rows among `workers` in batches. All workers run concurrently.
     pub async fn distribute<T, F: Future<Output = Result<()>>>(
         &self,
         workers: impl Iterator<Item = T>,
@@ -74,7 +74,8 @@ impl CopyRowSource {
         try_join_all(workers.map(work)).await.map(drop)
     }
 
-    /// Copies every row into `table`, and tells `copied` how many each time that some have gone.
+    /// Copies every row into `table`, and calls `copied` with the number of rows in each finished
+    /// batch.
     pub async fn copy(
         &self,
         table: &str,

@@ -1,4 +1,4 @@
-//! What a shopper asks for, in ranks, and its spelling in OpenSearch's JSON.
+//! The criteria of a search, with values as ranks, and their conversion to OpenSearch's JSON.
 
 use std::ops::RangeInclusive;
 
@@ -8,20 +8,21 @@ use crate::table::joined;
 const IN_STOCK: &str = r#"{"range":{"stock":{"gt":0}}}"#;
 pub(crate) const NEWEST: &str = r#""sort":[{"listed_at":"desc"}]"#;
 
-/// What must hold of a listing for it to match, and in which order matches come.
+/// The conditions that a listing must meet, and the order of the hits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SearchCriteria {
     /// Words of the title, which may repeat.
     pub words: Vec<u32>,
     /// How they must occur.
     pub match_mode: MatchMode,
-    /// Its category. A search of one also wants the listing to be in stock.
+    /// The category. A search with a category also requires the listing to be in stock.
     pub category: Option<u32>,
     /// Its price, in a search of a word and a category.
     pub price_cents: Option<RangeInclusive<i64>>,
     /// Its seller, in a search of nothing else.
     pub seller_id: Option<i64>,
-    /// If there are any, a hit has one of these brands. Facets count the other matches too.
+    /// If this is not empty, a hit must have one of these brands. It is a `post_filter`, so facets
+    /// also count the other matches.
     pub selected_brands: Vec<u32>,
     /// The order of hits.
     pub order: HitOrder,
@@ -52,7 +53,7 @@ pub enum HitOrder {
 }
 
 impl SearchCriteria {
-    /// The members of a body that say all this.
+    /// The JSON members of a search body for these criteria.
     pub(crate) fn clauses(&self) -> String {
         let mut clauses = format!(r#""query":{}"#, self.query());
         if !self.selected_brands.is_empty() {

@@ -15,7 +15,7 @@ const TWO_YEARS_SECONDS: u64 = 731 * 86_400;
 /// A prime above any number of ranks, so that multiplying by it permutes them.
 const SCATTER: u128 = (1 << 61) - 1;
 
-/// The purposes that a seed serves, each with a sequence of its own.
+/// The independent random sequences that are derived from one seed.
 #[derive(Clone, Copy)]
 pub(crate) enum RandomStream {
     Listings,
@@ -41,7 +41,7 @@ pub struct Catalogue {
     written: Zipf,
 }
 
-/// One row of `listings`. Text is held as ranks, which [`names`] spells out.
+/// One row of `listings`. Text values are held as ranks, which [`names`] converts to strings.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
     /// The primary key.
@@ -126,7 +126,7 @@ impl Catalogue {
         self.written.draw(random)
     }
 
-    /// The id that holds a rank at the start. Busy rows are spread over the table, not side by side.
+    /// The id that has this rank at the start. Frequently written rows are spread over the table.
     pub fn id_of_rank(&self, rank: u64) -> i64 {
         (u128::from(rank) * SCATTER % u128::from(self.rows.max(1))) as i64 + 1
     }

@@ -53,7 +53,7 @@ static CATEGORY_WORDS: WordList = list!(
      lamp shade chandelier sconce spotlight dimmer candle torch neon globe bedside reading"
 );
 
-/// How many of the words at the head of a category's own list can be real.
+/// The number of words at the start of a category's own list that can be real words.
 const WORDS_PER_CATEGORY: u32 = 12;
 
 static CATEGORIES: WordList = list!(
@@ -179,11 +179,12 @@ pub fn origin(rank: u32) -> Name {
     Name(NameForm::Real(ORIGINS[rank as usize % ORIGINS.len()]))
 }
 
-/// One of 1,024,000 words of three syllables.
+/// Generates one of 1,024,000 pseudo-words of three syllables.
 fn invent(rank: u32) -> [u8; 7] {
     const CONSONANTS: &[u8; 16] = b"bcdfghklmnprstvz";
     const VOWELS: &[u8; 5] = b"aeiou";
-    // The factor is prime to the number of words, and keeps neighbouring ranks from looking alike.
+    // The factor is coprime to the number of words, so the mapping is a permutation. It also keeps
+    // neighbouring ranks from looking alike.
     let mut rest = rank as usize * 632_867 % 1_024_000;
     let mut letters = [0; 7];
     for syllable in letters.as_chunks_mut().0 {

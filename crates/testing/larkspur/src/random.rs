@@ -1,4 +1,4 @@
-//! Random numbers that stay the same from one release to the next, so that a seed names a run.
+//! Random numbers that stay the same from one release to the next, so that a seed reproduces a run.
 
 use std::ops::RangeInclusive;
 
@@ -50,10 +50,12 @@ fn mix(mut bits: u64) -> u64 {
     bits ^ (bits >> 31)
 }
 
-/// `Z(n, q)`: a rank `r` below `n`, with probability proportional to `1 / (r + q)`.
+/// The Zipf-Mandelbrot distribution `Z(n, q)`: a rank `r` below `n`, with probability proportional
+/// to `1 / (r + q)`.
 ///
-/// It needs no table. A point is drawn under the curve `1 / x` and rounded; the curve is convex, so
-/// each rank gets slightly too much, and the excess is drawn again.
+/// It uses rejection-inversion sampling (Hörmann and Derflinger, 1996), which needs no table. A
+/// point is drawn under the curve `1 / x` and rounded. The curve is convex, so each rank gets
+/// slightly too much probability, and the excess is rejected and drawn again.
 #[derive(Clone, Copy, Debug)]
 pub struct Zipf {
     ranks: u64,
@@ -76,7 +78,8 @@ impl Zipf {
             let rank = ((point - self.start) as u64).min(self.ranks - 1);
             let middle = rank as f64 + self.start + 0.5;
             let uniform = random.fraction();
-            // The excess is less than one part in 11 × middle², which nearly always settles it.
+            // The excess is less than 1 / (11 × middle²), so this cheap test accepts nearly every
+            // draw.
             if uniform * middle * middle * 11.0 > 1.0
                 || (1.0 - uniform) * middle * (1.0 / (middle - 0.5)).ln_1p() <= 1.0
             {

@@ -1,4 +1,4 @@
-//! What shoppers search for, and what the finance department asks.
+//! The searches of shoppers and sellers, and the finance report.
 //!
 //! Each search takes its words and values from one random listing, so common values are asked for
 //! more often, and nearly every search finds something.
@@ -40,11 +40,11 @@ pub fn sale_search(tag: &str) -> String {
 pub struct Search {
     /// What it asks for.
     pub kind: SearchKind,
-    /// What it wants of a listing.
+    /// The conditions and the sort order.
     pub criteria: SearchCriteria,
     /// How many facets it has: none, five or seven.
     pub facets: usize,
-    /// Its place in the pool, unless it was made fresh.
+    /// Its rank in the pool of repeated searches, or `None` if it is fresh.
     pub pooled: Option<u64>,
     /// The `_search` body: a JSON object on one line.
     pub body: String,
@@ -61,7 +61,7 @@ pub enum SearchKind {
     AnyWord,
     /// 2.5%: a phrase of two words.
     Phrase,
-    /// 15%: a word, a category, a price range and in stock, with one to three brands ticked.
+    /// 15%: a word, a category, a price range and in stock, with one to three brands selected.
     Filtered,
     /// 15%: a category, in stock, by price or newest.
     Browse,

@@ -1,9 +1,9 @@
-//! Bugs that are planted on purpose, so that the checks can show that they would catch them.
+//! Deliberate bugs, which show that the checks would catch them (mutation testing).
 //!
-//! Each is a branch in the product's real code, behind [`Bug::is_planted`]. Without debug assertions
-//! that is the constant `false`, so a release build has none of them. A Cargo feature would not do:
-//! one crate's tests could turn it on for the whole workspace. In other builds each is off until it
-//! is planted.
+//! Each bug is a branch in the product's real code, behind [`Bug::is_planted`]. Without debug
+//! assertions that is the constant `false`, so a release build has none of them. A Cargo feature
+//! would be unsafe, because one crate's tests could turn it on for the whole workspace. In other
+//! builds, each bug is off until it is planted.
 
 use std::cell::Cell;
 use std::fmt;
@@ -21,19 +21,19 @@ pub enum Bug {
     ProofSkipped,
     /// A member that starts trusts its disk, which may be an older one, and votes at once.
     OlderDiskVotes,
-    /// A store grants snapshots without confirming that it still leads.
+    /// A store issues search snapshots without confirming that it still leads.
     DeposedLeaderGrants,
-    /// A search goes on without a shard that has failed it.
+    /// A search returns results without a shard that failed.
     FailedShardLeftOut,
-    /// Cleanup takes the horizon to be one position later than the proof does.
+    /// Cleanup uses a horizon one position later than the catch-up proof does.
     HorizonOffByOne,
     /// A checkpoint leaves out side records that the horizon has passed, while their versions stay.
     SideRecordDroppedEarly,
-    /// A batch of the feed is taken although the one before it never came.
+    /// A batch of the feed is applied although the batch before it was lost.
     LostBatchTakenAsApplied,
 }
 
-/// What each is called on a command line.
+/// Each bug's name on the command line.
 const NAMES: [(Bug, &str); 9] = [
     (Bug::AcknowledgedEarly, "acknowledged-early"),
     (Bug::FsyncSkipped, "fsync-skipped"),

@@ -1,4 +1,4 @@
-//! Calls: of aggregates, conditional forms, the session's services and plain functions.
+//! Binding calls of aggregates, conditional expressions, session functions and scalar functions.
 
 use std::cmp::Ordering;
 
@@ -122,7 +122,7 @@ impl Binder<'_> {
         Ok(self.node(op, args, kind))
     }
 
-    /// Calls a function or operator from the table of them.
+    /// Binds a call of a built-in function or operator.
     pub(super) fn apply(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let kinds: Vec<Type> = args.iter().map(|arg| arg.kind).collect();
         let resolved = function::resolve(name, &kinds).ok_or_else(|| undefined(name, &args))?;

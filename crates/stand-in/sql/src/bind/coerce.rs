@@ -1,4 +1,4 @@
-//! Giving expressions the types that their places call for.
+//! Type coercion: converting expressions to the types that their contexts require.
 
 use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
@@ -10,13 +10,14 @@ use crate::plan::Field;
 use crate::value::{CoercionContext, Type, TypeModifier, Value};
 
 impl Binder<'_> {
-    /// A node, or its value if that is already certain. One that would fail is left to fail if it
-    /// is ever reached.
+    /// Builds a node, with constant folding. An expression that would fail is not folded, so that
+    /// it fails only if it is evaluated.
     pub(super) fn node(&self, op: ExprKind, args: Vec<Expr>, kind: Type) -> Expr {
         let node = Expr { op, args, kind };
         let is_certain = node.volatility() == Volatility::Immutable
             && node.args.iter().all(|arg| matches!(arg.op, ExprKind::Constant(_)));
-        // Kept small, because a short statement could otherwise fill a plan with huge values.
+        // Large results are not folded, because a short statement could fill a plan with huge
+        // values.
         let limit_bytes = 1024 + node.args.iter().map(constant_bytes).sum::<usize>();
         match is_certain.then(|| node.eval(&[], &self.env)) {
             Some(Ok(value)) if value.size_bytes() <= limit_bytes => Expr::constant(value, kind),
@@ -24,7 +25,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Converts, where the caller knows that it may.
+    /// Converts `expr` to the type `to`. The caller has checked that the conversion is allowed.
     pub(super) fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         match (&expr.op, expr.kind) {
             (_, from) if from == to => Ok(expr),

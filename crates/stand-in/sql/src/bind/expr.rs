@@ -1,4 +1,4 @@
-//! Expressions: each form of the syntax, brought down to the few operations of a plan.
+//! Binding expressions: reducing each syntactic form to the few operations of a plan.
 
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, CeilFloorKind, Subscript, TrimWhereField};
 
@@ -134,7 +134,7 @@ impl Binder<'_> {
         Ok(self.negate_if(is_negated, test?))
     }
 
-    /// The functions that SQL spells with keywords or brackets.
+    /// The functions that have special syntax, with keywords or brackets.
     fn keyword_call(&mut self, expr: &ast::Expr, scope: &Scope) -> Result<Expr> {
         use ast::Expr as Sql;
         const WHOLE: CeilFloorKind = CeilFloorKind::DateTimeField(ast::DateTimeField::NoDateTime);
@@ -277,7 +277,7 @@ impl Binder<'_> {
         Ok(self.node(ExprKind::Case, args, kind))
     }
 
-    /// A subquery sees none of the columns around it, so it runs once.
+    /// Binds a subquery. Correlated subqueries are not supported, so it runs once.
     pub(super) fn subquery(&mut self, query: &ast::Query, reduction: SubqueryKind) -> Result<Expr> {
         let query = self.inner_query(query, &[])?;
         let kind = match (reduction, &query.fields[..]) {

@@ -1,9 +1,9 @@
-//! From a syntax tree to a plan: resolving names, and checking or inferring types.
+//! Binding: turning a syntax tree into a plan, by resolving names and checking or inferring types.
 //!
-//! Types flow upwards from columns and literals. A quoted literal or an undeclared parameter starts
-//! as [`Type::Unknown`], and takes the type that the first thing to use it asks for.
+//! Types propagate upwards from columns and literals. A quoted literal or an undeclared parameter
+//! starts as [`Type::Unknown`], and takes the type that its first use requires.
 //!
-//! The parser knows many dialects. Whatever it accepts that we do not carry out is refused here:
+//! The parser accepts many SQL dialects. Any syntax that we do not implement is rejected here, so
 //! no clause is silently ignored.
 
 mod call;
@@ -31,13 +31,13 @@ use crate::value::Type;
 /// Binding and evaluation recurse, on the ordinary stack.
 const MAX_DEPTH: usize = 128;
 
-/// `BETWEEN` and its kin use an operand twice, so nesting them could double a plan at each level.
+/// `BETWEEN` and similar forms copy an operand, so nesting them could double a plan at each level.
 const MAX_COPIED_NODES: usize = 1 << 20;
 
-/// What a statement says of its parameters.
+/// The parameter types that the client declared.
 #[derive(Clone, Copy)]
 pub(crate) enum ParameterTypes<'a> {
-    /// It can have none.
+    /// The statement cannot have parameters.
     None,
     /// The types of the first few, any of which may be unknown.
     Declared(&'a [Type]),
@@ -45,7 +45,7 @@ pub(crate) enum ParameterTypes<'a> {
 
 struct Binder<'a> {
     transaction: &'a Transaction,
-    /// For working out constants.
+    /// Used for constant folding.
     env: EvalContext,
     parameters: Option<Vec<Type>>,
     tables: Vec<(String, TableId)>,
@@ -100,7 +100,8 @@ impl Binder<'_> {
     }
 
     fn finish(self, action: PlanAction) -> Result<Plan> {
-        // A hoisted call runs exactly once, whatever conditions surround it.
+        // A session function runs exactly once, whatever conditions surround it. So one with side
+        // effects is allowed only where it would run unconditionally.
         let effects = self.init_plans.iter().filter(|it| has_effect(it)).count();
         if effects > 0 && effects != unconditional_effects(&action) {
             return Err(error::unsupported("calling this function other than in a bare SELECT"));

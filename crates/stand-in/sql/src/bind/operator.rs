@@ -149,7 +149,7 @@ impl Binder<'_> {
         Ok(self.negate_if(is_not, self.node(ExprKind::Same, vec![operand, wanted], Type::Bool)))
     }
 
-    /// Text joins with any single value, which it turns into text first.
+    /// Binds `||`. If one operand is text, the other may be any scalar, and is converted to text.
     fn concatenate(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let kinds = [left.kind, right.kind];
         let has_text = kinds.iter().any(|kind| kind.is_string() || *kind == Type::Unknown);

@@ -7,7 +7,7 @@ use crate::expr::{Expr, ExprKind};
 use crate::plan::Field;
 use crate::value::Type;
 
-/// The relations in reach. An expression's row is their columns, one relation after another.
+/// The relations in scope. The input row of an expression is their columns, concatenated.
 #[derive(Default)]
 pub(super) struct Scope {
     relations: Vec<(String, Vec<Field>)>,

@@ -16,11 +16,12 @@ use crate::plan::{Field, LockWaitPolicy, Query, QuerySource, SortKey};
 use crate::syntax::{name, qualified_name};
 use crate::value::{Type, TypeModifier};
 
-/// As in PostgreSQL.
+/// The same limit as PostgreSQL's.
 const MAX_COLUMNS: usize = 1664;
 
 impl Binder<'_> {
-    /// A column that has no type of its own takes that of its place in `hints`, or else is text.
+    /// Binds a query. A column without a type of its own takes the type at the same ordinal in
+    /// `hints`, or else is text.
     pub(super) fn query(&mut self, query: &ast::Query, hints: &[Field]) -> Result<Query> {
         let is_foreign = query.for_clause.is_some() || query.settings.is_some();
         error::refuse([(query.with.is_some(), "WITH"), (is_foreign, "this clause of SELECT")])?;
@@ -180,7 +181,8 @@ impl Binder<'_> {
         check_width(bound.order.len())
     }
 
-    /// Unlike ORDER BY, GROUP BY takes a name for an input column before an output column.
+    /// Unlike ORDER BY, GROUP BY resolves a name to an input column in preference to an output
+    /// column.
     fn group_key(&mut self, key: &ast::Expr, bound: &Query, scope: &Scope) -> Result<Expr> {
         let is_input = matches!(key, ast::Expr::Identifier(_)) && self.expr(key, scope).is_ok();
         let key = match if is_input { None } else { named_output(key, bound, "GROUP BY")? } {
@@ -191,7 +193,7 @@ impl Binder<'_> {
     }
 }
 
-/// Refuses the clauses that are not carried out, and returns what follows GROUP BY.
+/// Rejects unsupported clauses, and returns the expressions after GROUP BY.
 fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
     let is_foreign = select.qualify.is_some()
         || select.prewhere.is_some()
@@ -268,8 +270,8 @@ fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<u
     }
 }
 
-/// What PostgreSQL calls a column that has no alias: the column or function that it comes from,
-/// or failing that, its outermost cast or CASE.
+/// PostgreSQL's name for a result column without an alias: the column or function that it comes
+/// from, or else its outermost cast or CASE.
 fn column_name(mut expr: &ast::Expr) -> String {
     use ast::Expr as Sql;
     let type_name = |name| named_type(name).ok().map(|(kind, _)| kind.catalogue_name());

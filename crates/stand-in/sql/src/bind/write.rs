@@ -119,7 +119,8 @@ impl Binder<'_> {
         Ok(Query::all_of(QuerySource::Values(rows), fields))
     }
 
-    /// An expression for each column: the `given` value that is aimed at it, or else its default.
+    /// Returns an expression for each column: the `given` value that targets it, or else its
+    /// default.
     fn whole_row(
         &mut self,
         schema: &Schema,

@@ -1,8 +1,8 @@
-//! Choosing how to reach a table's rows.
+//! Choosing the access path to a table's rows.
 //!
-//! The terms of a filter say which values a column can have. An access path built from them must
-//! reach every row that passes, each once, and may reach more: the whole filter is still applied.
-//! There are no statistics, only an order of preference.
+//! The conditions of a filter limit the values that a column can have. An access path built from
+//! them must return every matching row exactly once. It may return other rows too, because the
+//! whole filter is still applied. The choice follows fixed rules, without statistics.
 
 use std::ops::Bound;
 
@@ -20,7 +20,7 @@ pub(super) enum AccessPath {
     Range(RowSelection),
 }
 
-/// A wish for rows in the order of their keys.
+/// A request for rows in primary key order.
 #[derive(Clone, Copy)]
 pub(super) struct KeyOrder {
     pub is_descending: bool,
@@ -28,10 +28,10 @@ pub(super) struct KeyOrder {
     pub is_limited: bool,
 }
 
-/// What is known of one column in the rows that pass. The ends are inclusive.
+/// The values that one column can have in the matching rows. The bounds are inclusive.
 #[derive(Default)]
 struct ColumnConstraint {
-    /// It is one of these, which are in order.
+    /// A sorted list of the only possible values.
     among: Option<Vec<Value>>,
     low: Option<Value>,
     high: Option<Value>,
@@ -84,7 +84,7 @@ impl AccessPath {
         }))
     }
 
-    /// Whether rows come in the order of keys that was wished for.
+    /// Whether the rows come in the requested key order.
     pub fn is_in_key_order(&self) -> bool {
         matches!(self, AccessPath::Keys(_) | AccessPath::Range(RowSelection::Keys { .. }))
     }

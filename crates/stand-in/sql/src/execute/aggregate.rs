@@ -1,4 +1,4 @@
-//! GROUP BY, by hashing. Groups come out in the order that their first rows came in.
+//! GROUP BY, by hash aggregation. Groups are returned in the order of their first rows.
 
 use foldhash::HashSet;
 use foldhash::fast::RandomState;
@@ -14,12 +14,12 @@ use crate::value::{Type, Value};
 
 pub(super) struct HashAggregator {
     groups: IndexMap<Vec<Value>, Vec<Accumulator>, RandomState>,
-    /// The present row's key, kept to spare an allocation.
+    /// The current row's key. The buffer is reused to avoid an allocation per row.
     key: Vec<Value>,
     memory: MemoryCharge,
 }
 
-/// The groups, once all their rows are in.
+/// The groups, after all input rows have been added.
 pub(super) struct FinishedGroups(
     ChargedIterator<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>,
 );
@@ -29,7 +29,7 @@ struct Accumulator {
     count: i64,
     /// The sum of integers, which no number of rows can overflow.
     integers: i128,
-    /// Any other sum, or the extreme so far.
+    /// Any other sum, or the minimum or maximum so far.
     value: Value,
     seen: Option<Box<DistinctValues>>,
 }

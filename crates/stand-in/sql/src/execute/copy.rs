@@ -1,7 +1,7 @@
 //! `COPY … FROM STDIN`.
 //!
-//! Turning lines into rows is half of the work, and needs no transaction. So it is done on other
-//! threads, a few batches ahead of the session, which inserts the rows in order.
+//! Parsing lines into rows is half of the work, and needs no transaction. So other threads do it, a
+//! few batches ahead of the session, which inserts the rows in order.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub(crate) struct CopyLoader {
     progress: WriteProgress,
 }
 
-/// Makes rows of lines.
+/// Parses lines into rows.
 struct CopyRowParser {
     plan: CopyIn,
     table: Table,
@@ -108,7 +108,7 @@ impl CopyLoader {
         Ok(())
     }
 
-    /// Starts on the present batch, and inserts earlier ones until only `ahead` are left.
+    /// Starts parsing the current batch, and inserts earlier batches until only `ahead` remain.
     async fn parse_and_insert(
         &mut self,
         executor: &mut StatementExecutor<'_>,

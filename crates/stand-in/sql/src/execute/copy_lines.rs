@@ -1,4 +1,4 @@
-//! COPY's text and CSV formats: from bytes, cut anywhere, to lines and their fields.
+//! COPY's text and CSV formats: splitting a stream of bytes into lines and fields.
 
 use std::borrow::Cow;
 
@@ -12,11 +12,11 @@ const MAX_LINE_BYTES: usize = 64 << 20;
 /// A field's bytes, or `None` for NULL.
 pub(super) type RawField<'a> = Option<Cow<'a, [u8]>>;
 
-/// Gathers bytes until they make a line. Each byte is looked at once, however they are cut.
+/// Buffers bytes until they form a line. Each byte is examined once, however the input is split.
 #[derive(Default)]
 pub(super) struct LineSplitter {
     pending: BytesMut,
-    /// How many of the pending bytes are known to hold no end of a line.
+    /// The number of pending bytes that are known to contain no line ending.
     examined: usize,
     is_in_quotes: bool,
 }
@@ -35,7 +35,7 @@ impl LineSplitter {
         self.pending.len()
     }
 
-    /// The next whole line, without its ending. At the end of the input, a line needs none.
+    /// The next complete line, without its ending. The last line of the input needs no ending.
     pub fn next(&mut self, format: &CopyFormat, is_at_end: bool) -> Option<BytesMut> {
         let (length, ending) = match self.find_end(format.csv) {
             Some(end) => (end, 1),
@@ -91,7 +91,7 @@ pub(super) fn take_field<'a>(
     Ok((&bytes[..end] != format.null.as_bytes()).then_some(field))
 }
 
-/// A field of the text format, and where it ends.
+/// Decodes a field of the text format, and returns it with the offset of its end.
 fn unescape(bytes: &[u8], delimiter: u8) -> (Vec<u8>, usize) {
     let mut field = Vec::new();
     let mut rest = bytes;
@@ -114,7 +114,7 @@ fn unescape(bytes: &[u8], delimiter: u8) -> (Vec<u8>, usize) {
     (field, bytes.len() - rest.len())
 }
 
-/// The byte that up to `most` digits from `start` stand for, and where they end.
+/// Decodes up to `most` digits from `start`. Returns the byte and the offset after the digits.
 fn code(bytes: &[u8], start: usize, most: usize, radix: u32) -> (u8, usize) {
     let digits =
         bytes[start..].iter().take(most).map_while(|byte| char::from(*byte).to_digit(radix));
@@ -122,7 +122,8 @@ fn code(bytes: &[u8], start: usize, most: usize, radix: u32) -> (u8, usize) {
     (code as u8, end)
 }
 
-/// A field of CSV, and where it ends. Quotes may open and close anywhere within it.
+/// Decodes a CSV field, and returns it with the offset of its end. Quotes may open and close
+/// anywhere within it.
 fn unquote(
     bytes: &[u8],
     delimiter: u8,

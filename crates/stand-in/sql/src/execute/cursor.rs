@@ -1,6 +1,7 @@
 //! A query in progress.
 //!
-//! Each clause pulls rows from the one before, and is a method here:
+//! This is the iterator (Volcano) model. Each clause is a method that pulls rows from the one
+//! before:
 //!
 //! ```text
 //!   next ◄── sorted ◄── projected ◄── grouped ◄── filtered ◄── input
@@ -41,7 +42,7 @@ pub(crate) struct Cursor {
 
 enum CursorInput {
     Table(Box<TableScan>),
-    /// The place of the next row.
+    /// The index of the next row.
     Values(usize),
     Series {
         next: Option<i64>,
@@ -52,7 +53,7 @@ enum CursorInput {
     Query(Box<Cursor>),
 }
 
-/// What is left of OFFSET and LIMIT.
+/// The remaining counts of OFFSET and LIMIT.
 pub(super) struct LimitOffset {
     to_skip: u64,
     to_return: u64,
@@ -77,7 +78,7 @@ impl LimitOffset {
         self.to_return > 0
     }
 
-    /// Counts a row, and says whether it is one to give.
+    /// Counts a row, and returns whether it is past the OFFSET.
     pub fn admits(&mut self) -> bool {
         let is_returned = self.to_skip == 0;
         *(if is_returned { &mut self.to_return } else { &mut self.to_skip }) -= 1;
@@ -246,7 +247,7 @@ impl Cursor {
         }
     }
 
-    /// A future cannot contain itself.
+    /// Boxes the recursive call, because a future cannot contain itself.
     fn next_boxed<'a>(
         &'a mut self,
         query: &'a Query,

@@ -1,4 +1,5 @@
-//! The values that a statement works out before it acts: subqueries, and calls of the host.
+//! Running a statement's init plans: the subqueries and session functions that are evaluated once,
+//! before it reads or writes any row.
 //!
 //! They all see the statement's snapshot, and none sees the statement's own writes.
 

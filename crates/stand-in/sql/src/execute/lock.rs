@@ -1,7 +1,8 @@
 //! Locking the rows that a statement has found.
 //!
-//! Under READ COMMITTED, a row may have changed while we waited for it. The statement then goes on
-//! with the newest version, if that still passes its filter, as PostgreSQL does.
+//! Under READ COMMITTED, a row may have changed while we waited for its lock. The statement then
+//! continues with the newest version, if that still passes its filter. PostgreSQL calls this
+//! recheck EvalPlanQual.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use crate::value::Value;
 /// A version, and the values of the columns that the statement uses.
 pub(super) type MatchedRow = (Version, Vec<Value>);
 
-/// Bounds a future that waits for nothing but locks.
+/// Applies `lock_timeout` to a future that waits only for locks.
 pub(super) async fn within<T>(
     timeout: Option<Duration>,
     locking: impl Future<Output = Result<T>>,
@@ -33,7 +34,8 @@ pub(super) async fn within<T>(
     })
 }
 
-/// The outcome, if it takes no waiting. A wait that would have been a deadlock is just a wait.
+/// Returns the outcome if the lock needs no wait, and `None` otherwise. We never wait, so a
+/// deadlock also gives `None`.
 fn at_once<T>(locking: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     match locking.now_or_never() {
         Some(Err(error)) if error.state == SqlState::DEADLOCK_DETECTED => Ok(None),
@@ -41,7 +43,7 @@ fn at_once<T>(locking: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     }
 }
 
-/// What a statement is looking for, and where.
+/// A table scan together with its filter.
 pub(super) struct FilteredScan<'a> {
     pub table: &'a Table,
     pub scan: TableScan,
@@ -56,7 +58,8 @@ impl FilteredScan<'_> {
 }
 
 impl StatementExecutor<'_> {
-    /// Locks a row, and returns it as it now is, unless it is no longer one to act on.
+    /// Locks a row, and returns its newest version. Returns `None` if the row was deleted, was
+    /// skipped, or no longer passes the filter.
     pub(super) async fn lock(
         &mut self,
         search: &FilteredScan<'_>,

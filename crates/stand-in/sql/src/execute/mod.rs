@@ -1,8 +1,8 @@
 //! Running a plan.
 //!
-//! A statement takes its snapshot, locks its tables, works out its hoisted values, and then acts.
-//! A write is finished before this returns. A query is only started: its [`ResultRows`] hold their own
-//! view of the tables, and make each row when it is asked for.
+//! A statement takes its snapshot, locks its tables, runs its init plans, and then runs its action.
+//! A write finishes before `run` returns. A query is only started: its [`ResultRows`] hold their
+//! own view of the tables, and produce each row on demand.
 
 mod access_path;
 mod aggregate;
@@ -35,7 +35,7 @@ use crate::value::Value;
 use crate::{NoticeSender, SnapshotPurpose};
 use cursor::Cursor;
 
-/// What a statement has of its session.
+/// The parts of a session that a running statement uses.
 pub(crate) struct StatementExecutor<'a> {
     pub session_txn: &'a mut SessionTransaction,
     pub database: &'a Database,
@@ -48,7 +48,7 @@ pub(crate) enum StatementOutcome {
     Rows(ResultRows),
     Changed(u64),
     Defined,
-    /// The statement goes on, with rows from the client.
+    /// The statement continues, with rows from the client.
     CopyIn(Box<CopyLoader>),
 }
 
@@ -75,8 +75,8 @@ impl ResultRows {
 }
 
 impl StatementExecutor<'_> {
-    /// Starts a statement. `is_alone` says that it is all of its transaction.
-    /// Returns the purpose for which it took a new snapshot, if it took one.
+    /// Starts a statement. `is_alone` means that it is the only statement of its transaction. If it
+    /// takes a new snapshot, it returns the snapshot's purpose.
     pub async fn begin(&mut self, plan: &Plan, is_alone: bool) -> Result<Option<SnapshotPurpose>> {
         let SessionTransaction { hooks, transaction, is_read_only, .. } = self.session_txn;
         if *is_read_only && !plan.only_reads() {
@@ -107,7 +107,7 @@ impl StatementExecutor<'_> {
         transaction.begin_statement().map(|()| purpose)
     }
 
-    /// Locks the plan's tables, unless one is no longer the table that the plan was bound to.
+    /// Locks the plan's tables. Returns `None` if one has been replaced since the plan was bound.
     pub async fn open(&mut self, plan: &Plan) -> Result<Option<Vec<Table>>> {
         let mut tables = Vec::with_capacity(plan.tables.len());
         for (name, id) in &plan.tables {
@@ -154,7 +154,7 @@ impl StatementExecutor<'_> {
                 return Ok(StatementOutcome::CopyIn(Box::new(loader)));
             }
             PlanAction::Define(definition) => {
-                // Checking a name goes through all the tables.
+                // Checking that a name is free iterates over all tables.
                 crate::scheduling::move_to_background().await;
                 let defining = Box::pin(self.define(definition, tables));
                 defining.await.map(|()| StatementOutcome::Defined)?

@@ -15,9 +15,9 @@ use crate::value::Value;
 pub(super) struct TableScan {
     table: Table,
     view: TableView,
-    /// What is left of the path, last first.
+    /// The keys or values that remain to be looked up, in reverse order.
     access: AccessPath,
-    /// The rows with the present key or value, or in the range.
+    /// The rows with the current key or value, or in the range.
     rows: CandidateRows,
     filtered: ColumnSet,
     used: ColumnSet,
@@ -31,7 +31,7 @@ enum CandidateRows {
     Ranged(Box<RowIterator>),
 }
 
-/// The places of the columns that some expressions read, in order.
+/// The sorted ordinals of the columns that some expressions read.
 pub(super) struct ColumnSet(Vec<usize>);
 
 impl ColumnSet {
@@ -46,7 +46,7 @@ impl ColumnSet {
         ColumnSet(ordinals)
     }
 
-    /// The row as far as the last of these columns, with NULL in the others.
+    /// Unpacks the row up to the last of these columns, with NULL in the other columns.
     fn unpack(&self, row: &Row) -> Vec<Value> {
         let mut values = Vec::new();
         values.resize_with(self.0.last().map_or(0, |last| last + 1), Value::default);
@@ -148,7 +148,8 @@ impl CandidateRows {
         }
     }
 
-    /// An index may offer a row that has another value, and would offer it again for that one.
+    /// Whether an index lookup returned a row with a different value. Such a row must be skipped,
+    /// because the lookup of its own value would return it again.
     fn is_false_match(&self, version: &Version) -> bool {
         let CandidateRows::Valued(_, column, value) = self else { return false };
         Value::from(version.row.get(*column)) != *value

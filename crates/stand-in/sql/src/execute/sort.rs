@@ -1,4 +1,5 @@
-//! ORDER BY. Under a LIMIT, only the rows that could still come first are kept.
+//! ORDER BY. With a LIMIT this is a top-N sort, which keeps only the rows that could still be
+//! returned.
 
 use std::cmp::Ordering;
 
@@ -7,17 +8,18 @@ use crate::memory_accounting::{ChargedIterator, MemoryCharge};
 use crate::plan::SortKey;
 use crate::value::Value;
 
-/// A longer sort than this would hold up the other sessions on its thread.
+/// Sorting more rows than this inline would delay the other sessions on the thread.
 const INLINE_ROWS: usize = 4096;
 
 pub(super) type SortedRows<T> = ChargedIterator<std::vec::IntoIter<(Vec<Value>, T)>>;
 
-/// Sorts rows, each with something that it carries along. Ties stay in the order they came.
+/// A stable sort of rows, each with a payload of type `T`.
 pub(super) struct Sorter<T> {
     order: Vec<SortKey>,
     rows: Vec<(Vec<Value>, T)>,
     wanted: usize,
-    /// The last of the rows that were kept, once some have been let go.
+    /// The last row that was kept at the latest truncation. Rows that do not sort before it are
+    /// discarded.
     cutoff: Option<Vec<Value>>,
     memory: MemoryCharge,
 }

@@ -1,5 +1,5 @@
-//! INSERT, UPDATE and DELETE, a row at a time. A statement's view does not hold its own writes, so
-//! it can read a table while it changes it.
+//! INSERT, UPDATE and DELETE, one row at a time. A statement's view excludes its own writes, so it
+//! can read a table while it changes it (there is no Halloween problem).
 
 use snapdex_rows::{InsertOutcome, OnConflict, Row, Table};
 
@@ -92,7 +92,7 @@ impl StatementExecutor<'_> {
         Ok(Some(row))
     }
 
-    /// Updates the rows that pass `filter`, or else deletes them.
+    /// Updates the rows that pass `filter`, or deletes them if `update` is `None`.
     async fn update_or_delete(
         &mut self,
         table: &Table,
@@ -128,7 +128,7 @@ impl StatementExecutor<'_> {
         Ok(())
     }
 
-    /// Counts a row that was written, and now and then lets the host catch up.
+    /// Counts a written row. After each batch of rows, it lets the host forward the changes.
     pub(super) async fn count(
         &mut self,
         progress: &mut WriteProgress,

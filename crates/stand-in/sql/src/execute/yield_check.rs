@@ -1,4 +1,4 @@
-//! What keeps one statement from taking a thread for itself.
+//! Cooperative yielding, so that one statement cannot monopolise a thread.
 
 use std::time::{Duration, Instant};
 
@@ -7,15 +7,17 @@ use crate::scheduling::{is_slice_full, yield_now};
 const ROWS_PER_SLICE: u32 = 1024;
 const MAX_SLICE_TIME: Duration = Duration::from_millis(1);
 const MAX_ROWS_PER_CHECK: u32 = 64;
-/// Writing a row takes far longer than reading one.
+/// A written row counts as this many read rows, because writing takes much longer.
 const READS_PER_WRITE: u32 = 8;
 
-/// Lets other sessions run, and lets this one be interrupted, every so many rows. A row can take any
-/// time, so a turn that has lasted long ends sooner.
+/// Yields after a number of rows, so that other sessions can run and this one can be cancelled. It
+/// is like PostgreSQL's `CHECK_FOR_INTERRUPTS`. A row can take any amount of time, so it also
+/// yields when the time slice has lasted too long.
 #[derive(Default)]
 pub(super) struct YieldCheck {
     rows: u32,
-    /// The clock costs as much as a quick row. So it is read at intervals, which double during a turn.
+    /// Reading the clock costs as much as a cheap row. So it is read at intervals, which double
+    /// during a time slice.
     next_check: u32,
     check_interval: u32,
     slice_began: Option<Instant>,

@@ -1,7 +1,7 @@
-//! Scalar functions, and the operators that are functions in all but spelling.
+//! Scalar functions, and the operators that are implemented as functions.
 //!
-//! Each is a row in a table: a name, the types that it takes and gives, and what it does. A name
-//! may have many rows, and [`resolve`] picks among them much as PostgreSQL does.
+//! Each is a row in a table: a name, the parameter and result types, and the implementation. A name
+//! may be overloaded, and [`resolve`] chooses among the overloads much as PostgreSQL does.
 
 mod collections;
 mod numbers;
@@ -15,11 +15,11 @@ pub(crate) use numbers::ArithmeticOperator;
 use crate::error::Result;
 use crate::value::{Type, Value};
 
-/// In a function's row, any one type; and the array of that type.
+/// The polymorphic types, like PostgreSQL's `anyelement` and `anyarray`.
 const ELEMENT: Type = Type::Unknown;
 const ARRAY: Type = Type::Array(&ELEMENT);
 
-/// What a function may know beyond its arguments.
+/// The session state that a function can read.
 #[derive(Clone)]
 pub(crate) struct FunctionContext {
     pub zone: TimeZone,
@@ -39,7 +39,7 @@ pub(crate) struct Function {
     pub body: FunctionBody,
 }
 
-/// For how long the same arguments give the same result.
+/// How long the same arguments give the same result, as in PostgreSQL's volatility categories.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Volatility {
     /// For ever.
@@ -49,7 +49,7 @@ pub(crate) enum Volatility {
     Volatile,
 }
 
-/// A function, with the types that it takes and gives in one call.
+/// A function, with its parameter and result types for one call.
 pub(crate) struct ResolvedFunction {
     pub function: &'static Function,
     pub parameters: Vec<Type>,
@@ -109,7 +109,8 @@ impl PartialEq for Function {
     }
 }
 
-/// The function of this name that needs its arguments changed least; of equals, the first.
+/// Chooses the overload that needs the fewest conversions of its arguments. The first one wins a
+/// tie.
 pub(crate) fn resolve(name: &str, arguments: &[Type]) -> Option<ResolvedFunction> {
     let cost = |(from, to): (&Type, &Type)| match (*from, *to) {
         _ if from == to => 0,

@@ -66,7 +66,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("pg_is_in_recovery", &[], Bool, |_, _| Ok(false.into())),
 ];
 
-/// Announces a value that is about to be built.
+/// Checks the size of a value that is about to be built, and counts it as work.
 pub(super) fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
@@ -79,14 +79,14 @@ fn length(text: &str) -> i64 {
     text.chars().count() as i64
 }
 
-/// The characters from place `start` up to place `end`, counting from 1.
+/// The characters from `start` up to but not including `end`, counting from 1.
 fn chars(text: &Value, start: i64, end: i64) -> Value {
     let before = |ordinal: i64| (ordinal.max(1) - 1) as usize;
     text.text().chars().take(before(end)).skip(before(start)).collect::<String>().into()
 }
 
-/// Only the latest `%` is ever tried at another length: whatever a longer match of an earlier one
-/// could reach, the later one can reach too.
+/// Matches a LIKE pattern by greedy wildcard matching. It backtracks only to the latest `%`. That
+/// is enough, because the latest `%` can skip any text that a longer match of an earlier one could.
 fn like(text: &str, pattern: &str, escape: &str) -> Result<Value> {
     let invalid = |message| SqlState::INVALID_ESCAPE_SEQUENCE.because(message);
     if length(escape) > 1 {

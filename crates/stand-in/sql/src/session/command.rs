@@ -1,4 +1,4 @@
-//! Carrying out the statements that steer a session.
+//! Running the statements that control a session or its transaction.
 
 use super::Session;
 use crate::error::{Error, Result, SqlState};
@@ -7,7 +7,7 @@ use crate::syntax::{SessionCommand, SettingAssignment};
 use crate::value::Value;
 use crate::wire::Severity;
 
-/// What a command has to say.
+/// The result of a session command: a command tag, or the value for SHOW.
 pub(super) enum CommandResult {
     Tag(&'static str),
     Shown(Value),

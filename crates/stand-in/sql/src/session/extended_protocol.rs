@@ -1,5 +1,5 @@
-//! The extended protocol's messages. The empty name is that of the unnamed statement or portal,
-//! which the next one simply replaces.
+//! The messages of the extended query protocol. The empty name means the unnamed statement or
+//! portal, which the next unnamed one replaces.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use crate::error::{self, Error, Result, SqlState};
 use crate::memory_accounting::MemoryCharge;
 use crate::value::{Type, Value, WireFormat};
 
-/// The most prepared statements, and the most portals, of one session.
+/// The maximum number of prepared statements, and of portals, in one session.
 const MAX_NAMED: usize = 10_000;
 
 const STATEMENT: u8 = b'S';

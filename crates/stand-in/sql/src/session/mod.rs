@@ -1,8 +1,8 @@
-//! One client's session: which message does what, and what an error undoes.
+//! One client's session: dispatching messages, and recovering from errors.
 //!
-//! The simple protocol is the extended one with the steps run together: each statement is prepared,
-//! bound to a portal and executed. In both, a transaction that no BEGIN opened lasts until the
-//! server next says that it is ready.
+//! The simple query protocol reuses the steps of the extended one: each statement is prepared,
+//! bound to a portal and executed. In both protocols, an implicit transaction (one without BEGIN)
+//! lasts until the server sends ReadyForQuery.
 
 mod command;
 mod extended_protocol;
@@ -28,29 +28,29 @@ use crate::{Leadership, NoticeSender, SnapshotPurpose, scheduling};
 use portal::{Portal, PreparedStatement};
 use transaction_block::TransactionBlock;
 
-/// The work of parsing and binding, for each byte of a statement.
+/// The estimated work of parsing and binding, per byte of a statement.
 const WORK_BYTES_PER_TEXT_BYTE: usize = 32;
-/// A session does not commit or free more than this in the foreground.
+/// A session moves to the background before it commits or frees more than this.
 const MAX_FOREGROUND_FREE_BYTES: usize = 4 << 20;
 /// A shorter text is parsed without waiting for [`PARSING`].
 const LONG_TEXT_BYTES: usize = 64 << 10;
 
-/// Has a permit for each byte of long text that may be parsed at once. The memory that parsing takes
-/// is known only afterwards, so this bounds how far it can pass the budget.
+/// Has one permit per byte of long text that may be parsed at the same time. The memory that
+/// parsing uses is known only afterwards, so this limits how far it can exceed the budget.
 static PARSING: Semaphore = Semaphore::const_new(syntax::MAX_TEXT_BYTES);
 
 pub(crate) struct Session<'a> {
-    /// First, so that its locks are the first thing to go.
+    /// Declared first, so that its locks are released first when the session is dropped.
     block: TransactionBlock,
     client: Client<'a>,
     leadership: Arc<dyn Leadership>,
     backend: Backend,
     notices: NoticeSender,
-    /// The settings as the client last heard of them.
+    /// The settings that were last reported to the client.
     reported: Option<Arc<SettingValues>>,
     statements: HashMap<String, Arc<PreparedStatement>>,
     portals: HashMap<String, Portal>,
-    /// After an error in the extended protocol, all is ignored until the next Sync.
+    /// After an error in the extended protocol, all messages are ignored until the next Sync.
     is_skipping: bool,
 }
 
@@ -76,7 +76,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Runs until the client leaves, or returns why the session was cut short.
+    /// Runs until the client disconnects, or returns the error that ended the session.
     pub async fn run(mut self) -> Result<()> {
         let outcome = self.serve_messages().await;
         if self.block.changed_bytes() + memory_accounting::held_bytes() > MAX_FOREGROUND_FREE_BYTES
@@ -103,7 +103,7 @@ impl<'a> Session<'a> {
                 // A client that pipelines may still be waiting for its replies.
                 b'X' => return self.client.flush().await,
                 b'S' => self.is_skipping = false,
-                // What is left of a COPY that failed.
+                // These are the remaining messages of a COPY that failed.
                 b'c' | b'd' | b'f' => continue,
                 _ if self.is_skipping => continue,
                 _ => {}
@@ -178,12 +178,13 @@ impl<'a> Session<'a> {
         self.block.commit().await
     }
 
-    /// Undoes what an error undoes and tells the client, unless the session itself is over.
+    /// Rolls back after an error and reports it, unless the session itself must end.
     async fn fail(&mut self, error: &Error) -> Result<()> {
         self.client.check()?;
         let depth = self.block.fail();
         self.portals.retain(|_, portal| portal.depth < depth);
-        // These classes tell of rows and tables, which a write or the binder saw unconfirmed.
+        // Errors of these classes reveal something about rows or tables. A write or the binder may
+        // have read those without confirming leadership, so we confirm it now.
         if ["21", "22", "23", "42"].iter().any(|class| error.state.0.starts_with(class)) {
             self.leadership.hooks().confirm(SnapshotPurpose::Read).await?;
         }
@@ -215,7 +216,7 @@ impl<'a> Session<'a> {
     }
 }
 
-/// Parses `text`, and returns the charge for its statements with them.
+/// Parses `text`. Returns the statements and the charge for their memory.
 async fn read(text: String) -> Result<(Vec<Statement>, MemoryCharge)> {
     scheduling::prepare_for(text.len() * WORK_BYTES_PER_TEXT_BYTE).await;
     let _permits = match text.len() {

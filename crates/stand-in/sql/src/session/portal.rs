@@ -1,4 +1,5 @@
-//! Prepared statements, and portals: a statement with its parameters, on its way to its last row.
+//! Prepared statements and portals. As in PostgreSQL, a portal is a statement with its parameters
+//! and its execution state.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -21,7 +22,7 @@ use crate::syntax::{SessionCommand, Statement};
 use crate::value::{Type, Value, WireFormat};
 use crate::wire::{Client, ReceivedMessage, data_row};
 
-/// Rows are made in batches of this size, and the next is not begun until the client takes them.
+/// Rows are encoded in batches of this size. The next batch starts only after this one is sent.
 const BATCH_BYTES: usize = 64 << 10;
 
 pub(super) struct PreparedStatement {
@@ -42,7 +43,8 @@ enum StatementBody {
 pub(super) struct Portal {
     pub prepared: Arc<PreparedStatement>,
     pub formats: Vec<WireFormat>,
-    /// How many savepoints it lies within. A rollback to any of them closes it.
+    /// The number of savepoints that were open when it was created. A rollback to any of them
+    /// closes it.
     pub depth: usize,
     /// The charge for its name and parameters.
     pub memory: MemoryCharge,
@@ -51,7 +53,7 @@ pub(super) struct Portal {
 
 enum PortalState {
     Bound(Vec<Value>),
-    /// With the statement's verb, for its tag.
+    /// Rows are being returned. The string is the statement's verb, for its command tag.
     Returning(ResultRows, &'static str),
     Done,
 }
@@ -129,8 +131,9 @@ impl<'a> Session<'a> {
         Ok(PreparedStatement { parameters, fields, body, _memory: memory })
     }
 
-    /// Runs a portal to its end and returns its tag, unless it gives `limit` rows first. `is_alone`
-    /// says that the statement is all that the client sent before asking to hear back.
+    /// Runs a portal to its end and returns its command tag. Returns `None` if it is suspended
+    /// after `limit` rows. `is_alone` means that the client sent only this statement before waiting
+    /// for a reply.
     pub(super) async fn run_portal(
         &mut self,
         portal: &mut Portal,
@@ -167,7 +170,8 @@ impl<'a> Session<'a> {
         };
         let count = self.send_rows(&mut results, portal, limit.unwrap_or(u64::MAX)).await?;
         let is_suspended = Some(count) == limit;
-        // A portal lasts as long as its transaction, and a spent one must not hold a snapshot open.
+        // A portal lasts as long as its transaction, and a finished one must not hold a snapshot
+        // open.
         let rest = if is_suspended { results } else { ResultRows::of(Vec::new()) };
         portal.stage = PortalState::Returning(rest, verb);
         Ok((!is_suspended).then(|| tag(verb, count)))
@@ -202,7 +206,8 @@ impl<'a> Session<'a> {
             loop {
                 if let Some(tables) = executor.open(&plan).await? {
                     let outcome = executor.run(&plan, &tables, parameters).await?;
-                    // A client that hears "no such row" may act on that, and never commit.
+                    // A client that is told that no row matched may act on that and never commit.
+                    // So leadership is confirmed now.
                     if purpose == Some(SnapshotPurpose::Write)
                         && matches!(outcome, StatementOutcome::Changed(0))
                     {

@@ -1,7 +1,7 @@
 //! Transaction blocks and savepoints.
 //!
-//! An error undoes work at once, back to the last savepoint or else entirely, so that a failed
-//! block holds no lock that it can never use. The block itself stays, and refuses statements, until
+//! An error rolls back at once, to the last savepoint or else completely. So a failed block does
+//! not keep locks that it can never use. The block itself stays open, and rejects statements, until
 //! the client rolls back.
 
 use std::sync::Arc;
@@ -21,14 +21,14 @@ const MAX_SAVEPOINTS: usize = 1 << 20;
 
 pub(super) struct TransactionBlock {
     status: TransactionStatus,
-    /// The transaction, which begins when something first needs it, and the settings before it.
+    /// The transaction, which begins on first use, and the settings from before it began.
     session_txn: Option<(SessionTransaction, Settings)>,
     savepoints: Vec<NamedSavepoint>,
     pub settings: Settings,
     owner: Arc<str>,
 }
 
-/// A savepoint, with all else that a rollback to it restores.
+/// A savepoint, with the session state that a rollback to it restores.
 struct NamedSavepoint {
     name: String,
     savepoint: Savepoint,
@@ -136,7 +136,7 @@ impl TransactionBlock {
         self.session_txn.take()
     }
 
-    /// Returns the depth from which all was undone.
+    /// Rolls back after an error. Returns the savepoint depth from which everything was undone.
     pub fn fail(&mut self) -> usize {
         let is_explicit = self.is_explicit();
         if self.savepoints.is_empty() {

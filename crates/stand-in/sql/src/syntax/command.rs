@@ -1,4 +1,4 @@
-//! The statements that steer a session or its transaction, and touch no table.
+//! The statements that control a session or its transaction, and use no table.
 
 use sqlparser::tokenizer::Token;
 
@@ -27,10 +27,10 @@ pub(crate) enum SessionCommand {
     SetSnapshot(String),
     ResetAll,
     Show(String),
-    /// Forgets one prepared statement, or all.
+    /// Removes one prepared statement, or all of them.
     Deallocate(Option<String>),
     DiscardAll,
-    /// Has nothing to do here but answer with this tag.
+    /// Does nothing, and returns this command tag.
     NoOp(&'static str),
 }
 
@@ -46,7 +46,7 @@ const MODES: [(&str, &str, &str); 8] = [
 ];
 
 impl SessionCommand {
-    /// Reads a command, if the statement is one.
+    /// Parses a session command. Returns `None` if the statement is of another kind.
     pub(super) fn read(cursor: &mut TokenCursor) -> Result<Option<SessionCommand>> {
         let Ok(first) = cursor.name() else { return Ok(None) };
         if matches!(&*first, "begin" | "commit" | "end" | "rollback" | "abort") {

@@ -1,4 +1,5 @@
-//! `COPY … FROM STDIN` and its options, in both the present spelling and the old one.
+//! `COPY … FROM STDIN` and its options, in both the current syntax and the one before PostgreSQL
+//! 9.0.
 
 use sqlparser::tokenizer::Token;
 
@@ -8,18 +9,18 @@ use crate::value::parse_bool;
 
 pub(crate) struct CopyIn {
     pub table: Vec<String>,
-    /// None means all.
+    /// An empty list means all columns.
     pub columns: Vec<String>,
     pub format: CopyFormat,
 }
 
-/// How rows are written down.
+/// The format of COPY's input.
 #[derive(Clone)]
 pub(crate) struct CopyFormat {
     pub delimiter: u8,
     pub null: String,
     pub has_header: bool,
-    /// Without this, the format is PostgreSQL's text.
+    /// `None` means PostgreSQL's text format.
     pub csv: Option<CsvOptions>,
 }
 

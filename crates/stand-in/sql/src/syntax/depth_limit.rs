@@ -1,9 +1,9 @@
-//! Syntax trees that cannot overflow the stack.
+//! Limiting the depth of syntax trees, so that they cannot overflow the stack.
 //!
 //! The parser limits its own recursion, but it reads `1+1+…` in a loop, and builds a tree as deep
-//! as the chain is long. Merely dropping such a tree recurses. So the tokens are measured first: a
-//! statement that could be very deep is refused, and one that could be fairly deep is parsed and
-//! dropped on a stack of its own.
+//! as the chain is long. Even dropping such a tree is recursive. So the depth is first estimated
+//! from the tokens. A statement that could be very deep is rejected. One that could be fairly deep
+//! is parsed and dropped on a separate, larger stack.
 
 use std::ops::Deref;
 
@@ -19,10 +19,10 @@ const MAX_DEPTH: usize = 50_000;
 const MAX_NESTING: usize = 200;
 /// A tree of this depth is safe on any thread's stack.
 const SHALLOW: usize = 100;
-/// Enough for the largest of the tree's recursive functions. Pages that go unused cost nothing.
+/// Enough for the largest stack frame of the tree's recursive functions. Unused pages cost nothing.
 const STACK_BYTES_PER_LEVEL: usize = 16 << 10;
 
-/// A syntax tree. Whoever walks it must limit their own recursion.
+/// A syntax tree that is safe to drop. Code that walks it must limit its own recursion.
 pub(crate) struct SyntaxTree<T> {
     /// Empty only while it is dropped.
     root: Option<T>,
@@ -73,16 +73,16 @@ fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
     if depth <= SHALLOW { work() } else { stacker::grow(depth * STACK_BYTES_PER_LEVEL, work) }
 }
 
-/// What is known of the tokens between one pair of brackets.
+/// The depth estimate for the tokens between one pair of brackets.
 #[derive(Default)]
 struct BracketLevel {
     /// The greatest depth of the items before the last comma.
     earlier_items: usize,
-    /// The tokens of the present item, each of which could add a level.
+    /// The number of tokens in the current item. Each could add a level.
     tokens: usize,
-    /// The greatest depth of the brackets within the present item.
+    /// The greatest depth of the brackets within the current item.
     brackets: usize,
-    /// UNION and its kin, whose chains run across commas.
+    /// The number of UNION, INTERSECT and EXCEPT operators. Their chains continue across commas.
     set_operators: usize,
 }
 
@@ -97,7 +97,7 @@ impl BracketLevel {
     }
 }
 
-/// A bound on the depth of any tree of these tokens, if it is within the limits.
+/// An upper bound on the depth of the tree for these tokens, or `None` if it exceeds the limits.
 fn greatest_depth(tokens: &[TokenWithSpan]) -> Option<usize> {
     let mut level = BracketLevel::default();
     let mut outer = Vec::new();

@@ -1,8 +1,7 @@
-//! From text to statements.
+//! Parsing SQL text into statements.
 //!
-//! `sqlparser` reads queries, writes and definitions. The short statements that steer a session,
-//! and COPY, are read here from its tokens, because it takes only some of PostgreSQL's spellings
-//! of them.
+//! The `sqlparser` crate parses queries, writes and DDL. Session commands and COPY are parsed here
+//! from its tokens, because it accepts only some of PostgreSQL's syntax for them.
 
 mod command;
 mod copy;
@@ -27,7 +26,7 @@ use token_cursor::TokenCursor;
 pub(crate) const MAX_TEXT_BYTES: usize = 16 << 20;
 const MAX_TOKENS: usize = 4_000_000;
 
-/// Statements of PostgreSQL's that are refused by their first word.
+/// PostgreSQL statements that are rejected by their first keyword.
 const UNSUPPORTED: &str = "alter call close cluster comment declare do execute explain fetch grant \
     listen load lock merge move notify prepare refresh reindex revoke table truncate unlisten";
 
@@ -91,7 +90,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(normalise_tokens(tokens)) }
 }
 
-/// Mends the tokens that the parser would not read as PostgreSQL does.
+/// Rewrites the tokens that the parser would read differently from PostgreSQL.
 fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut normalised = Vec::with_capacity(tokens.len());
     for TokenWithSpan { token, span } in tokens {

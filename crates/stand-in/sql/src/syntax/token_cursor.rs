@@ -1,4 +1,4 @@
-//! Names, and a reader of tokens for the statements that need no tree.
+//! Identifiers, and a cursor over tokens for the statements that are parsed by hand.
 
 use sqlparser::ast::{Ident, ObjectName};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -7,7 +7,7 @@ use crate::error::{self, Error, Result};
 
 const MAX_NAME_BYTES: usize = 63;
 
-/// What is left of one statement.
+/// The unread tokens of one statement.
 pub(super) struct TokenCursor<'a>(&'a [TokenWithSpan]);
 
 impl<'a> TokenCursor<'a> {
@@ -23,7 +23,7 @@ impl<'a> TokenCursor<'a> {
         self.0.split_off_first().map_or(&Token::EOF, |token| &token.token)
     }
 
-    /// Takes these keywords, which are separated by spaces, if they all come next.
+    /// Consumes the space-separated keywords of `phrase`, if they all come next.
     pub fn eat(&mut self, phrase: &str) -> bool {
         let mut rest = TokenCursor(self.0);
         let is_next = phrase.split(' ').all(|keyword| {
@@ -93,7 +93,7 @@ pub(super) fn unexpected(token: &Token) -> Error {
     }
 }
 
-/// What an identifier names: it is in lower case unless quoted.
+/// The name for an identifier, folded to lower case unless it is quoted.
 pub(crate) fn name(ident: &Ident) -> String {
     fold(&ident.value, ident.quote_style)
 }

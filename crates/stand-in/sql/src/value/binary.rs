@@ -1,4 +1,4 @@
-//! The wire protocol's two formats, and the binary one in particular.
+//! The wire protocol's text and binary formats, and the encoding of the binary one.
 
 use bytes::{BufMut, BytesMut};
 use jiff::tz::TimeZone;
@@ -11,7 +11,7 @@ use crate::error::{self, Error, Result, SqlState};
 const YEAR_2000: i64 = 10_957 * DAY;
 const JSONB_VERSION: u8 = 1;
 
-/// How a parameter or a result's column travels.
+/// The format of a parameter or a result column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WireFormat {
     Text = 0,

@@ -1,5 +1,5 @@
-//! Converting a value from one type to another. [`Type::coercion_to`] says which conversions a
-//! statement may ask for; this does them.
+//! Converting a value from one type to another. [`Type::coercion_to`] defines which conversions are
+//! allowed.
 
 use jiff::tz::TimeZone;
 use snapdex_rows::bigdecimal::BigDecimal;
@@ -9,7 +9,7 @@ use super::{Type, TypeModifier, Value, numeric};
 use crate::error::{self, Result};
 
 impl Type {
-    /// Whether every value of this type is already, as it stands, the same value of `target`.
+    /// Whether a conversion to `target` leaves every value unchanged ("binary coercible").
     pub fn is_held_as(self, target: Type) -> bool {
         match (self, target) {
             (Type::Array(from), Type::Array(to)) => from.is_held_as(*to),
@@ -58,7 +58,7 @@ impl Value {
         })
     }
 
-    /// Rounds or cuts the value as a cast to a type with `modifier` does.
+    /// Rounds or truncates the value, as a cast to a type with `modifier` does.
     pub fn fit(self, modifier: TypeModifier) -> Result<Value> {
         Ok(match (&self, modifier) {
             (Value::Numeric(number), TypeModifier::Digits { precision, scale }) => {
@@ -71,7 +71,7 @@ impl Value {
         })
     }
 
-    /// Accepts the result of a calculation if integers of `kind` reach that far.
+    /// Checks that the result of a calculation is in the range of the integer type `kind`.
     pub fn integer(value: Option<i64>, kind: Type) -> Result<Value> {
         let fits = |value: &i64| match kind {
             Type::Int2 => i16::try_from(*value).is_ok(),
@@ -81,7 +81,7 @@ impl Value {
         value.filter(fits).map(Value::Int).ok_or_else(|| error::out_of_range(kind))
     }
 
-    /// Rounds to the precision of `kind`, if that reaches far enough.
+    /// Rounds to the precision of the float type `kind`. Fails on overflow or underflow.
     pub fn real(value: f64, kind: Type) -> Result<Value> {
         let rounded = if kind == Type::Float4 { f64::from(value as f32) } else { value };
         if rounded.is_infinite() != value.is_infinite() || (rounded == 0.0) != (value == 0.0) {

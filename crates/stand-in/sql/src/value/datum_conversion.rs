@@ -1,4 +1,4 @@
-//! Between the values of expressions and those that tables store.
+//! Conversions between the values of expressions and the datums that tables store.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ impl Type {
         (kind, TypeModifier::None)
     }
 
-    /// The column that stores this type, if any does.
+    /// The column type that stores this type, if there is one.
     pub fn column(self, modifier: TypeModifier) -> Option<ColumnType> {
         Some(match (self, modifier) {
             (Type::Numeric, TypeModifier::Digits { precision, scale }) => {
@@ -58,7 +58,7 @@ impl From<Datum> for Value {
 }
 
 impl Value {
-    /// The value, which already has the type of `column`, as that stores it.
+    /// Converts a value, which must already have the type of `column`, to its stored form.
     pub fn into_datum(self, column: ColumnType) -> Datum {
         match self {
             Value::Null | Value::Interval(_) => Datum::Null,

@@ -19,7 +19,7 @@ pub(crate) struct Interval {
 }
 
 impl Interval {
-    /// Reads quantities with units, and a clock: `1 day -2 hours`, `3 mons 04:05:06 ago`.
+    /// Parses quantities with units, and an optional time: `1 day -2 hours`, `3 mons 04:05:06 ago`.
     pub fn parse(text: &str) -> Result<Interval> {
         let malformed = || {
             SqlState::INVALID_DATETIME_FORMAT
@@ -76,7 +76,7 @@ impl Interval {
         Interval { months: 0, days: (micros / DAY) as i32, micros: micros % DAY }
     }
 
-    /// The length by which intervals compare.
+    /// The length that is used to compare intervals. A month counts as 30 days.
     pub fn nominal_micros(self) -> i128 {
         let days = i128::from(self.months) * DAYS_IN_MONTH as i128 + i128::from(self.days);
         days * i128::from(DAY) + i128::from(self.micros)
@@ -100,7 +100,8 @@ impl Interval {
             .ok_or_else(overflow)
     }
 
-    /// Months and days move the wall clock of `zone`; microseconds are time that passes.
+    /// Adds the interval to `instant`. Months and days are added to the local time in `zone`, and
+    /// microseconds are added as elapsed time.
     pub fn after(self, mut instant: i64, zone: &TimeZone) -> Result<i64> {
         if (self.months, self.days) != (0, 0) {
             let start = time::to_civil(time::to_local(instant, zone));

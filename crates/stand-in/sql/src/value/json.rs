@@ -1,5 +1,5 @@
-//! Just enough `json` and `jsonb` to pass a request in and pick a response apart. Both are kept as
-//! text; `jsonb`'s is in PostgreSQL's normal form.
+//! Minimal `json` and `jsonb`: enough to pass in a request and extract parts of a response. Both
+//! are stored as text. The text of a `jsonb` is in PostgreSQL's normal form.
 
 use std::collections::HashMap;
 
@@ -17,7 +17,7 @@ pub(super) fn normalise(text: &str) -> Result<String> {
     Ok(normal_form(&serde_json::from_str(text).map_err(malformed)?))
 }
 
-/// The parser has bounded the depth.
+/// The recursion is safe, because the JSON parser has limited the depth.
 fn normal_form(json: &Json) -> String {
     match json {
         Json::Array(items) => {
@@ -35,7 +35,7 @@ fn normal_form(json: &Json) -> String {
     }
 }
 
-/// An object's member or an array's element, as JSON. Negative places count from the end.
+/// An object's member or an array's element, as JSON. Negative indexes count from the end.
 pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
     let child = match step {
         Value::Int(ordinal) => {
@@ -48,7 +48,7 @@ pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
     Some(child.get())
 }
 
-/// Follows a path of text, in which a number is a place wherever it meets an array.
+/// Follows a path of text steps. In an array, a numeric step is an index.
 pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
     path.iter().try_fold(json, |json, step| match step.text().parse() {
         Ok(ordinal) if json.trim_start().starts_with('[') => child(json, &Value::Int(ordinal)),
@@ -56,7 +56,7 @@ pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
     })
 }
 
-/// A string without its quotes, NULL for `null`, and anything else as it stands.
+/// A string without its quotes, NULL for `null`, and anything else unchanged.
 pub(crate) fn unquote(json: &str) -> Value {
     serde_json::from_str::<Option<String>>(json).map_or_else(|_| json.into(), Value::from)
 }

@@ -1,8 +1,9 @@
-//! What expressions compute.
+//! The values that expressions compute.
 //!
 //! A [`Value`] is only a representation: all integers and times are an `Int`, and all strings and
-//! JSON a `Text`. Its [`Type`] is known when a statement is bound, and stays in the plan. So values
-//! that meet at run time always have the same representation, and the accessors here need not fail.
+//! JSON are a `Text`. The [`Type`] is determined when a statement is bound, and is stored in the
+//! plan. So the operands of an operation always have the expected representation, and the accessors
+//! here need not fail.
 
 mod binary;
 mod cast;
@@ -78,7 +79,7 @@ impl Value {
         if let Value::Array(items) = self { items } else { &[] }
     }
 
-    /// About how much memory the value takes, for bounding what a statement holds.
+    /// The approximate memory that the value uses, for memory accounting.
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()
             + match self {

@@ -1,7 +1,7 @@
 //! `numeric`: exact decimals that keep the digits PostgreSQL would show.
 //!
 //! A decimal's scale is part of its text (1.50 is not printed as 1.5), so every operation sets the
-//! scale of its result on purpose. It is never negative. NaN and the infinities are left out.
+//! scale of its result explicitly. The scale is never negative. NaN and infinity are not supported.
 
 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
 
@@ -12,9 +12,9 @@ use snapdex_rows::bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Ze
 use super::take;
 use crate::error::{self, Error, Result, SqlState};
 
-/// The most digits on either side of the point.
+/// The maximum number of digits on either side of the decimal point.
 const MAX_DIGITS: i64 = 1000;
-/// The significant digits that a quotient gets at least.
+/// The minimum number of significant digits in a quotient.
 const QUOTIENT_DIGITS: i64 = 16;
 /// The wire format, and the rule for a quotient's scale, count in groups of this many digits.
 const GROUP_DIGITS: i64 = 4;
@@ -43,7 +43,7 @@ pub(crate) fn parse(text: &str) -> Result<BigDecimal> {
     bounded(BigDecimal::new(if trimmed.starts_with('-') { -units } else { units }, scale))
 }
 
-/// Converts a float, keeping as many significant `digits` as its type is sure of.
+/// Converts a float, keeping the number of significant `digits` that its type guarantees.
 pub(crate) fn from_float(float: f64, digits: usize) -> Result<BigDecimal> {
     bounded(parse(&format!("{float:.*e}", digits - 1))?.normalized())
 }
@@ -106,7 +106,7 @@ pub(crate) fn fit(number: &BigDecimal, precision: u16, scale: u16) -> Result<Big
     Ok(rounded)
 }
 
-/// Both numbers in units of the same, last, digit.
+/// Returns both numbers as integers with a common scale, and that scale.
 fn aligned(a: &BigDecimal, b: &BigDecimal) -> (BigInt, BigInt, i64) {
     let scale = a.fractional_digit_count().max(b.fractional_digit_count());
     let units = |number: &BigDecimal| number.with_scale(scale).into_bigint_and_scale().0;
@@ -122,7 +122,8 @@ fn bounded(number: BigDecimal) -> Result<BigDecimal> {
     }
 }
 
-/// The digits in base 10,000 without zeros at either end, and the power of the first.
+/// Returns the weight (the power of the first digit) and the digits in base 10,000, without leading
+/// or trailing zeros.
 fn groups(number: &BigDecimal) -> (i64, Vec<u16>) {
     let fraction_groups = (number.fractional_digit_count() + GROUP_DIGITS - 1) / GROUP_DIGITS;
     let (units, _) = number.with_scale(fraction_groups * GROUP_DIGITS).into_bigint_and_scale();

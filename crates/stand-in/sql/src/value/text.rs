@@ -1,5 +1,4 @@
-//! Values as text, in the spelling that PostgreSQL reads and writes: for literals, COPY, casts and
-//! the wire protocol's text format alike.
+//! PostgreSQL's text format of values. It is used for literals, COPY, casts and the wire protocol.
 
 use std::borrow::Cow;
 use std::fmt::{self, LowerExp, Write};
@@ -10,7 +9,7 @@ use jiff::tz::TimeZone;
 use super::{Interval, Type, Value, json, numeric, time};
 use crate::error::{self, Result, SqlState};
 
-/// Checks bytes from a client. PostgreSQL's text cannot hold a zero.
+/// Checks that bytes from a client are UTF-8 without a zero byte, as PostgreSQL's `text` requires.
 pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
     let text = str::from_utf8(bytes).ok().filter(|_| memchr::memchr(0, bytes).is_none());
     text.ok_or_else(|| {
@@ -92,8 +91,8 @@ fn parse_float(text: &str, kind: Type) -> Result<f64> {
     Ok(value)
 }
 
-/// The shortest digits that read back as `value`, with an exponent if that is below -4 or reaches
-/// `plain_digits`.
+/// Writes the shortest digits that parse back to `value`. It uses scientific notation if the
+/// exponent is below -4, or at least `plain_digits`.
 fn write_float(
     value: impl LowerExp + fmt::Display,
     plain_digits: i32,

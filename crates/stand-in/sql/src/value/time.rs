@@ -26,7 +26,7 @@ pub(crate) fn now() -> i64 {
     Timestamp::now().as_microsecond()
 }
 
-/// Accepts the result of a calculation if it is a time that exists.
+/// Checks that the result of a calculation is in the supported range of years.
 pub(crate) fn checked(micros: Option<i64>) -> Result<i64> {
     micros.filter(|micros| YEARS_1_TO_9999.contains(micros)).ok_or_else(|| {
         SqlState::DATETIME_FIELD_OVERFLOW.because("timestamp out of range: the years are 1 to 9999")
@@ -46,7 +46,8 @@ pub(crate) fn to_local(instant: i64, zone: &TimeZone) -> i64 {
     instant + i64::from(zone.to_offset(instant_or_last).seconds()) * SECOND
 }
 
-/// A local time that a change of the clocks skips or repeats is taken as the later instant.
+/// Converts a local time to an instant. If a daylight-saving change skips or repeats that local
+/// time, the later instant is chosen.
 pub(crate) fn to_instant(local: i64, zone: &TimeZone) -> Result<i64> {
     let offset = match zone.to_ambiguous_timestamp(to_civil(local)).offset() {
         AmbiguousOffset::Unambiguous { offset } => offset,
@@ -87,7 +88,7 @@ fn parse_offset(text: &str) -> Option<i32> {
         .then_some(sign * (hours * 3600 + minutes * 60 + seconds))
 }
 
-/// The numbers in a timestamp's text, not yet known to be in range, and the zone after them.
+/// The fields of a timestamp's text, before their ranges are checked.
 struct TimestampFields<'a> {
     date: [i32; 3],
     clock: [i32; 3],

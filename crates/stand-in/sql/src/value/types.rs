@@ -1,5 +1,4 @@
-//! The types of expressions, under PostgreSQL's names and numbers, and which of them convert to
-//! which.
+//! The types of expressions, with PostgreSQL's names and OIDs, and the conversions between them.
 //!
 //! A table stores only a few of these. The rest exist because drivers choose a parameter's type
 //! themselves: psycopg sends a small integer as `smallint`, and JDBC a string as `varchar`.
@@ -9,7 +8,7 @@ use std::fmt;
 /// The type of an expression.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Type {
-    /// A quoted literal, NULL or parameter that has yet to take a type from its surroundings.
+    /// A quoted literal, NULL or parameter whose type will be inferred from its context.
     Unknown,
     Bool,
     Int2,
@@ -30,7 +29,7 @@ pub(crate) enum Type {
     Array(&'static Type),
 }
 
-/// What may follow a type's name in parentheses.
+/// The arguments in parentheses after a type's name: PostgreSQL's `typmod`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) enum TypeModifier {
     #[default]
@@ -42,7 +41,7 @@ pub(crate) enum TypeModifier {
     Length(u32),
 }
 
-/// How plainly a statement must ask for a conversion to get it.
+/// The contexts in which a conversion is allowed, as in `pg_cast.castcontext`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CoercionContext {
     /// Anywhere.
@@ -53,7 +52,7 @@ pub(crate) enum CoercionContext {
     Explicit,
 }
 
-/// Each type with its id, its array's id, its size, its catalogue name and its SQL name.
+/// Each type with its OID, its array type's OID, its size, its catalogue name and its SQL name.
 static CATALOGUE: [(Type, u32, u32, i16, &str, &str); 17] = [
     (Type::Unknown, 705, 0, -2, "unknown", "unknown"),
     (Type::Bool, 16, 1000, 1, "bool", "boolean"),
@@ -111,7 +110,8 @@ impl Type {
         if self.element().is_some() { -1 } else { self.entry().3 }
     }
 
-    /// What a cast to this type calls its column.
+    /// The name in PostgreSQL's catalogue, which is also the default name of a cast's result
+    /// column.
     pub fn catalogue_name(self) -> &'static str {
         self.entry().4
     }
@@ -151,7 +151,8 @@ impl Type {
         !matches!(self.element().unwrap_or(self), Type::Json | Type::Jsonb | Type::Void)
     }
 
-    /// The least that it takes to convert this type to `target`, if anything does.
+    /// The least explicit context in which this type converts to `target`, or `None` if it never
+    /// does.
     pub fn coercion_to(self, target: Type) -> Option<CoercionContext> {
         let rank = |family: &[Type], kind| family.iter().position(|member| *member == kind);
         let widens = FAMILIES.iter().find_map(|f| Some(rank(f, self)? < rank(f, target)?));
@@ -195,7 +196,7 @@ impl fmt::Display for Type {
 }
 
 impl TypeModifier {
-    /// The modifier as a row description gives it.
+    /// The modifier as it is encoded in a RowDescription message.
     pub fn encode(self) -> i32 {
         match self {
             TypeModifier::None => -1,

@@ -1,9 +1,8 @@
 //! A session's client, and everything that can interrupt a session.
 //!
-//! Work is interrupted by dropping its future, so nothing below needs to check for cancellation.
-//! Some interruptions end only the statement: a request to cancel, or a timeout. Others end the
-//! session: the client's death, or the end of the host's tenure. One of those is remembered, and
-//! every later wait fails with it at once.
+//! Work is interrupted by dropping its future, so the executor never checks for cancellation. A
+//! cancel request or a timeout ends only the statement. A lost connection or the loss of leadership
+//! ends the session. Such a fatal error is remembered, and every later wait fails with it at once.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,11 +18,12 @@ use crate::error::{Error, Result, SqlState};
 use crate::{Leadership, NoticeSender, scheduling};
 
 const MAX_WAITING_NOTICES: usize = 64;
-/// The work that the smallest message counts as, so that a long pipeline takes many turns.
+/// Each message counts as at least this much work, so that a long pipeline is split over many time
+/// slices.
 const WORK_BYTES_PER_MESSAGE: usize = 4 << 10;
-/// Replies gather up to this size before they are sent unasked.
+/// Replies are buffered up to this size, unless the client asks for a flush.
 const FLUSH_BYTES: usize = 64 << 10;
-/// A client may shut its sending half and still listen, so short statements are let finish.
+/// A client may shut down its sending half and still read, so short statements get time to finish.
 const CLOSE_GRACE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Client<'a> {
@@ -35,7 +35,7 @@ pub(crate) struct Client<'a> {
     /// When the client was first found to have stopped sending.
     closed_at: Option<Instant>,
     fatal: Option<Error>,
-    /// Whether the client is owed replies or notices, which are to be sent as soon as the session waits.
+    /// Whether replies or notices are buffered, and must be sent as soon as the session waits.
     has_deferred_replies: bool,
 }
 
@@ -117,13 +117,14 @@ impl<'a> Client<'a> {
         if self.connection.output.len() < FLUSH_BYTES { Ok(()) } else { self.flush().await }
     }
 
-    /// Starts the clock, and forgets requests to cancel whatever came before.
+    /// Starts the statement's timeout, and discards earlier cancel requests.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
         self.cancellations.mark_unchanged();
     }
 
-    /// Runs part of a statement, unless something interrupts it, and passes on its notices.
+    /// Runs part of a statement, and forwards its notices. It stops early on a cancel request, a
+    /// timeout or a fatal error.
     pub async fn run_interruptibly<T>(
         &mut self,
         work: impl Future<Output = Result<T>>,

@@ -1,4 +1,5 @@
-//! One socket and its two buffers. Every wait here may be abandoned without losing a byte.
+//! One socket and its two buffers. Every future here is cancellation safe: dropping it loses no
+//! data.
 
 use std::time::Duration;
 
@@ -13,12 +14,12 @@ use crate::memory_accounting::MemoryCharge;
 use crate::value::utf8;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// A longer message than this is not even PostgreSQL's: it is garbage.
+/// PostgreSQL never accepts a longer message, so a larger length means that the input is garbage.
 const MAX_PLAUSIBLE_BYTES: usize = 1 << 30;
 /// How much is read ahead of a running statement, to see whether the client has gone.
 const READ_AHEAD_BYTES: usize = 1 << 20;
 const BUFFER_BYTES: usize = 8 << 10;
-/// A type, and a length that counts itself.
+/// The message type, and a length that includes its own four bytes.
 const HEADER_BYTES: usize = 5;
 const MESSAGE_TYPES: &[u8] = b"BCDEHPQSXcdf";
 
@@ -30,7 +31,7 @@ pub(crate) struct Connection {
     stream: TcpStream,
     pub(super) input: BytesMut,
     pub(super) output: BytesMut,
-    /// What is still to be discarded of a message that was too long.
+    /// The number of bytes of a rejected message that remain to be discarded.
     excess_bytes: usize,
     /// The charge for a large message that is arriving.
     incoming: Option<MemoryCharge>,
@@ -38,7 +39,8 @@ pub(crate) struct Connection {
     pub has_committed: bool,
 }
 
-/// A message with its type. One that is framed soundly but cannot be used fails only itself.
+/// A message and its type. If it is framed correctly but is invalid, `message` is an error and the
+/// connection stays usable.
 pub(crate) struct ReceivedMessage {
     pub kind: u8,
     pub message: Result<PgWireFrontendMessage>,
@@ -121,7 +123,7 @@ impl Connection {
         }
     }
 
-    /// Resolves if the client stops sending for good.
+    /// Resolves when the client closes the connection or its sending half.
     pub(super) async fn closed(&mut self) -> Error {
         while self.input.len() < READ_AHEAD_BYTES {
             if let Err(error) = self.read().await {
@@ -148,7 +150,8 @@ impl Connection {
         Ok(())
     }
 
-    /// Closing with input unread would reset the connection, and could lose our last words.
+    /// Discards the remaining input. Closing with unread input would reset the connection, and the
+    /// client could lose our last message.
     pub(super) async fn drain(&mut self) {
         let _ = self.stream.shutdown().await;
         while self.read().await.is_ok() {
@@ -158,7 +161,8 @@ impl Connection {
 }
 
 fn decode(kind: u8, mut frame: BytesMut) -> Result<PgWireFrontendMessage> {
-    // The decoder would quietly mend a statement's bad UTF-8, and overlook a missing terminator.
+    // The decoder would silently repair invalid UTF-8 in a statement, and accept a missing
+    // terminator.
     let strings = match kind {
         b'Q' => 1,
         b'P' => 2,

@@ -1,4 +1,4 @@
-//! The replies that take some putting together: errors, descriptions and rows.
+//! Encoding the more complex replies: errors, row descriptions and data rows.
 
 use std::time::Duration;
 
@@ -43,10 +43,11 @@ impl Connection {
         }
     }
 
-    /// Says why the connection ends, if the client will listen.
+    /// Tells the client why the connection is closing, if it still reads.
     ///
-    /// A driver that finds an error close behind a commit's answer may report it in that answer's
-    /// place, and its caller would take the commit to have failed. So there it is only a warning.
+    /// A driver that receives an error straight after a commit's reply may report the error instead
+    /// of the reply. Its caller would then think that the commit failed. So after a commit, the
+    /// reason is sent only as a warning.
     pub async fn close_with(&mut self, error: &Error) {
         self.report(if self.has_committed { Severity::Warning } else { Severity::Fatal }, error);
         let closing = async {
@@ -79,7 +80,7 @@ impl Connection {
     }
 }
 
-/// Encodes a DataRow in place, which spares each row a buffer of its own.
+/// Encodes a DataRow message directly into `out`, without a buffer for each row.
 pub(crate) fn data_row(
     row: &[Value],
     fields: &[Field],

@@ -1,4 +1,4 @@
-//! What a client says first. There is no encryption, and no password.
+//! The first message of a connection. Encryption and passwords are not supported.
 
 use bytes::{Buf, BufMut};
 use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};
