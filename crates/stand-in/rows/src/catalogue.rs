@@ -44,7 +44,7 @@ pub(crate) struct TableMetadata {
 pub struct SecondaryIndexDefinition {
     /// Its name, which is unique among tables and indexes.
     pub name: String,
-    /// The place of its column.
+    /// The ordinal of its column.
     pub column: usize,
 }
 

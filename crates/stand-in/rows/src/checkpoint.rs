@@ -6,7 +6,7 @@
 //! of frames, each with its length and checksum:
 //!
 //! ```text
-//!   magic │ Begin │ Note … │ Table │ Versions … │ Table │ Versions … │ End
+//!   magic │ Begin │ Blob … │ Table │ Versions … │ Table │ Versions … │ End
 //! ```
 
 use std::io::{self, Read, Write};
@@ -141,7 +141,8 @@ impl Checkpoint {
                 pending.push(stored);
                 if bytes >= FRAME_BYTES {
                     write_frame(out, &versions_frame(&pending))?;
-                    (pending, bytes) = (Vec::new(), 0);
+                    pending = Vec::new();
+                    bytes = 0;
                 }
             }
         }
@@ -198,7 +199,8 @@ fn read_frame<'a>(
     input: &mut impl Read,
     buffer: &'a mut Vec<u8>,
 ) -> io::Result<CheckpointFrame<'a>> {
-    let (mut length, mut checksum) = ([0; 8], [0; 4]);
+    let mut length = [0; 8];
+    let mut checksum = [0; 4];
     input.read_exact(&mut length)?;
     input.read_exact(&mut checksum)?;
     // The buffer grows only as bytes arrive, so a damaged length costs at most the file's size.

@@ -145,8 +145,10 @@ impl HeldLocks {
             table.request(&name, claim)?
         };
         if let Some(wake) = wake {
+            // The request is queued. If this future is dropped or gives up, the guard removes it.
             let queued = WaitQueueGuard { table: &self.table, name: &name, claim };
             let handovers = || self.table.write().waits.get(&self.owner).map(|wait| wait.handovers);
+            // The entry in `waits` disappears when the lock is granted.
             while let Some(handovers) = handovers() {
                 if !wanted() {
                     return Ok(false);
@@ -156,6 +158,7 @@ impl HeldLocks {
                 wake.notified().await;
                 self.waited += began.elapsed();
             }
+            // The lock is ours now, so the guard must not release it.
             std::mem::forget(queued);
         }
         self.held.push((name, mode));
@@ -237,11 +240,13 @@ impl LockTable {
                 self.holders.remove(name);
             }
         }
+        // Grant the lock to the front of the queue, for as long as the requests are compatible.
         while let Some(&next) = self.queues.get(name).and_then(|queue| queue.first())
             && self.is_free_for(name, next)
         {
             self.grant(next.owner);
         }
+        // Wake the remaining waiters, so that they can check whether they still want the lock.
         for claim in self.queues.get(name).into_iter().flatten() {
             if let Some(wait) = self.waits.get_mut(&claim.owner) {
                 wait.handovers += 1;

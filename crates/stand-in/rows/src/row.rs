@@ -121,7 +121,7 @@ impl Row {
         self.packed().nth(column).map_or(Datum::Null, PackedValue::unpack)
     }
 
-    /// The primary key, given the place of its column.
+    /// The primary key, given the ordinal of its column.
     pub fn key(&self, column: usize) -> Key {
         self.get(column).into_key().unwrap_or(Key::Int(0))
     }

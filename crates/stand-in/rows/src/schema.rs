@@ -16,7 +16,7 @@ pub struct Schema {
     pub name: String,
     /// Its columns, in order.
     pub columns: Vec<Column>,
-    /// The place of the primary key's column, which is `bigint`, `integer` or `text`.
+    /// The ordinal of the primary key's column, which is `bigint`, `integer` or `text`.
     pub key: usize,
 }
 
@@ -41,7 +41,7 @@ impl Column {
 }
 
 impl Schema {
-    /// The place of the column with this name.
+    /// The ordinal of the column with this name.
     pub fn find(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
     }

@@ -49,7 +49,7 @@ pub enum RowSelection {
     /// *At least* the rows whose value is in a range, each once. The caller must still filter them.
     /// All rows are returned if the column has no index, or if it is text and the two ends differ.
     Values {
-        /// The place of the column.
+        /// The ordinal of the column.
         column: usize,
         /// The inclusive lower bound, if any, in the column's type.
         low: Option<Datum>,

@@ -70,8 +70,13 @@ pub(crate) struct WriteSet {
 
 impl WriteSet {
     pub fn new(key_column: usize) -> WriteSet {
-        let (entries, latest, hidden) = Default::default();
-        WriteSet { key_column, entries, latest, hidden, created_bytes: 0 }
+        WriteSet {
+            key_column,
+            entries: Vec::new(),
+            latest: BTreeMap::new(),
+            hidden: HashMap::default(),
+            created_bytes: 0,
+        }
     }
 
     pub fn len(&self) -> usize {

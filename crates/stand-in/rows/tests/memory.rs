@@ -90,7 +90,8 @@ fn begin(database: &Database) -> Result<Transaction> {
 
 #[tokio::test]
 async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Result<()> {
-    let (_turn, catalogue) = (TURN.lock().await, Catalogue::new(1, ROWS as u64));
+    let _turn = TURN.lock().await;
+    let catalogue = Catalogue::new(1, ROWS as u64);
     let before = IN_USE_BYTES.load(Ordering::Relaxed);
     let database = Database::new();
     let listings = listings(&database).await?;
@@ -117,7 +118,8 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
 #[tokio::test]
 async fn memory_levels_off_under_updates_deletions_and_insertions_beside_a_pin() -> Result<()> {
     const LIVE: usize = 5_000;
-    let (_turn, catalogue) = (TURN.lock().await, Catalogue::new(1, ROWS as u64));
+    let _turn = TURN.lock().await;
+    let catalogue = Catalogue::new(1, ROWS as u64);
     let mut ids = Vec::from_iter(catalogue.ids().take(LIVE));
     let mut random = Random::new(1);
     let mut unused_ids = ROWS + 1..;

@@ -4,9 +4,9 @@
 //! through three traits, each of which creates the next:
 //!
 //! ```text
-//!   Host ── admit ──► Tenure ── escort ──► Escort
-//!   the process       one spell of         its state for
-//!                     serving sessions     one transaction
+//!   Host ── admit ──► Leadership ── hooks ──► TransactionHooks
+//!   the process       one period of           the host's state for
+//!                     serving sessions        one transaction
 //! ```
 //!
 //! Any future except that of [`TransactionHooks::commit`] may be dropped while it waits, because of

@@ -13,7 +13,7 @@ use crate::value::{Type, TypeModifier};
 pub(crate) struct Plan {
     pub action: PlanAction,
     pub parameters: Vec<Type>,
-    /// The rest of the plan names these by their place here.
+    /// The rest of the plan refers to these tables by their index in this list.
     pub tables: Vec<(String, TableId)>,
     /// They are evaluated once, in order, before the action.
     pub init_plans: Vec<InitPlan>,

@@ -6,13 +6,13 @@
 //! whose threads have a low priority, when
 //!
 //! - it is about to do something large, such as parsing a long statement ([`prepare_for`]), or
-//! - it has used a few milliseconds of CPU time, in long turns or with little waiting in between.
+//! - it has used a few milliseconds of CPU time, in long slices or with short waits between them.
 //!
 //! It moves back between two messages, once it has used little CPU time for a while.
 //!
 //! A session can move only where it awaits, and an expression may turn out to be large in the middle
 //! of a row ([`count_work`]). The thread then hands its other sessions to a new thread, and finishes
-//! the turn by itself. Only a few threads may do that at once.
+//! the time slice by itself. Only a few threads may do that at once.
 //!
 //! Work is measured in bytes processed. Only its order of magnitude matters.
 
@@ -69,7 +69,7 @@ enum ThreadPool {
     Background,
 }
 
-/// Why a turn ended.
+/// Why a time slice ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PauseReason {
     /// The session could have gone on.
@@ -84,7 +84,7 @@ thread_local! {
     /// The pool of the session that is running on this thread, or `None` outside a time slice.
     static POOL: Cell<Option<ThreadPool>> = const { Cell::new(None) };
     static SLICE_BYTES: Cell<usize> = const { Cell::new(0) };
-    /// Whether the session has met large work in this turn.
+    /// Whether the session has met large work in this time slice.
     static IS_LARGE: Cell<bool> = const { Cell::new(false) };
     static PAUSE: Cell<PauseReason> = const { Cell::new(PauseReason::Waiting) };
     static DETACHED: RefCell<Option<SemaphorePermit<'static>>> = const { RefCell::new(None) };
@@ -102,11 +102,12 @@ pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
     }
 }
 
-/// Ends the session's turn.
+/// Ends the session's time slice.
 pub(crate) async fn yield_now() {
     PAUSE.set(PauseReason::Yielded);
     tokio::task::yield_now().await;
-    // A `select!` may poll this again within the same turn. Only the end of a turn resets the pause.
+    // A `select!` may poll this again within the same time slice. Only the end of the slice resets
+    // the pause.
     while POOL.get().is_some() && PAUSE.get() == PauseReason::Yielded {
         tokio::task::yield_now().await;
     }
@@ -195,7 +196,7 @@ struct SessionTask {
     pause: PauseReason,
 }
 
-/// Clears the thread's state at the end of a turn, even after a panic.
+/// Clears the thread's state at the end of a time slice, even after a panic.
 struct TimeSliceGuard;
 
 impl SessionTask {
@@ -318,9 +319,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn so_does_the_use_of_cpu_time() {
+    async fn use_of_cpu_time_moves_a_session() {
         as_session(async {
-            // The turns are short and far apart, as they are for one of many heavy sessions.
+            // The slices are short and far apart, as they are for one of many heavy sessions.
             for _ in 0..10 {
                 let began = thread_cpu_time();
                 while thread_cpu_time() - began < MAX_ROUGH_USAGE {}
@@ -333,7 +334,7 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-    async fn large_expressions_take_turns_and_leave_the_only_worker_free() {
+    async fn large_expressions_run_one_at_a_time_and_leave_the_only_worker_free() {
         static IS_RUNNING: AtomicBool = AtomicBool::new(false);
         let session = || async {
             count_work(4 * MAX_FOREGROUND_BYTES).unwrap();

@@ -134,7 +134,8 @@ impl Settings {
     }
 
     pub fn reset_all(&mut self) {
-        (self.now, self.lasting) = (self.initial.clone(), self.initial.clone());
+        self.now = self.initial.clone();
+        self.lasting = self.initial.clone();
     }
 
     pub fn commit(&mut self) {
@@ -204,7 +205,7 @@ pub(crate) fn isolation(name: &str, value: &str) -> Result<&'static str> {
     levels.into_iter().find(|it| it.eq_ignore_ascii_case(value)).ok_or_else(|| invalid(name, value))
 }
 
-/// The value as SHOW spells it.
+/// The value as SHOW prints it.
 fn canonical(name: &str, value: &str, default: &str, kind: SettingKind) -> Result<String> {
     let first_word = |text: &str| text.split(',').next().unwrap_or_default().trim().to_lowercase();
     Ok(match kind {

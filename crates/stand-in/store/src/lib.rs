@@ -1,9 +1,9 @@
 //! One replica of the stand-in database.
 //!
 //! ```text
-//!   SQL sessions ──► escort: one a transaction ──► the link ──► the shards
+//!   SQL sessions ──► transaction: one per SQL transaction ──► the link ──► the shards
 //!                       │
-//!   search nodes ──► leader: one an incarnation. Captures, tokens, pins, horizons, the queue
+//!   search nodes ──► leader: one per incarnation; captures, tokens, pins, horizons, proposals
 //!                       │
 //!                    replica: the Raft log, applied to tables, feed and pins; checkpoints
 //! ```

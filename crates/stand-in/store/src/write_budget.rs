@@ -52,8 +52,8 @@ impl WriteMemoryReservation {
         let add = |taken: usize| Some(taken + more).filter(|total| total <= limit_units);
         taken_units.try_update(Relaxed, Relaxed, add).map_err(|_| {
             ErrorKind::Overloaded.because(format!(
-                "open transactions' changes may take {} MiB between them; commit fewer rows at a \
-                 time, or try again when others have",
+                "open transactions' changes may take {} MiB in total; commit fewer rows at a \
+                 time, or try again when other transactions have finished",
                 (limit_units * UNIT_BYTES) >> 20
             ))
         })?;

@@ -1,9 +1,9 @@
 //! Removing versions that no snapshot can see, without scanning the table.
 //!
 //! ```text
-//!   a commit ──► ended ── no open snapshot sees it ──► gone ── the slot's last ──► vacant ──► free
+//!   a commit ──► ended ── no open snapshot sees it ──► removed ── no version left ──► vacant ──► free
 //!                  ▲  │
-//!   that one closes│  ▼ one does
+//!       it closes  │  ▼ an open snapshot sees it
 //!                  held
 //! ```
 //!

@@ -1,7 +1,7 @@
 //! One table's committed versions.
 //!
 //! ```text
-//!   keys ───────┐       slots: the newest version    history: earlier ones, by their ends
+//!   keys ───────┐       slots: the newest version    history: older versions, by end position
 //!               ├─────► [ 17: row ]                  [ 3..9: row, 14..17: row ]
 //!   secondary ──┘       [ 12: deleted ]              [ 3..12: row ]
 //! ```
@@ -209,6 +209,7 @@ impl Heap {
     }
 
     fn store(&mut self, key: Key, newest: NewestVersion) -> RowSlot {
+        // A new key takes a free slot, or else the next slot at the end of the array.
         let spare = self.free.last().copied().unwrap_or(RowSlot(self.slot_count()));
         let slot = match key {
             Key::Int(key) => *self.int_keys.entry(key).or_insert(spare),
@@ -219,6 +220,9 @@ impl Heap {
         }
         let until = newest.since;
         self.last_written = self.last_written.max(until);
+        // The previous version moves to the history. If the key was deleted instead, record that
+        // the old row ended there, so that `follow` does not mistake the new row for an update of
+        // it.
         match std::mem::replace(&mut self.slots[slot], newest) {
             NewestVersion { since, row: Some(row) } => {
                 self.live -= 1;

@@ -18,7 +18,7 @@ fn dropping_waits_for_users_and_later_users_wait_for_it() {
 }
 
 #[test]
-fn a_circle_through_a_queue_is_no_deadlock() {
+fn a_cycle_through_a_queue_is_no_deadlock() {
     let database = database(&[]);
     let [mut user, mut dropper] = [(); 2].map(|()| begin(&database));
     select(&mut user);

@@ -1,4 +1,4 @@
-//! A table whose first rows are computed behaves as one that was given them.
+//! A table whose initial rows are generated behaves like one in which they were inserted.
 
 use std::ops::Bound;
 
@@ -8,7 +8,7 @@ use super::*;
 
 const ROWS: i64 = 6;
 
-/// It claims tables whose second column is `computed`, so other tests are left alone.
+/// It serves only tables whose second column is `computed`, so other tests are not affected.
 struct MultiplesOfTen;
 
 impl RowGenerator for MultiplesOfTen {
@@ -94,7 +94,7 @@ proptest! {
 }
 
 #[test]
-fn a_writer_that_waited_follows_a_computed_row() {
+fn a_writer_that_waited_follows_a_generated_row() {
     let database = computed();
     let [mut first, mut second] = [begin(&database), begin(&database)];
     now(add(&mut first, 2, 1)).unwrap();

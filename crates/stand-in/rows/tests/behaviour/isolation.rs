@@ -150,7 +150,7 @@ fn an_upsert_cannot_affect_a_row_twice() {
 }
 
 #[test]
-fn whoever_closes_a_circle_of_waits_is_its_victim() {
+fn the_waiter_that_closes_a_cycle_is_its_victim() {
     let (_database, [mut first, mut second, mut third]) = three();
     now(add(&mut first, 1, 1)).unwrap();
     now(add(&mut second, 2, 1)).unwrap();

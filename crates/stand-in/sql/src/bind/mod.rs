@@ -111,7 +111,7 @@ impl Binder<'_> {
         Ok(Plan { action, parameters, tables: self.tables, init_plans: self.init_plans })
     }
 
-    /// The table with this name, and its place in the plan.
+    /// The table with this name, and its index in the plan's tables.
     fn table(&mut self, name: &[String]) -> Result<(Table, usize)> {
         let table = table_name(name).ok().and_then(|name| self.transaction.table(name));
         let table = table.ok_or_else(|| {

@@ -11,7 +11,7 @@ use crate::value::Type;
 #[derive(Default)]
 pub(super) struct Scope {
     relations: Vec<(String, Vec<Field>)>,
-    /// The place of the primary key, if the rows are a table's.
+    /// The ordinal of the primary key, if the rows are a table's.
     pub key: Option<usize>,
 }
 

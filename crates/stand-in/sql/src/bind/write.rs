@@ -221,7 +221,7 @@ impl Binder<'_> {
     }
 }
 
-/// The places of the named columns, or of all if none is named.
+/// The ordinals of the named columns, or of all if none is named.
 fn targets(schema: &Schema, names: &[String]) -> Result<Vec<usize>> {
     let mut ordinals = Vec::new();
     for name in names {

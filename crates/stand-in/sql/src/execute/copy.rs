@@ -50,16 +50,15 @@ struct LineBatch {
 
 impl CopyLoader {
     pub(super) fn new(plan: CopyIn, table: Table, env: EvalContext) -> CopyLoader {
-        let (lines, batch, ahead, progress) = Default::default();
         let reader = Arc::new(CopyRowParser { plan, table, env });
         CopyLoader {
             reader,
-            lines,
+            lines: LineSplitter::default(),
             line_number: 0,
             has_met_end_marker: false,
-            batch,
-            ahead,
-            progress,
+            batch: LineBatch::default(),
+            ahead: VecDeque::new(),
+            progress: WriteProgress::default(),
         }
     }
 

@@ -157,7 +157,7 @@ impl<'a> Session<'a> {
             let mut portal = Portal::new(Arc::new(prepared), Vec::new(), Vec::new(), 0);
             let tag = self.run_portal(&mut portal, None, count == 1).await?;
             drop(portal);
-            // The client must not hear that its last statement succeeded if the commit then fails.
+            // The client must not be told that its last statement succeeded if the commit fails.
             if ordinal + 1 == count {
                 self.commit_implicit().await?;
             }

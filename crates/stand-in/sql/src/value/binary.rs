@@ -110,8 +110,8 @@ fn read_binary(bytes: &mut &[u8], kind: Type, zone: &TimeZone) -> Result<Value> 
 }
 
 fn read_array(bytes: &mut &[u8], element: Type, zone: &TimeZone) -> Result<Vec<Value>> {
-    let (dimensions, _has_nulls) =
-        (u32::from_be_bytes(take(bytes)?), u32::from_be_bytes(take(bytes)?));
+    let dimensions = u32::from_be_bytes(take(bytes)?);
+    let _has_nulls = u32::from_be_bytes(take(bytes)?);
     if u32::from_be_bytes(take(bytes)?) != element.oid() {
         return Err(SqlState::DATATYPE_MISMATCH.because(format!("expected an array of {element}")));
     }

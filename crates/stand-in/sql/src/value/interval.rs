@@ -122,7 +122,8 @@ impl fmt::Display for Interval {
         for (count, unit) in counts.into_iter().filter(|(count, _)| *count != 0) {
             let sign = if count > 0 { plus } else { "" };
             write!(f, "{space}{sign}{count} {unit}{}", if count == 1 { "" } else { "s" })?;
-            (space, plus) = (" ", if count < 0 { "+" } else { "" });
+            space = " ";
+            plus = if count < 0 { "+" } else { "" };
         }
         if self.micros == 0 && !space.is_empty() {
             return Ok(());

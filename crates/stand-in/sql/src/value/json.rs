@@ -38,10 +38,10 @@ fn normal_form(json: &Json) -> String {
 /// An object's member or an array's element, as JSON. Negative indexes count from the end.
 pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
     let child = match step {
-        Value::Int(ordinal) => {
+        Value::Int(index) => {
             let items: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-            let ordinal = if *ordinal < 0 { ordinal + items.len() as i64 } else { *ordinal };
-            *items.get(usize::try_from(ordinal).ok()?)?
+            let index = if *index < 0 { index + items.len() as i64 } else { *index };
+            *items.get(usize::try_from(index).ok()?)?
         }
         _ => *serde_json::from_str::<HashMap<String, &RawValue>>(json).ok()?.get(step.text())?,
     };
@@ -51,7 +51,7 @@ pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
 /// Follows a path of text steps. In an array, a numeric step is an index.
 pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
     path.iter().try_fold(json, |json, step| match step.text().parse() {
-        Ok(ordinal) if json.trim_start().starts_with('[') => child(json, &Value::Int(ordinal)),
+        Ok(index) if json.trim_start().starts_with('[') => child(json, &Value::Int(index)),
         _ => child(json, step),
     })
 }

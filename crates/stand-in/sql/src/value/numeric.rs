@@ -64,7 +64,8 @@ pub(crate) fn add(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
 }
 
 pub(crate) fn multiply(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
-    let ((a, a_scale), (b, b_scale)) = (a.as_bigint_and_scale(), b.as_bigint_and_scale());
+    let (a, a_scale) = a.as_bigint_and_scale();
+    let (b, b_scale) = b.as_bigint_and_scale();
     bounded(BigDecimal::new(a.as_ref() * b.as_ref(), a_scale + b_scale))
 }
 
@@ -72,7 +73,8 @@ pub(crate) fn divide(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
     if b.is_zero() {
         return Err(error::division_by_zero());
     }
-    let ((a_weight, a_groups), (b_weight, b_groups)) = (groups(a), groups(b));
+    let (a_weight, a_groups) = groups(a);
+    let (b_weight, b_groups) = groups(b);
     let weight = a_weight - b_weight - i64::from(a_groups.first() <= b_groups.first());
     let (dividend, divisor, shown) = aligned(a, b);
     let scale = (QUOTIENT_DIGITS - weight * GROUP_DIGITS).max(shown).min(MAX_DIGITS);

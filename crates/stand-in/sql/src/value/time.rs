@@ -105,7 +105,8 @@ impl TimestampFields<'_> {
             _ => return None,
         };
         let date = [date[0].parse().ok()?, date[1].parse().ok()?, date[2].parse().ok()?];
-        let (mut clock, mut micros) = ([0; 3], 0);
+        let mut clock = [0; 3];
+        let mut micros = 0;
         let mut timed = text.trim_start_matches([' ', 'T', 't']);
         if timed.starts_with(|c: char| c.is_ascii_digit()) {
             clock[0] = take_digits(&mut timed).parse().ok()?;
@@ -211,7 +212,8 @@ pub(super) fn write_clock(micros: u64, out: &mut impl Write) -> fmt::Result {
         return Ok(());
     }
     while fraction.is_multiple_of(10) {
-        (fraction, width) = (fraction / 10, width - 1);
+        fraction /= 10;
+        width -= 1;
     }
     write!(out, ".{fraction:0width$}")
 }

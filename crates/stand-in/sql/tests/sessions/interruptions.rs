@@ -1,5 +1,5 @@
-//! Cancelling, timeouts, and the death of a client or a tenure. The runtime has one thread, so a
-//! statement that failed to give way would hang these tests.
+//! Cancelling, timeouts, and lost connections and lost leadership. The runtime has one thread, so a
+//! statement that failed to yield would hang these tests.
 
 use futures::StreamExt;
 use tokio_postgres::NoTls;
@@ -74,7 +74,7 @@ async fn a_client_that_dies_while_it_waits_frees_its_locks() {
 }
 
 #[tokio::test]
-async fn the_end_of_a_tenure_ends_idle_and_busy_sessions_but_not_a_commit() {
+async fn losing_leadership_ends_idle_and_busy_sessions_but_not_a_commit() {
     let server = Server::start().await;
     let [idle, busy, committing] =
         [server.session().await, server.session().await, server.session().await];

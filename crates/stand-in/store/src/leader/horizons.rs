@@ -49,8 +49,13 @@ impl HorizonHolders {
             state.cleanup().horizon.position(),
             Instant::now(),
         );
-        let (oldest, advancing) = Default::default();
-        HorizonHolders { network: network.clone(), leases, oldest, advancing }
+
+        HorizonHolders {
+            network: network.clone(),
+            leases,
+            oldest: Mutex::default(),
+            advancing: Default::default(),
+        }
     }
 }
 

@@ -229,9 +229,13 @@ impl Leader {
                 Some(export) => (export, None),
                 None => {
                     let pin = self.pins().find(token, keep_alive).await?;
-                    let (own, own_indexes, own_drops) = Default::default();
-                    let export =
-                        ExportedSnapshot { snapshot: pin.snapshot, own, own_indexes, own_drops };
+
+                    let export = ExportedSnapshot {
+                        snapshot: pin.snapshot,
+                        own: None,
+                        own_indexes: Vec::new(),
+                        own_drops: Vec::new(),
+                    };
                     (export, Some(pin.details.index))
                 }
             };

@@ -180,7 +180,9 @@ impl CheckpointManager {
         match written {
             CheckpointOutcome::Complete(draft) => return self.adopt(draft),
             CheckpointOutcome::NoSpace { logged_bytes, items, took } => {
-                tracing::warn!("there is no room for a checkpoint, so the log cannot be cut");
+                tracing::warn!(
+                    "there is no space for a checkpoint, so the log cannot be truncated"
+                );
                 self.logged_since_bytes += logged_bytes;
                 self.items = items;
                 self.postponed_until = Some(Instant::now() + MIN_PAUSE + took * PAUSE_PER_ATTEMPT);
@@ -204,7 +206,8 @@ impl CheckpointManager {
         fs::rename(&draft.path, self.path())?;
         File::open(&self.dir)?.sync_all()?;
         std::thread::spawn(move || drop(old));
-        (self.log_index, self.size_bytes) = (draft.log_index, file.metadata()?.len());
+        self.size_bytes = file.metadata()?.len();
+        self.log_index = draft.log_index;
         self.disk.keep_free(self.size_bytes);
         Ok(())
     }

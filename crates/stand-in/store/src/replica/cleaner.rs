@@ -65,7 +65,8 @@ impl RowCleaner {
         let running = self.running.clone().lock_owned().await;
         let database = self.state.database();
         let _ = spawn_blocking(move || {
-            let (_running, mut working_since) = (running, Instant::now());
+            let _running = running;
+            let mut working_since = Instant::now();
             database.clean(|| {
                 std::thread::sleep(working_since.elapsed().min(MAX_PAUSE));
                 working_since = Instant::now();

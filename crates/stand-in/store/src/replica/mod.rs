@@ -101,7 +101,8 @@ impl StoreReplica {
             requester: None,
             logged_lately_bytes: 0,
         };
-        let (runtime, (mut report, failure)) = (Handle::current(), oneshot::channel());
+        let runtime = Handle::current();
+        let (mut report, failure) = oneshot::channel();
         std::thread::Builder::new().name("apply".into()).spawn(move || {
             Priority::Urgent.adopt();
             let result = runtime.block_on(async {

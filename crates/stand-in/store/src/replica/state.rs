@@ -505,7 +505,7 @@ impl LoadedCheckpoint {
 
     pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
         let (database, blobs) = Checkpoint::read(input)?;
-        let (metadata, pieces) = blobs.split_first().context("it has tables, and nothing else")?;
+        let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(metadata)?,

@@ -4,7 +4,7 @@
 //! ```text
 //!   stage all pieces but the last ─► catch up ─► prepare ─► queue the commit ─► applied ─► unlock
 //!                                       ▲                         │
-//!                                       └── a capture has begun ──┘
+//!                                       └── a capture started ────┘
 //! ```
 //!
 //! A large commit is written between later commits. A second operation then makes it visible.
@@ -67,11 +67,14 @@ pub async fn commit(
     transaction: Transaction,
 ) -> Result<()> {
     if leader.is_low_on_disk() && transaction.makes_rows() {
-        return Err(SqlState("53100")
-            .because("the stores' disks are nearly full; make room, or delete rows or tables"));
+        return Err(SqlState("53100").because(
+            "the stores' disks are nearly full; free some space, or delete rows or tables",
+        ));
     }
     let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
     let mut pieces = block_if_large(is_large, || transaction.record()).pieces;
+    // All pieces but the last are logged first. They have no effect until the last one commits
+    // them.
     let last_piece = pieces.pop().unwrap_or_default();
     let writer = forwarder.writer();
     let is_staged = !pieces.is_empty();
@@ -82,6 +85,7 @@ pub async fn commit(
         Ok(()) => prepare_and_log(leader, forwarder, &transaction, last_piece).await,
         Err(LeadershipLost) => Err(LeadershipLost.into()),
     };
+    // The commit has been applied or has failed, so the locks can be released.
     let has_definitions = transaction.has_definitions();
     block_if_large(is_large, || drop(transaction));
     if outcome.is_err() && is_staged {
@@ -106,6 +110,8 @@ async fn prepare_and_log(
     let gap = (changes > MAX_CHANGES_APPLIED_AT_ONCE && !transaction.has_definitions())
         .then(|| u32::try_from(changes).unwrap_or(u32::MAX));
     let (applied, queued_at) = loop {
+        // Read before sending the changes: `queue` rejects the commit if a capture starts after
+        // this.
         let starts = leader.captures.starts();
         forwarder.catch_up(leader, transaction).await?;
 
@@ -135,6 +141,7 @@ async fn prepare_and_log(
             return Err(LeadershipLost.into());
         }
     };
+    // A large commit is durable now, but becomes visible only when it is published.
     let visible = match applied {
         Ok(()) if gap.is_some() => leader.publish(writer).await,
         applied => applied.map_err(|_| LeadershipLost),
@@ -143,7 +150,7 @@ async fn prepare_and_log(
     visible.map_err(|LeadershipLost| {
         leader.end();
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN.because(
-            "this store lost the lead during the commit; connect again to see whether it took effect",
+            "this store lost leadership during the commit; connect again to see whether it took effect",
         )
     })
 }

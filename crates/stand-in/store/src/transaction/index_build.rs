@@ -1,7 +1,7 @@
 //! Building an index while its table takes writes (compare `CREATE INDEX CONCURRENTLY`).
 //!
 //! ```text
-//!   create the generation ─► start capturing ─► barrier ─► snapshot B ─► send the base ─► attach
+//!   create the generation ─► start capturing ─► barrier ─► snapshot B ─► backfill ─► attach
 //! ```
 //!
 //! A commit that was queued before the capture started is ahead of the barrier, and so is in the
@@ -76,14 +76,26 @@ impl IndexBuild {
         // A large commit that is logged but not yet visible has sent nothing to this generation. It
         // is published first, so that the backfill includes it.
         leader.queue.push(LogOperation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
+        // The barrier. Once it is applied, so is every commit that was queued before the capture.
         let writer = leader.new_writer();
         let last_piece = Default::default();
         leader.queue.push(LogOperation::Commit { writer, last_piece, for_feed: None }).await?;
-        let base = leader.database.snapshot(format!("the build of [{}]", table.schema().name));
-        let same_since = table.last_written().min(base.position());
-        guard.send_backfill(TableView::committed(table, &base), table.live_rows(), notices).await?;
-        guard.capture.index.complete_backfill(&leader.sign(base.position(), None)).await?;
-        Ok(IndexBuild { guard, command, backfill_snapshot: base, same_since })
+        let backfill_snapshot =
+            leader.database.snapshot(format!("the build of [{}]", table.schema().name));
+        let same_since = table.last_written().min(backfill_snapshot.position());
+        guard
+            .send_backfill(
+                TableView::committed(table, &backfill_snapshot),
+                table.live_rows(),
+                notices,
+            )
+            .await?;
+        guard
+            .capture
+            .index
+            .complete_backfill(&leader.sign(backfill_snapshot.position(), None))
+            .await?;
+        Ok(IndexBuild { guard, command, backfill_snapshot, same_since })
     }
 
     pub fn generation(&self) -> Generation {

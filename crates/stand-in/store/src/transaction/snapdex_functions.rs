@@ -95,6 +95,7 @@ impl StoreTransaction {
             // Shards reject the snapshots of a former leader. In that case the client must be told
             // that leadership was lost, and not the shard's error.
             self.leader.confirm().await?;
+            // If a rebuild replaced the generation during the search, try again with the new one.
             let now = transaction.table(name).as_ref().and_then(catalogue_entry);
             let Some(now) = now.filter(|_| error.kind == ErrorKind::NoIndex) else {
                 return Err(error.into());
@@ -161,12 +162,12 @@ impl StoreTransaction {
             catalogue_entry(table).ok_or_else(|| no_index(name))?;
         // The snapshot of the transaction that built the index may be older than the backfill's. It
         // can search at the backfill's snapshot if the table did not change in between.
-        let (since, base) = match self.own_build(generation) {
+        let (since, backfill_position) = match self.own_build(generation) {
             Some(build) => (build.same_since, build.backfill_snapshot.position()),
             None => (Position(since.0), Position(since.0)),
         };
         match transaction.snapshot().position() {
-            position if position >= since => Ok((generation, position.max(base))),
+            position if position >= since => Ok((generation, position.max(backfill_position))),
             _ => Err(ErrorKind::NoIndex
                 .because(format!("index [{name}] was created after this snapshot was taken"))
                 .into()),
