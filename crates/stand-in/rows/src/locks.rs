@@ -274,6 +274,7 @@ impl LockTable {
 
     fn grant(&mut self, waiter: LockOwner) {
         if let Some(LockWaiter { name, claim, wake, .. }) = self.dequeue(waiter) {
+            debug_assert!(self.is_free_for(&name, claim), "a lock is granted against a holder");
             self.holders.get_or_default(name).push(claim);
             wake.notify_one();
         }

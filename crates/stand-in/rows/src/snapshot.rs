@@ -101,6 +101,7 @@ impl SnapshotRegistry {
     }
 
     pub fn publish(&self, position: Position) {
+        assert!(position >= self.present(), "the position of the last commit went backwards");
         self.present.store(position.0, Ordering::Release);
     }
 
@@ -117,6 +118,7 @@ impl SnapshotRegistry {
         // as the present, and miss this snapshot.
         let mut open = self.open.write();
         let position = position.unwrap_or_else(|| self.present());
+        debug_assert!(position <= self.present(), "a snapshot sees an unpublished commit");
         open.insert(number, OpenSnapshot { position, owner, since, scope });
         Snapshot(Arc::new(RegisteredSnapshot { position, number, registry: self.clone() }))
     }

@@ -115,6 +115,7 @@ impl WriteSet {
                 WriteEffect::Ended(_) => None,
             },
         });
+        debug_assert!(self.last_command() <= Some(command), "commands are out of order");
         let previous = self.latest.insert(key, self.entries.len());
         let effect = WriteEffect::Created { previous, origin, ended: None };
         self.created_bytes += row.size_bytes();

@@ -108,6 +108,7 @@ impl Heap {
         retained: &RetainedPositions,
         key_column: usize,
     ) {
+        assert!(until <= retained.present, "a future snapshot may still see this version");
         let since = self.history[&(slot, until)].since;
         if let Some(holder) = retained.first_from(since).filter(|holder| *holder < until) {
             return self.cleanup_queue.held.entry(holder).or_default().push((until, slot));

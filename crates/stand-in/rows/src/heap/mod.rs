@@ -218,6 +218,7 @@ impl Heap {
         if slot == spare && self.free.pop().is_none() {
             self.slots.grow();
         }
+        debug_assert!(self.slots[slot].since <= newest.since, "a key's versions are out of order");
         let until = newest.since;
         self.last_written = self.last_written.max(until);
         // The previous version moves to the history. If the key was deleted instead, record that

@@ -217,6 +217,7 @@ impl ReplicatedState {
 
     /// Applies the next entry of the committed log. Raft's own entries are empty.
     pub fn apply(&self, log_index: u64, entry: &[u8]) -> Result<()> {
+        debug_assert!(log_index > self.log_index(), "entry {log_index} is applied twice");
         let operations: Vec<LogOperation> = match entry {
             [] => Vec::new(),
             _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
