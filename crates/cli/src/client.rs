@@ -17,7 +17,7 @@ use tokio_postgres::NoTls;
 
 use crate::cluster_manifest::{Manifest, Role};
 
-/// How long a node may wait for its shards, as a request's parameter.
+/// The URL parameter that says how long a node may wait for its shards.
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(70);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,7 +94,7 @@ impl Client {
         self.ask_any(Method::DELETE, path, "").await
     }
 
-    /// A session on the leading store.
+    /// Opens a SQL session on the leading store.
     pub async fn session(&self) -> Result<tokio_postgres::Client> {
         ensure!(!self.stores.is_empty(), "no store's address is known; give --sql");
         let session =

@@ -29,7 +29,7 @@ pub struct Process {
     pub command: Vec<String>,
 }
 
-/// What a process does, and where its clients reach it.
+/// A process's role, and the address at which clients reach it.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "lowercase")]
 pub enum Role {

@@ -44,7 +44,7 @@ pub struct MemberEntry {
     pub clients: Option<String>,
     /// For a node, its failure domain.
     pub zone: Option<String>,
-    /// Its folder. A relative path starts from the file's own folder.
+    /// Its data folder. A relative path is relative to the configuration file's folder.
     pub dir: Option<PathBuf>,
 }
 

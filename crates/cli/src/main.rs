@@ -33,7 +33,7 @@ static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::
 /// the unwritten end of its file. `tokio_postgres` repeats the database's notices.
 const LOG_FILTER: &str = "info,raft_engine=error,tokio_postgres=warn";
 
-/// The exit code of a command that could not do its work. `verify` keeps 1 for a difference.
+/// The exit code of a command that failed. `verify` uses 1 to report a difference.
 const ERROR_EXIT_CODE: u8 = 2;
 
 /// Search and aggregation beside a transactional database, answered exactly as the database would

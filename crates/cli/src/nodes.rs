@@ -111,8 +111,8 @@ pub async fn settings(arguments: SettingsArguments) -> Result<()> {
     Ok(())
 }
 
-/// Waits until the node holds nothing: while its state is `busy`, and then until it is `goal`, or
-/// with no goal, until it has left the roster.
+/// Waits while the node's state is `busy`, until it is `goal`. If `goal` is `None`, waits until the
+/// node has left the roster.
 async fn wait_until_empty(
     client: &Client,
     name: &str,

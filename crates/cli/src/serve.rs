@@ -208,7 +208,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
     serve(snapdex_store::run(config)).await
 }
 
-/// Runs a member, which ends without an error only in order to be started again.
+/// Runs a member. If it ends without an error, its disk has recovered, and the process restarts.
 async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
     raise_open_file_limit();
     let restart = ProcessRestart::arm()?;
@@ -256,7 +256,8 @@ impl MemberArguments {
     }
 }
 
-/// A shell's usual limit of 1,024 open files is soon spent on clients and segments. Returns the limit.
+/// Raises the limit on open files, and returns it. Clients and segments soon use up the usual
+/// 1,024.
 fn raise_open_file_limit() -> u64 {
     rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -115,7 +115,7 @@ fn moves(status: &ClusterStatus) -> Option<String> {
     (!status.moves.is_empty()).then(|| format!("Moves\n{}", moves()))
 }
 
-/// What has been wrong with a member's files.
+/// The latest damage that a member has found in its files.
 fn damage(member: &MemberStatus) -> Option<String> {
     let damage = member.disk.as_ref()?.last_damage.as_ref()?;
     Some(format!("Since it started, {} found that {damage}.", member.name))

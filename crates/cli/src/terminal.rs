@@ -37,7 +37,7 @@ fn show(bar: ProgressBar, template: &str, message: &'static str) -> ProgressBar 
     bar.with_message(message).with_finish(ProgressFinish::AndClear)
 }
 
-/// "1 node", "3 nodes".
+/// Formats a count with its noun, as in "1 node" or "3 nodes".
 pub fn count(number: impl Into<u64>, noun: &str) -> String {
     match number.into() {
         1 => format!("1 {noun}"),

@@ -16,7 +16,7 @@ const SHARDS: u16 = 6;
 const REPLICAS: u16 = 2;
 const SESSIONS: usize = 6;
 
-/// Loads the demo if it is asked for or unfinished, and says whether it did.
+/// Loads the demo if it was requested or is unfinished. Returns whether it did.
 pub async fn load(home: &mut DevFolder, client: &Client, asked: Option<u64>) -> Result<bool> {
     let rows = match (home.topology().demo, asked) {
         (None, None) => return Ok(false),

@@ -13,7 +13,7 @@ use crate::retry::retry;
 
 const TOPOLOGY_FILE: &str = "dev.json";
 
-/// A run that has just been killed holds its lock until the kernel has finished with it.
+/// A process that has just been killed holds its lock until the kernel has cleaned it up.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The folder, locked against any other `dev`.

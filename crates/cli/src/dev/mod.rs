@@ -88,7 +88,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Brings the cluster up, and then watches it for ever.
+/// Starts the cluster, and then reports each process that exits. It returns only on an error.
 async fn serve(
     home: &mut DevFolder,
     children: &mut ChildProcesses,

@@ -18,7 +18,7 @@ pub const NODES: RangeInclusive<i64> = 1..=200;
 pub const STORES: RangeInclusive<i64> = 1..=50;
 pub const FIRST_PORTS: RangeInclusive<i64> = 1..=65_535 - 499;
 
-/// A process that has just been killed holds its ports until the kernel has finished with it.
+/// A process that has just been killed holds its ports until the kernel has cleaned it up.
 const PORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One member's name and addresses.

@@ -32,7 +32,7 @@ pub struct ChildProcesses {
     started: Vec<(String, Child)>,
 }
 
-/// The end of a process that `dev` started.
+/// The exit of a process that `dev` started.
 pub struct ProcessExit {
     name: String,
     status: ExitStatus,
@@ -150,7 +150,7 @@ fn for_postmaster(signal: Signal) -> Signal {
 }
 
 impl ProcessExit {
-    /// What happened, and the end of the log, which usually says why.
+    /// Describes the exit, with the end of the log, which usually has the reason.
     pub fn with_log_tail(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);

@@ -23,7 +23,7 @@ pub struct Installation {
     pub libraries: PathBuf,
     /// Where it looks for extensions' control files and scripts.
     pub scripts: PathBuf,
-    /// The folder that `postgres/build` made, if that is to be loaded and not the system's copy.
+    /// The folder that `postgres/build` made, if it is to be loaded instead of the system's copy.
     pub build: Option<PathBuf>,
 }
 
@@ -71,7 +71,7 @@ fn own_build() -> Option<PathBuf> {
     [LIBRARY, CONTROL].iter().all(|file| folder.join(file).exists()).then_some(folder)
 }
 
-/// What a command prints, which is nothing if it cannot be run.
+/// A command's output, which is empty if the command cannot be run.
 fn printed(command: &mut Command) -> String {
     command
         .output()

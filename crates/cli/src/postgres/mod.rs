@@ -68,11 +68,11 @@ struct PostgresServer {
     dir: PathBuf,
     /// The same folder, locked.
     handle: File,
-    /// Who runs it, if we are root.
+    /// The user that runs the server, if we are root.
     user: Option<User>,
 }
 
-/// Becomes the postmaster.
+/// Prepares the folder, and replaces this process with the postmaster.
 pub async fn run(config: Config) -> Result<Infallible> {
     ensure!(config.cluster.stores.len() == 1, "PostgreSQL must be its cluster's only store");
     let server = PostgresServer::claim(&config.dir).await;
@@ -157,7 +157,8 @@ impl PostgresServer {
             .context("cannot write store.conf")
     }
 
-    /// Makes the database under another name, so that one which is half made is never started.
+    /// Initialises the database under a temporary name, so that a partly initialised one is never
+    /// started.
     fn initialise(&self) -> Result<()> {
         let draft = self.dir.join("data.new");
         _ = fs::remove_dir_all(&draft);
@@ -182,7 +183,8 @@ impl PostgresServer {
         Ok(self.handle.sync_all()?)
     }
 
-    /// Gives a folder to the server's user. One that was put back from a copy may be root's.
+    /// Makes the server's user the owner of a folder. A folder that was restored from a copy may
+    /// belong to root.
     fn chown_to_server(&self, folder: &str) -> Result<()> {
         let Some(User { uid, gid, .. }) = &self.user else { return Ok(()) };
         finish(
@@ -200,7 +202,7 @@ impl PostgresServer {
         command
     }
 
-    /// How the server reaches something in its folder.
+    /// The path by which the server reaches a file in its folder.
     fn path(&self, name: &str) -> String {
         format!("/proc/self/fd/{}/{name}", self.handle.as_raw_fd())
     }
@@ -216,8 +218,8 @@ fn unprivileged_user() -> Result<Option<User>> {
     user.map(Some).context("PostgreSQL cannot run as root, and there is no user called nobody")
 }
 
-/// Puts a folder and all within it on disk. `initdb` would wait for its thousand files one after
-/// another, which on a busy disk took over half a minute.
+/// Syncs a folder and everything in it, in parallel. `initdb` would sync its thousand files one
+/// after another, which took over half a minute on a busy disk.
 fn sync_everything(folder: &Path) -> io::Result<()> {
     let mut paths = vec![folder.to_owned()];
     let mut listed = 0;
@@ -237,7 +239,7 @@ fn sync_everything(folder: &Path) -> io::Result<()> {
     })
 }
 
-/// Runs a command to its end, and fails with what it said unless it succeeds.
+/// Runs a command. If it fails, the error includes its standard error.
 fn finish(command: &mut Command) -> Result<()> {
     let program = command.get_program().display().to_string();
     let output = command.output().with_context(|| format!("cannot run {program}"))?;

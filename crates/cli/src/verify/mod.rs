@@ -80,7 +80,7 @@ async fn compare(sides: &TableAndIndex<'_>) -> Result<Differences> {
             Ok(())
         };
         let ((), hits) = tokio::try_join!(refill, sides.index_page(after.as_ref()))?;
-        // Beyond the end of either page, nothing is known of that side yet.
+        // Only keys up to the end of the shorter page can be compared yet.
         let ends = [rows.last().map(|row| &row.key), hits.last().map(|hit| &hit.key)];
         let Some(end) = ends.into_iter().flatten().min().cloned() else { break };
         findings.merge(

@@ -16,7 +16,7 @@ pub struct TableAndIndex<'a> {
     has_source: bool,
     columns: Vec<String>,
     key_type: KeyType,
-    /// Its transaction holds the snapshot, and so keeps `token` open.
+    /// Its transaction holds the snapshot, which keeps `token` valid.
     session: tokio_postgres::Client,
     token: String,
     pages: TablePager,
@@ -24,9 +24,9 @@ pub struct TableAndIndex<'a> {
 
 /// How the table is read in the index's order of keys, which for text is bytewise.
 enum TablePager {
-    /// Along the stand-in's primary key.
+    /// By ranges of the stand-in's primary key.
     Keyed { first: Statement, later: Statement },
-    /// From one query, since PostgreSQL's index on a text key may have any order.
+    /// Through one cursor, because PostgreSQL's index on a text key may use any collation.
     Cursor,
 }
 

@@ -9,12 +9,12 @@ use std::fmt;
 use serde_json::Value;
 use tokio_postgres::types::{FromSql, Type};
 
-/// From 1970, where `_source` counts from, to 2000, where PostgreSQL does.
+/// The time from 1970, the epoch of `_source`, to 2000, the epoch of PostgreSQL.
 const POSTGRES_EPOCH_MICROS: i64 = 946_684_800_000_000;
 
 #[derive(Debug)]
 pub enum TableValue {
-    /// A value that JSON writes in one way only.
+    /// A value that has only one JSON representation.
     Plain(Value),
     /// Equal if it has the same bits. JSON writes NaN and the infinities as strings.
     Double(f64),
@@ -89,8 +89,8 @@ fn date(postgres_micros: i64) -> String {
     snapdex_query::iso_8601(postgres_micros.saturating_add(POSTGRES_EPOCH_MICROS))
 }
 
-/// Spells out a binary `numeric`: a header, then groups of four digits, of which the first stands
-/// `weight` groups before the point.
+/// Formats a binary `numeric`. It has a header and then groups of four digits, the first of which
+/// is `weight` groups before the point.
 fn decimal(raw: &[u8]) -> Option<String> {
     let words: Vec<_> = raw.as_chunks().0.iter().map(|&word| i16::from_be_bytes(word)).collect();
     let [_, weight, sign @ (0 | 0x4000), _, ref groups @ ..] = words[..] else { return None };

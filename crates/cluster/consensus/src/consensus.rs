@@ -32,8 +32,8 @@ use crate::types::{Error, GroupId, Options, StartMode};
 /// compactions to be written.
 const TRUNCATION_DELAY: Duration = Duration::from_millis(6 * TICK_MS);
 
-/// Runs this process's members of Raft groups. It stops when its clones and all the handles on its
-/// groups have been dropped.
+/// Runs this process's members of Raft groups. It stops when all its clones and all the handles on
+/// its groups have been dropped.
 #[derive(Clone)]
 pub struct Consensus(Arc<ConsensusShared>);
 
@@ -51,7 +51,7 @@ struct ConsensusShared {
 
 #[derive(Clone, Copy)]
 enum GroupState {
-    /// An earlier run left it in the log.
+    /// An earlier run left the group in the log, and it has not been joined yet.
     Stored,
     Joined,
 }
@@ -97,7 +97,7 @@ impl Consensus {
         let written = disk.clone();
         let purged = disk.clone();
         let synced = inbox.clone();
-        // Each thread ends when the one before it has.
+        // The threads end in order: the driver, then the writer, then the purger.
         let threads = [
             spawn("raft", &disk, move || driver::run(&context, &inputs)),
             spawn("raft-writer", &disk, move || {
@@ -215,7 +215,7 @@ impl Consensus {
         self.0.exporter.throttle.set(bytes_per_second);
     }
 
-    /// How much this process has received of its peers' checkpoints.
+    /// How many bytes of its peers' checkpoints this process has received.
     pub fn copied_bytes(&self) -> u64 {
         self.0.fetcher.copied_bytes()
     }
@@ -252,7 +252,7 @@ impl Drop for ConsensusShared {
     }
 }
 
-/// Makes `dir`, and syncs the two folders above it, which may be just as new.
+/// Creates `dir`, and syncs its parent and grandparent, which may also be new.
 fn make_durably(dir: &Path) -> std::io::Result<()> {
     std::fs::create_dir_all(dir)?;
     let dir = dir.canonicalize()?;

@@ -44,7 +44,8 @@ const PAUSE: Duration = Duration::from_micros(250);
 const FREQUENT_PROPOSALS_PER_TICK: usize = 25;
 const MAX_HOLD: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
-/// Peers' messages are dropped while this much of them waits. Callers bound their own requests.
+/// Peers' messages are dropped while this many bytes of them are queued. Callers limit their own
+/// requests.
 const INBOX_BYTES: usize = 256 << 20;
 const CACHE_FLUSH_TICKS: u64 = snapdex_runtime::memory::FLUSH_INTERVAL.as_millis() as u64 / TICK_MS;
 const WARNING_TICKS: u64 = 10_000 / TICK_MS;
@@ -189,7 +190,7 @@ impl RunningMember {
         }
     }
 
-    /// Hands the caller one batch, if it can take one, and says whether another could follow.
+    /// Delivers one batch of entries, if the caller has room. Returns whether another could follow.
     fn deliver(&mut self) -> bool {
         let can_deliver = |running: &RunningMember| {
             !running.installing
@@ -245,7 +246,7 @@ struct RaftDriver {
     touched: Vec<GroupId>,
     changes: Vec<(GroupId, LogChange, Option<JoinId>)>,
     outgoing: HashMap<MemberId, PeerSendQueue>,
-    /// When what was left in `outgoing` must go.
+    /// When the messages that are held in `outgoing` must be sent.
     held_until: Option<Instant>,
     proposals_this_tick: usize,
     are_proposals_frequent: bool,

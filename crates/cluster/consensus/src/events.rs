@@ -21,7 +21,7 @@ pub enum Event {
     Committed(Vec<Entry>),
     /// A peer asks for our checkpoint, to install it (Raft's InstallSnapshot).
     Export(CheckpointExport),
-    /// The log cannot bring us up to date, so here is a peer's checkpoint.
+    /// A peer's checkpoint, because the log cannot bring this member up to date.
     Import(CheckpointImport),
 }
 
@@ -47,8 +47,8 @@ impl CheckpointImport {
         CheckpointImport { dir: files.dir.clone(), index: files.index, _files: files, outcome }
     }
 
-    /// Says that the checkpoint is durably installed, or that the state was already past it.
-    /// Entries go on from whichever is later.
+    /// Reports that the checkpoint is durably installed, or that the state was already past it.
+    /// Delivery continues from the later of the two.
     pub fn done(mut self) {
         self.outcome.report(Some(self.index));
     }
@@ -91,7 +91,7 @@ pub fn queue() -> (EventSender, EventReceiver) {
 }
 
 impl EventSender {
-    /// Whether a batch may be pushed. If not, the caller will say when it has taken one.
+    /// Whether a batch may be pushed. If not, the caller notifies the driver when it has taken one.
     pub fn has_room_for_entries(&self) -> bool {
         let has_room = || QUEUED_EVENTS - self.queue.capacity() < QUEUED_BATCHES;
         if !has_room() {

@@ -126,7 +126,7 @@ impl Group {
 
     /// Copies the checkpoint of the member `from`. A caller that installs it then calls
     /// [`Events::restart_after`]. No other copy of the group begins until the result is dropped,
-    /// because installing this one will probably make the other needless.
+    /// because installing this one will probably make the other unnecessary.
     pub async fn fetch(&self, from: MemberId) -> Result<FetchedCheckpoint, Error> {
         self.fetcher.fetch_exclusively(from, self.join_id.group, 0).await
     }

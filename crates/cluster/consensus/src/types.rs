@@ -1,4 +1,4 @@
-//! The plain values that callers give and get.
+//! The plain types of the public interface.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -32,7 +32,8 @@ impl fmt::Display for GroupId {
 pub struct Options {
     /// Whether a leader hands over to the preferred member once that has caught up.
     pub return_to_preferred: bool,
-    /// How much of each group's log is kept behind its checkpoint, while some member lacks it.
+    /// How much of each group's log is kept before its checkpoint, while some member lacks those
+    /// entries.
     pub slack_bytes: u64,
     /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit,
     /// and less than 64 KiB counts as that.
@@ -81,7 +82,7 @@ pub struct ReadIndex {
     pub index: u64,
 }
 
-/// A member's place in its group.
+/// A member's term and leader, and whether it votes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// The newest term that it knows of.
@@ -92,7 +93,7 @@ pub struct Status {
     pub voting: bool,
 }
 
-/// How far a group's log has got.
+/// The state of a group's log and membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// The last index that has been compacted from this member's log.
@@ -157,7 +158,7 @@ pub enum Error {
     /// The log's folder is unusable.
     #[error("cannot open the Raft log in {}", dir.display())]
     Log { dir: PathBuf, source: std::io::Error },
-    /// The log is not what was written. Its files are as they were found.
+    /// The log is corrupt. Its files have been left as they were found.
     #[error("the Raft log in {} is damaged: {reason}", dir.display())]
     Damaged { dir: PathBuf, reason: String },
     /// The group cannot be joined as asked.

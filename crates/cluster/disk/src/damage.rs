@@ -62,7 +62,7 @@ impl DiskMonitor {
         Ok(())
     }
 
-    /// Tells operators of a damaged file.
+    /// Reports a damaged file to operators.
     pub fn note_damage(&self, damage: &str) {
         tracing::error!("{damage}");
         self.0.report.send_if_modified(|report| {

@@ -1,4 +1,4 @@
-//! How much room a file system has, and whether it takes writes.
+//! The free space of a file system, and a test of whether it accepts writes.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -22,7 +22,7 @@ impl FreeSpace {
         let figures = nix::sys::statvfs::statvfs(dir)?;
         let bytes = |blocks: u64| blocks.saturating_mul(figures.fragment_size());
         let share = bytes(figures.blocks()) / RESERVE_DIVISOR;
-        // A file system that gives no size is not thereby full.
+        // A file system that reports no size is not treated as full.
         let free_bytes = if share == 0 { u64::MAX } else { bytes(figures.blocks_available()) };
         Ok(FreeSpace {
             free_bytes,
@@ -44,7 +44,7 @@ impl FreeSpace {
     }
 }
 
-/// Fails unless `dir` has room to start a process in, and takes a write and an fsync.
+/// Fails unless `dir` has enough room to start a process, and a write and an fsync there succeed.
 pub fn test_write(dir: &Path) -> io::Result<()> {
     let space = FreeSpace::of(dir)?;
     if space.free_bytes < space.reserve_bytes / 4 {

@@ -39,7 +39,7 @@ pub(crate) struct DiskShared {
     listener: Mutex<Option<OwnedFd>>,
     /// Subscribers are woken when the state changes, but not when only the free space does.
     pub report: watch::Sender<DiskReport>,
-    /// What the process wants kept free, beyond the usual reserve.
+    /// The space that the process wants kept free, in addition to the usual reserve.
     kept_bytes: AtomicU64,
     /// One file is scrubbed at a time.
     pub scrubbing: Mutex<()>,
@@ -66,8 +66,8 @@ impl DiskMonitor {
         Ok(disk)
     }
 
-    /// Runs `process`, and returns `Ok` when it should start again because its disk failed and has
-    /// recovered. Only an error that has nothing to do with the disk ends it permanently.
+    /// Runs `process`. Returns `Ok` when it should restart, because its disk failed and has
+    /// recovered. Returns an error only if that error has nothing to do with the disk.
     pub async fn supervise(&self, process: impl Future<Output = Result<()>>) -> Result<()> {
         let listener = self.0.listener.lock().await.take().context("it is supervised already")?;
         let living = async {
@@ -108,7 +108,7 @@ impl DiskMonitor {
         self.0.report.borrow().clone()
     }
 
-    /// Its state just now.
+    /// The disk's current state.
     pub fn state(&self) -> DiskState {
         self.0.report.borrow().state
     }
@@ -124,7 +124,7 @@ impl DiskMonitor {
         space.map_or(0, FreeSpace::room_bytes)
     }
 
-    /// Adds to the reserve what the process must write before it can free anything.
+    /// Adds to the reserve the bytes that the process must write before it can free anything.
     pub fn keep_free(&self, bytes: u64) {
         self.0.kept_bytes.store(bytes, Relaxed);
     }

@@ -14,7 +14,7 @@ use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction
 
 static ARMED: OnceLock<ProcessRestart> = OnceLock::new();
 
-/// The command that this process was started by, ready for a signal handler to run.
+/// The command that started this process, prepared so that a signal handler can run it.
 pub struct ProcessRestart {
     program: CString,
     /// Ends with a null.

@@ -23,7 +23,7 @@ const ALIGNMENT_BYTES: usize = 4096;
 const SUM_BYTES: u64 = 4;
 const PAUSE: Duration = Duration::from_secs(5);
 
-/// A file that is not what was written.
+/// A file whose contents are not what was written.
 #[derive(Debug)]
 pub struct DamagedFile {
     /// The file.

@@ -27,7 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-/// How long a store may take before the others are asked as well. It may have been paused.
+/// How long a store may take before the others are asked as well, in case it has been paused.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a snapshot may take before another node is asked to get it, and how long that node tries.
@@ -36,7 +36,7 @@ const MAX_WAITING: usize = 4096;
 /// Calls that clients ask for share the stores' threads with Raft. So only this many are in flight,
 /// and each is small.
 const MAX_CLIENT_CALLS: usize = 128;
-/// How many of those the release of many pins may take.
+/// How many of those calls may be used by one release of many pins.
 const MAX_RESOLVING: usize = 8;
 
 type SnapshotWaiter = oneshot::Sender<Result<SearchSnapshot>>;
@@ -53,7 +53,8 @@ requests! {
     GetSnapshot = 45 => Option<Result<SearchSnapshot>>;
 }
 
-/// A client of the database. Its calls go on until a leader answers, so callers bring a deadline.
+/// A client of the database. Its calls retry until a leader answers, so callers need their own
+/// deadline.
 #[derive(Clone)]
 pub struct DatabaseClient {
     stores: Arc<StoreClient>,
@@ -64,10 +65,10 @@ struct StoreClient {
     me: MemberId,
     network: Network,
     members: Vec<MemberId>,
-    /// Which of them is thought to lead.
+    /// The store that is thought to lead.
     guess: watch::Sender<MemberId>,
     client_calls: Semaphore,
-    /// Calls that may concern every pin take turns.
+    /// Calls that may involve every pin run one at a time.
     bulk_call: Mutex<()>,
     /// Whether the last snapshot came through another node.
     needs_relay: AtomicBool,
@@ -174,7 +175,8 @@ impl DatabaseClient {
     pub async fn read_feed(&self, after: Position, shards: Option<Vec<ShardId>>) -> FeedReply {
         let request = ReadFeed { after, shards };
         loop {
-            // A long wait looks just like a paused leader, so we rely on other calls to notice one.
+            // A long poll looks like a paused leader, so this relies on other calls to notice a
+            // change of leader.
             let mut guess = self.stores.guess.subscribe();
             tokio::select! {
                 reply = self.stores.call(&request, 2 * LONG_POLL) => match reply {

@@ -9,8 +9,9 @@ use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::to_node::{LogEntryId, NotLeader};
 use tokio::sync::watch;
 
-/// Commits an entry and returns its place. Entries here are idempotent, so an unknown outcome is
-/// just another reason to try the next leader. The entry takes its place in the log at once.
+/// Commits an entry, and returns its index and term. Entries here are idempotent, so an unknown
+/// outcome is treated like `NotLeader`. The entry is queued by this call, before the future is
+/// polled.
 pub fn propose(
     group: &Group,
     entry: Bytes,

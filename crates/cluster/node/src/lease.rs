@@ -25,10 +25,10 @@ pub struct SearchLease(Mutex<LeaseState>);
 
 #[derive(Default)]
 struct LeaseState {
-    /// No fresh snapshot that is asked for from now on precedes this.
+    /// No fresh snapshot that is requested from now on is before this position.
     floor: Position,
     last_number: u64,
-    /// By number, and so in the order of both their positions and their beginnings.
+    /// The open guards by number, which is also the order of their positions and their start times.
     open: BTreeMap<u64, (Position, Instant)>,
 }
 

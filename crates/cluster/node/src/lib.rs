@@ -52,9 +52,9 @@ use crate::shards::LocalReplicas;
 /// What a node needs to start.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The cluster's members. One that joins need name only itself.
+    /// The cluster's members. A node that joins needs to list only itself.
     pub cluster: Cluster,
-    /// The addresses of members that can name the rest, if `cluster` does not.
+    /// The addresses of members that can describe the cluster, if `cluster` is incomplete.
     pub join: Vec<String>,
     /// Which of its nodes this is.
     pub name: String,
@@ -66,7 +66,7 @@ pub struct Config {
     pub http: String,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
-    /// How many cores to make threads for.
+    /// The number of cores to use.
     pub cores: usize,
     /// The size of the search caches.
     pub cache_bytes: usize,

@@ -26,7 +26,8 @@ use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};
 use crate::shards::LocalReplicas;
 
-/// How long a replica may take to open, or to reach a position, before it is reported as it is.
+/// How long to wait for a replica to open or to reach a position, before reporting its current
+/// state.
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
 
 /// The parts of a node.
@@ -63,8 +64,8 @@ impl Node {
             .request_with(self, |node, search| node.executor.spawn(node.clone().search(search)))
     }
 
-    /// The batch is proposed on the connection's own task, so that a stream's batches keep their
-    /// order: one that overtakes another has to be sent again.
+    /// The batch is proposed on the connection's own task, so that a stream's batches stay in
+    /// order. A batch that overtook another would have to be sent again.
     fn append(
         self: Arc<Self>,
         append: AppendBatch,

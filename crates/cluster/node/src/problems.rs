@@ -45,7 +45,7 @@ fn is_down(status: &ClusterStatus, member: &MemberStatus) -> ClusterProblem {
         message += " If it cannot come back, and the others wait for it although their disks are \
                     intact, run `snapdex vouch`.";
     }
-    // The groups that it belongs to say how bad that is.
+    // The health of its groups already shows how serious this is.
     let health = Health::Green;
     ClusterProblem { kind: ProblemKind::Down, members: vec![name.clone()], health, message }
 }
@@ -81,7 +81,7 @@ fn broken_links(
             }
         }
     }
-    // Of the two ends of a single link, a node is the likelier culprit: the store reaches the others.
+    // If only one link is broken, blame its node, because the store reaches the other nodes.
     let is_node = |name| running.iter().any(|it| it.name == name && it.replicas.is_some());
     let mut problems = Vec::new();
     while let Some((&name, _)) =

@@ -156,7 +156,7 @@ struct StatusBuilder<'a> {
 }
 
 impl StatusBuilder<'_> {
-    /// Whether every node that should be up is, and has this very map.
+    /// Whether every node that should be up is up, and has exactly this version of the map.
     fn all_know_the_map(&self) -> bool {
         self.map.roster.iter().all(|(id, node)| match self.nodes.get(id) {
             Some(report) => report.map_version == self.map.version,
@@ -192,7 +192,7 @@ impl StatusBuilder<'_> {
         }
     }
 
-    /// A replica that is coming, going or yet to be made is not one that is caught up and voting.
+    /// A group is not green while a replica is being moved, or is missing.
     fn placing_health(&self, replica_group: ReplicaGroup) -> Health {
         let is_placed = self.map.stage(replica_group).is_none()
             && !placement::lacks_copies(self.map, replica_group);

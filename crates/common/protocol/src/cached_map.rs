@@ -1,4 +1,4 @@
-//! A process's copy of the cluster's map, which only ever moves forward.
+//! A process's cached copy of the cluster map, which is only ever replaced by a later version.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -33,7 +33,7 @@ impl CachedMap {
         self.0.subscribe()
     }
 
-    /// Takes `map`, unless the copy is later already.
+    /// Replaces the copy with `map`, if that is later.
     pub fn offer(&self, map: Arc<ClusterMap>) {
         self.0.send_if_modified(|held| {
             let is_later = map.full_version() > held.full_version();

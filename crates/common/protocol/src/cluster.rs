@@ -1,4 +1,4 @@
-//! The members of a cluster, as every process is told them when it starts.
+//! The members of a cluster, as each process is configured with them.
 
 use std::collections::HashSet;
 use std::fmt;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Cluster {
     /// Tells this cluster's processes and folders from another's.
     pub name: String,
-    /// The search nodes of a new cluster. Later they are only where to look for the map's roster.
+    /// The search nodes of a new cluster. Later they are only seeds for finding the map's roster.
     pub nodes: Vec<Member>,
     /// The replicas of the database, or whatever embeds its link.
     pub stores: Vec<Member>,
@@ -74,8 +74,9 @@ impl Cluster {
     }
 }
 
-/// A hash that is the same on every machine and in every release, since member ids and the routing
-/// of rows rest on it: FNV-1a, then SplitMix64's finaliser to spread it over all the bits.
+/// A hash that is the same on every machine and in every release, because member ids and the
+/// routing of rows depend on it. It is FNV-1a followed by SplitMix64's finaliser, which mixes all
+/// the bits.
 pub fn stable_hash(bytes: &[u8]) -> u64 {
     let hash = bytes.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, &byte| {
         (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)

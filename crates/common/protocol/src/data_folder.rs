@@ -1,7 +1,7 @@
-//! A member's folder on disk.
+//! A member's data folder.
 //!
-//! Before a process touches anything in it, the folder must be empty, or say that it belongs to
-//! this member of this cluster in this format. It is then locked for as long as the process lives.
+//! A process uses a folder only if it is empty, or if its identity file names this member, this
+//! cluster and this format. The folder is then locked for as long as the process lives.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -37,7 +37,8 @@ struct FolderIdentity {
     format: u32,
     cluster: String,
     member: String,
-    /// For a store, all of them: its majorities are counted among these, so they must not change.
+    /// For a store, the names of all the stores. Majorities are counted among these, so they must
+    /// not change.
     stores: Vec<String>,
 }
 

@@ -52,7 +52,7 @@ impl Message for AddressAnnouncement {
     const METHOD: u16 = 31;
 }
 
-/// What this process knows of the cluster. Clones share it.
+/// This process's knowledge of the cluster's members. Clones share it.
 #[derive(Clone)]
 pub struct NodeDiscovery {
     /// Its peers.
@@ -117,7 +117,8 @@ impl NodeDiscovery {
         }
     }
 
-    /// The stores, and the roster; or without a map, every node that has been heard of.
+    /// The stores and the roster's nodes. Without a map, it lists every node that has been heard
+    /// of.
     pub fn cluster(&self) -> Cluster {
         let roster = self.map.get().nodes();
         let nodes = if roster.is_empty() { self.network.nodes() } else { roster };

@@ -30,14 +30,15 @@ const ROUND: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A link is broken once a probe has had no reply for this many rounds.
 const BROKEN_ROUNDS: u64 = 3;
-/// Health reports a broken link only after this many, since a hiccup is of no interest to operators.
+/// Health reports a broken link only after this many rounds, because brief outages need no
+/// operator.
 const REPORTED_ROUNDS: u64 = 8;
-/// A member whose probes fail at once so many times in a row has no process that listens.
+/// A member whose probes fail immediately this many times in a row has no listening process.
 const DOWN_REFUSALS: u32 = 3;
 /// A silent member may only be paused or partitioned, so it counts as down only after this many
 /// rounds.
 const DOWN_ROUNDS: u64 = 40;
-/// How many of the processes of its own kind are probed in a round, beside those in doubt.
+/// How many processes of the same kind are probed in a round, in addition to suspected ones.
 const PEERS_PER_ROUND: usize = 2;
 const WINDOW_SAMPLES: usize = 12;
 /// Fewer samples than this say nothing yet. The first ones include opening connections and files.
@@ -251,7 +252,8 @@ impl DetectorState {
         map: Option<&ClusterMap>,
     ) -> LeaderFitness {
         self.round += 1;
-        // An idle disk keeps its last figure. Forgetting it would give leadership back to a slow one.
+        // An idle disk keeps its last measurements. Forgetting them would give leadership back to a
+        // slow disk.
         if let Some(latency) = write_latency {
             self.writes.push(latency);
         }

@@ -73,7 +73,8 @@ impl LeaderLookup<'_> {
         }
     }
 
-    /// The hint, or else the member after `last`, passing over those that are down if it can.
+    /// The next member to ask: the hint, or else the member after `last`. It skips those that are
+    /// down if it can.
     fn choose(
         &self,
         hint: Option<MemberId>,
@@ -88,8 +89,8 @@ impl LeaderLookup<'_> {
     }
 }
 
-/// A large request is given longer, as if it went at a megabyte a second, so that copies of it do
-/// not choke a network that is slow already.
+/// The extra time for a large request, at one megabyte per second. Without it, duplicates of the
+/// request would overload a network that is already slow.
 fn time_to_send(request: &impl Request) -> Duration {
     Duration::from_micros(postcard::experimental::serialized_size(request).unwrap_or(0) as u64)
 }

@@ -20,12 +20,12 @@ requests! {
 /// Removes all that can be removed, whether or not cleanup is on and however little it gains.
 #[derive(Serialize, Deserialize)]
 pub struct CleanUp {
-    /// The horizon to go by is in the feed at or before this position. `None` asks for nothing
-    /// new, and only waits for what was asked before.
+    /// The horizon to use is in the feed at or before this position. `None` starts nothing new, and
+    /// only waits for an earlier request.
     pub through: Option<Position>,
 }
 
-/// How far a [`CleanUp`] has got. One that is not done goes on by itself.
+/// The progress of a [`CleanUp`]. An unfinished cleanup continues in the background.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CleanupProgress {
     /// Whether the work is over.

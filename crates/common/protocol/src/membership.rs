@@ -39,7 +39,7 @@ impl Membership {
         self.members().any(|member| member == id)
     }
 
-    /// Whether those whom `counts` accepts are a majority of the voters.
+    /// Whether the members for which `counts` is true are a majority of the voters.
     pub fn has_majority(&self, mut counts: impl FnMut(MemberId) -> bool) -> bool {
         2 * self.voters.iter().filter(|&&id| counts(id)).count() > self.voters.len()
     }

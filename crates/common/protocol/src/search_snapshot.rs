@@ -24,7 +24,7 @@ pub struct CatalogueEntry {
     pub name: String,
     /// The generation that serves it.
     pub generation: Generation,
-    /// Snapshots before this position do not have it.
+    /// The index does not exist in snapshots before this position.
     pub since: Position,
     /// A later snapshot at which to search this index, because it shows the same rows. A
     /// transaction's token needs one for an index that the transaction built after taking its

@@ -31,9 +31,9 @@ pub struct ClusterStatus {
     pub settled: bool,
     /// The indexes that the nodes have lost, or that no longer match their tables.
     pub broken_indexes: Vec<String>,
-    /// The snapshots that the database holds open.
+    /// The snapshots that are open in the database.
     pub snapshots: Vec<OpenSnapshot>,
-    /// How cleanup stands, if the database has a leader.
+    /// The state of cleanup, if the database has a leader.
     pub cleanup: Option<CleanupStatus>,
     /// How many of its transactions are waiting for a lock.
     pub lock_waits: u64,
@@ -93,26 +93,26 @@ pub struct MemberStatus {
     /// For a store, what its tables hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub versions: Option<TableVersionCounts>,
-    /// How its disk is, if it said.
+    /// The state of its disk, if it reported that.
     pub disk: Option<DiskReport>,
     /// For a node, its zone, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
-    /// For a node, how it stands in the roster.
+    /// For a node, its state in the roster.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<NodeState>,
-    /// For a node, how many replicas the map gives it, its own among them.
+    /// For a node, how many replicas the map assigns to it, including a replica of the map.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<u64>,
 }
 
-/// How a node stands in the roster.
+/// A node's state in the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     /// It takes its share of the replicas.
     Serving,
-    /// It is handing them over.
+    /// Its replicas are being moved to other nodes.
     Draining,
     /// It has none left, and may be switched off.
     Drained,
@@ -138,7 +138,7 @@ pub struct MoveStatus {
     pub to: Option<String>,
 }
 
-/// What a process says of its disk.
+/// A process's report about its disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskReport {
     /// The disk's state.
@@ -209,7 +209,7 @@ pub struct ReplicaStatus {
     pub report: Option<ReplicaReport>,
 }
 
-/// What a node says of itself.
+/// A node's report about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     /// This run of its process.
@@ -226,7 +226,7 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
 }
 
-/// What a store says of itself.
+/// A store's report about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreReport {
     /// Its part in the database's group. It is `leading` only once it takes sessions.
@@ -235,7 +235,7 @@ pub struct StoreReport {
     pub present: Option<SearchSnapshot>,
     /// The open snapshots, if it leads.
     pub snapshots: Vec<OpenSnapshot>,
-    /// How cleanup stands, if it leads.
+    /// The state of cleanup, if it leads.
     pub cleanup: Option<CleanupStatus>,
     /// The generations that take no more commits because a shard has lost changes, if it leads.
     pub lost_generations: Vec<Generation>,
@@ -245,18 +245,18 @@ pub struct StoreReport {
     pub lock_waits: u64,
 }
 
-/// What one member of a Raft group says of its part in it.
+/// One member's report about its role in a Raft group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GroupReport {
     /// The term that it is in.
     pub term: u64,
     /// Whether it leads.
     pub leading: bool,
-    /// Whether it votes, as it does not between starting and catching up.
+    /// Whether it votes. It does not from its start until it has caught up.
     pub voting: bool,
     /// For a leader, whether every member is live, caught up and voting.
     pub all_in_sync: bool,
-    /// For a leader, whether no change of membership is on its way to being committed.
+    /// For a leader, whether no membership change is pending.
     pub settled: bool,
     /// Whether it works with one other member only, as it does while the third of three is down.
     pub paired: bool,
@@ -266,7 +266,7 @@ pub struct GroupReport {
     pub membership: Membership,
 }
 
-/// What a replica of a shard says of itself.
+/// A shard replica's report about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaReport {
     /// The shard.
@@ -287,9 +287,9 @@ pub struct ReplicaReport {
     pub live_versions: u64,
     /// Versions that have ended, or whose writers aborted.
     pub dead_versions: u64,
-    /// Those of the dead that an open snapshot may see.
+    /// The dead versions that an open snapshot may see.
     pub pinned_versions: u64,
-    /// The rest of the dead, which cleanup has yet to remove.
+    /// The other dead versions, which cleanup has not removed yet.
     pub removable_versions: u64,
     /// Versions whose writers are still open.
     pub unresolved_versions: u64,
@@ -308,7 +308,7 @@ pub struct ReplicaReport {
 /// A snapshot that the database holds open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSnapshot {
-    /// Where it stands in the feed.
+    /// Its position in the feed.
     pub position: Position,
     /// What holds it, in words: a session, or a pin and its index. Never the token.
     pub holder: String,
@@ -316,8 +316,8 @@ pub struct OpenSnapshot {
     pub age_seconds: u64,
 }
 
-/// How cleanup stands, as the database's leader sees it. The default is all that a node can assume
-/// before it has heard: that cleanup is off.
+/// The state of cleanup, as the database's leader sees it. The default, which a node uses until it
+/// has heard from the database, is that cleanup is off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CleanupStatus {
     /// Whether it runs by itself.
@@ -344,11 +344,11 @@ pub struct TableVersionCounts {
 /// A pin, as an operator sees it: an element of the body of `GET /_pins`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinStatus {
-    /// Enough to release it by, but not to search with.
+    /// Identifies the pin for releasing it. It cannot be used to search.
     pub id: u64,
     /// The index that it was made for. It holds back the cleanup of all.
     pub index: String,
-    /// Where it stands in the feed.
+    /// Its position in the feed.
     pub position: Position,
     /// How long it has been open.
     pub age_seconds: u64,

@@ -39,7 +39,7 @@ pub const TOKEN_BYTES: usize = 32;
 /// How many pins may be open.
 pub const MAX_PINS: usize = 10_000;
 
-/// The one answer for a token that is not open, whatever the reason.
+/// The error for a token that is not open. It is the same whatever the reason.
 pub fn token_is_not_open() -> Error {
     ErrorKind::SnapshotClosed.because(
         "the snapshot is not open: its transaction has ended or rolled back, its pin has \
@@ -65,7 +65,7 @@ pub struct PinSnapshot {
     pub keep_alive: Duration,
 }
 
-/// Releases those of the pins that are open.
+/// Releases pins. Those that are not open are ignored.
 #[derive(Serialize, Deserialize)]
 pub struct UnpinSnapshots {
     /// The pins' tokens.
@@ -91,7 +91,7 @@ pub struct GetStoreReport;
 pub struct HorizonLease {
     /// The node.
     pub node: MemberId,
-    /// No fresh search that it is running, or will run, has a snapshot before this.
+    /// No fresh search that the node is running, or will run, has a snapshot before this position.
     pub oldest: Position,
     /// For how long the oldest has been running, if any is.
     pub searching_for: Option<Duration>,
@@ -102,7 +102,7 @@ pub struct HorizonLease {
 pub struct LeaseReply {
     /// No later fresh snapshot precedes this.
     pub present: Position,
-    /// How cleanup stands.
+    /// The state of cleanup.
     pub cleanup: CleanupStatus,
 }
 

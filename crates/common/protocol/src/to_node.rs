@@ -78,7 +78,7 @@ impl Message for CommitNotice {
 /// The node does not lead that group, or stopped leading before it knew the outcome.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NotLeader {
-    /// Who might.
+    /// The member that probably leads.
     pub hint: Option<MemberId>,
 }
 

@@ -33,7 +33,7 @@ pub struct CheckpointExport {
     reply: oneshot::Sender<io::Result<OfferedCheckpoint>>,
 }
 
-/// A checkpoint that is on offer.
+/// A checkpoint that is being offered to a peer.
 struct OfferedCheckpoint {
     offer: CheckpointOffer,
     links: TempDir,
@@ -51,7 +51,7 @@ pub struct CheckpointExporter {
 }
 
 impl CheckpointExport {
-    /// The peer has no use for a checkpoint before this index.
+    /// The peer needs a checkpoint at this index or later.
     pub fn at_least(&self) -> u64 {
         self.at_least
     }

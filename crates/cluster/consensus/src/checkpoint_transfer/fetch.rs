@@ -57,7 +57,7 @@ pub struct CheckpointFetcher {
     pub throttle: Throttle,
 }
 
-/// Tells the peer when a transfer is over, however it ends.
+/// A transfer in progress. Dropping it tells the peer that the transfer is over.
 struct ActiveTransfer {
     peer: Peer,
     offer: CheckpointOffer,

@@ -15,7 +15,8 @@ const MAX_FILES: usize = 100_000;
 /// How long each side waits for the other.
 #[derive(Clone, Copy)]
 pub struct TransferTimeouts {
-    /// For the exporter to have room and its caller to provide files, which it may have to write.
+    /// For the exporter to have a free slot and for its caller to provide the files, which it may
+    /// have to write first.
     pub provide: Duration,
     /// For the answer to a [`ReadChunk`].
     pub chunk: Duration,
@@ -49,7 +50,8 @@ pub struct OfferedFile {
     pub size_bytes: u64,
 }
 
-/// It is answered with no chunk if the exporter's throttle has held it back for long. Ask again.
+/// Asks for one chunk. The reply has no chunk if the exporter's throttle has delayed it for long,
+/// and the request should then be repeated.
 #[derive(Serialize, Deserialize)]
 pub struct ReadChunk {
     pub transfer: u64,

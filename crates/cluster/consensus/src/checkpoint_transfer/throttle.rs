@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 /// Timers fire late. Up to this much lateness is made up for, or a high limit could never be
 /// reached.
 const CREDIT: Duration = Duration::from_millis(10);
-/// A copy that was any slower would look to its exporter as if it had been given up.
+/// A slower copy would look abandoned to its exporter.
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
 
 #[derive(Default)]

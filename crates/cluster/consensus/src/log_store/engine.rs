@@ -21,7 +21,7 @@ use super::zero_fill::ZeroFillWriter;
 
 type RaftEngine = raft_engine::Engine<SyncTrackingFileSystem>;
 
-/// An open engine. All that mattered was synced when it was written, so closing cannot fail.
+/// An open engine. Everything was synced when it was written, so errors on closing are ignored.
 pub struct Engine(Option<RaftEngine>);
 
 /// The ordinary file system, which remembers the first fsync that failed.
@@ -138,7 +138,8 @@ impl Handle for LogFile {
     fn sync(&self) -> io::Result<()> {
         let Err(error) = self.plain.sync() else { return Ok(()) };
         self.files.failed_sync.get_or_init(|| error.raw_os_error().unwrap_or(nix::libc::EIO));
-        // A thread that is unwinding acknowledges nothing.
+        // A thread that is unwinding acknowledges nothing, so the error can be ignored. It would
+        // cause a second panic.
         if std::thread::panicking() { Ok(()) } else { Err(error) }
     }
 }

@@ -7,19 +7,20 @@ use tokio::sync::watch;
 
 use super::LogStore;
 
-/// Why the log has failed, if it has. From then on it acknowledges nothing and every group
-/// abstains; the process should start again once its disk works. This does not keep the log open.
+/// A handle on the log's failure state. A failed log acknowledges nothing and every group abstains,
+/// so the process should restart once its disk works. The handle does not keep the log open.
 #[derive(Clone)]
 pub struct LogFailure(Weak<watch::Sender<Option<String>>>);
 
 impl LogFailure {
-    /// Waits for the reason. There is none if the log is closed first.
+    /// Waits until the log fails, and returns the reason. Returns `None` if the log is closed
+    /// first.
     pub async fn wait(&self) -> Option<String> {
         let mut reason = self.0.upgrade()?.subscribe();
         reason.wait_for(Option::is_some).await.ok()?.clone()
     }
 
-    /// Makes the log fail, unless it has already.
+    /// Marks the log as failed, unless it has failed already.
     pub fn set(&self, reason: String) {
         if let Some(failure) = self.0.upgrade() {
             failure.send_modify(|failure| _ = failure.get_or_insert(reason));

@@ -84,7 +84,7 @@ impl LogStore {
         self.engine.raft_groups().into_iter().filter(has_state).map(GroupId)
     }
 
-    /// What an earlier run left of `group`, which must not have been written to since.
+    /// Loads what an earlier run stored for `group`. The group must not have been written to since.
     pub fn load(&self, group: GroupId) -> Result<StoredLog, String> {
         let hard: StoredHardState = self.record(group, HARD_KEY)?;
         let meta: LogMeta = self.record(group, META_KEY)?;
@@ -199,7 +199,7 @@ impl LogReader for (LogStore, GroupId) {
         let (disk, GroupId(id)) = self;
         let max_bytes = usize::try_from(max_bytes).ok();
         let mut problem = String::new();
-        // A purge can move an entry between the engine's finding it and reading it.
+        // A purge can move an entry after the engine has looked it up and before it reads it.
         for _ in 0..READ_ATTEMPTS {
             let mut entries = Vec::new();
             match disk.engine.fetch_entries_to::<EntryIndexer>(

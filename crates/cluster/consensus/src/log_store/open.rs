@@ -34,7 +34,7 @@ const NUMBERING: u64 = u64::MAX;
 const NUMBER_KEY: &[u8] = b"batch";
 
 const LAST_BATCH_FILE: &str = "reach";
-/// Present from a failed read until every entry has been read.
+/// This file exists from a failed read until every entry has been verified.
 const VERIFY_MARKER_FILE: &str = "doubted";
 const UNDO: &str = "undo";
 
@@ -191,9 +191,10 @@ impl RecoveryBackup {
     }
 }
 
-/// A process that was killed may have left a batch in the page cache alone, and one whose fsync
-/// failed may have left pages there that will never be written. The next would find them, and tell
-/// its peers that those entries are durable. So it syncs the first kind, and drops the second.
+/// Makes what is read from the log durable. A killed process may have left a batch only in the page
+/// cache, and a failed fsync may have left pages there that will never be written. The next process
+/// would read them and tell its peers that those entries are durable. So this syncs the first kind
+/// of page, and drops the second.
 fn sync_files(dir: &Path) -> io::Result<()> {
     for path in files(dir)? {
         let file = File::open(path)?;

@@ -31,10 +31,10 @@ const OVERHEAD_DIVISOR: u64 = 4;
 const PURGE_PERIOD: Duration = Duration::from_secs(2);
 /// The log is idle after this many periods without a write.
 const IDLE_PERIODS: u64 = 2;
-/// The engine moves a group's old entries only at the tenth purge that finds them in the way.
+/// The engine moves a group's old entries only at the tenth purge that they block.
 const PURGES_UNTIL_REWRITE: usize = 10;
 const NEGLIGIBLE_BYTES: u64 = 64 << 10;
-/// The engine's way to say "copy, but free nothing".
+/// The argument that makes the engine copy entries without freeing any file.
 const STOP_AFTER_COPYING: Option<u64> = Some(2);
 
 impl LogStore {
@@ -89,16 +89,16 @@ impl LogStore {
             MutexGuard::bump(&mut writes);
         }
         if *writes == writes_before {
-            // This closes the file of copies, which gives up the room that was reserved in it.
+            // This closes the file of copied entries, which releases its preallocated space.
             steps.must_purge_all_stale();
         }
     }
 
     /// Frees old files, if the log holds more garbage than is allowed.
     ///
-    /// A log that is merely long must be left alone. The engine would take its old entries to be in
-    /// the way, and copy them all at full speed, which frees nothing. A store's log is like that: it
-    /// is compacted only at a checkpoint, and those are minutes apart.
+    /// A log that is long but has little garbage must not be purged. The engine would copy all its
+    /// old entries at full speed, and free nothing. A store's log is like that, because it is
+    /// compacted only at checkpoints, which are minutes apart.
     pub(super) fn purge(&self, allowed_garbage_bytes: u64) {
         let _purging = self.purging.lock();
         let wanted_bytes = self.wanted_bytes();

@@ -251,7 +251,7 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
 
 /// The engine alone would treat each of these as a torn write, and truncate the file.
 #[test]
-fn damage_before_the_reach_is_refused_and_left_as_it_was_found() {
+fn damage_before_the_last_synced_batch_is_refused_and_left_as_it_was_found() {
     let dir = tempfile::tempdir().unwrap();
     let mut random = SmallRng::seed_from_u64(0);
     let disk = LogStore::open(dir.path()).unwrap();

@@ -1,10 +1,11 @@
-//! Writing zeros ahead of the log, so that an fsync has only data to write.
+//! Writing zeros ahead of the log, so that an fsync has no file system metadata to write.
 //!
-//! The engine reserves its files' space, but a file system marks such space as unwritten. Each small
-//! write then changes that mark too, and its fsync waits for the disk once more, or for a journal.
-//! Zeros that were written earlier clear the mark for many writes at once.
+//! The engine preallocates its files, but the file system marks such extents as unwritten. Each
+//! small write then changes that mark too, so its fsync waits for a second disk write or for the
+//! journal. Writing zeros in advance clears the mark for many writes at once.
 //!
-//! They go only where the file already reads as zeros, so no crash can tell that they were written.
+//! Zeros are written only where the file already reads as zeros, so they change nothing after a
+//! crash.
 
 use std::io::{self, Seek, SeekFrom, Write};
 

@@ -14,7 +14,7 @@ use super::wire::LogId;
 use super::{BATCH_BYTES, Member};
 use crate::types::Entry;
 
-/// A leader keeps this much log for a live follower, which may be in the middle of a transfer.
+/// A leader keeps this much log for a live follower, which may be receiving a checkpoint.
 const LIVE_FOLLOWER_BYTES: u64 = 1 << 30;
 /// For a silent follower, which is probably restarting, it keeps this many times `slack_bytes`.
 const SILENT_FOLLOWER_SLACKS: u64 = 8;
@@ -29,7 +29,7 @@ pub struct CheckpointRequest {
 }
 
 pub struct ApplyProgress {
-    /// The caller has, or has been handed, everything up to here.
+    /// Everything up to this index has been delivered to the caller, or is in its checkpoint.
     delivered: u64,
     checkpointed: u64,
     /// Every member had the log up to this index when a leader last checked. If a member has lost
@@ -40,7 +40,7 @@ pub struct ApplyProgress {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ImportState {
-    /// One may start when these ticks have passed.
+    /// An import may start when this many ticks have passed.
     Idle(u32),
     Running,
 }

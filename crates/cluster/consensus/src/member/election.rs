@@ -28,10 +28,11 @@ const RECOUNT_ROUND: u64 = 0;
 pub struct ElectionTimer {
     term: u64,
     has_short_timeout: bool,
-    /// Terms since it last knew a leader. Where disks are slow, elections need longer.
+    /// Terms since this member last knew a leader. The timeout grows with it, because slow disks
+    /// need longer.
     leaderless_terms: usize,
     jitter_ticks: usize,
-    /// Those who have granted their votes in this term, where there is to be a recount.
+    /// The members that have granted their votes in this term, if a recount is needed.
     voters: Vec<MemberId>,
 }
 
@@ -63,7 +64,8 @@ impl ElectionTimer {
 
     fn timeout_ticks(&self, rank: usize) -> usize {
         let stagger = rank * TICKS_PER_RANK + self.jitter_ticks;
-        // A new group's members join at different moments, and the preferred one may be the last.
+        // A new group's members join at different times, and the preferred leader may be the last.
+        // So in term 0 only that member uses the short timeout.
         if self.has_short_timeout && (rank == 0 || self.term > 0) {
             2 + stagger
         } else {
@@ -93,8 +95,8 @@ impl Member {
         }
     }
 
-    /// The crate requires a new leader's log to be synced. A log that is behind the caller's state
-    /// lacks committed entries.
+    /// Whether this member may start an election. The `raft` crate requires a new leader's log to
+    /// be synced, and a log that is behind the caller's state lacks committed entries.
     pub(super) fn may_campaign(&self) -> bool {
         let log = &self.raft.raft_log;
         self.status().voting

@@ -27,7 +27,7 @@ use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex};
 
 /// On a congested network, more rounds would only make each of them slower.
 const MAX_ROUNDS_IN_FLIGHT: usize = 4;
-/// The window is narrower if the messages are likely to be large.
+/// The window is smaller for a follower that is far behind, because its messages are large.
 const NARROW_WINDOW_MESSAGES: usize = 4;
 const NARROW_WINDOW_FROM_BYTES: u64 = 4 << 20;
 /// A leader that has this much waiting for a majority or for its own disk steps down.
@@ -76,7 +76,7 @@ pub struct LeaderState {
 struct FollowerState {
     id: MemberId,
     silent_ticks: u32,
-    /// The last round that it has answered.
+    /// The last ReadIndex round that it has answered.
     round: u64,
     /// The commit index that it was last sent.
     told: u64,
@@ -93,9 +93,10 @@ struct ReadIndexRound {
 /// ends with an unknown outcome.
 #[derive(Clone, Copy)]
 enum LeadershipTransfer {
-    /// With the reason to hand over, if there is one, and the ticks for which it has held.
+    /// No transfer is in progress. This holds the reason for one, if any, and the ticks for which
+    /// it has held.
     Watching(Option<TransferReason>, u32),
-    /// With the ticks that are left.
+    /// Waiting for the successor to have the whole log. This holds the ticks that are left.
     Draining(u32),
     Offered(u32),
 }
@@ -283,7 +284,7 @@ impl Member {
         }
     }
 
-    /// Forgets what a restarted follower had. The crate never lowers its own estimate.
+    /// Resets the progress of a restarted follower. The `raft` crate never lowers it by itself.
     pub(super) fn forget_follower(&mut self, id: MemberId) {
         let next = self.raft.raft_log.last_index() + 1;
         if let Some(progress) = self.raft.mut_prs().get_mut(id.0) {
@@ -293,7 +294,7 @@ impl Member {
         followers.filter(|follower| follower.id == id).for_each(|follower| follower.told = 0);
     }
 
-    /// If this member leads, finds out at once how much `id` has.
+    /// If this member leads, sends an append at once to learn how much of the log `id` has.
     pub(super) fn probe(&mut self, id: MemberId) {
         if let (Some(_), Some(progress)) = (&self.leadership, self.raft.mut_prs().get_mut(id.0)) {
             progress.resume();
@@ -390,7 +391,8 @@ impl Member {
         let Some(leadership) = &self.leadership else { return };
         for (&id, progress) in self.raft.mut_prs().iter_mut() {
             match progress.state {
-                // A follower ignores a snapshot until it has the files, so it is offered again.
+                // A follower ignores a snapshot until it has the checkpoint's files, so the
+                // snapshot is sent again.
                 ProgressState::Snapshot => progress.snapshot_failure(),
                 // Messages to a silent follower are lost, and Raft would free only one slot of the
                 // window per heartbeat.

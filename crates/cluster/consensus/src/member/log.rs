@@ -29,7 +29,8 @@ const COLD_READS_PER_TURN: u8 = 2;
 
 /// Reads entries that have been synced.
 pub trait LogReader: Send {
-    /// The entries from `low`: at least one, none from `high` on, and about `max_bytes` at most.
+    /// Reads entries from `low`: at least one, none at or after `high`, and about `max_bytes` at
+    /// most.
     fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry>;
 }
 
@@ -58,7 +59,7 @@ struct EntryRun {
     offset_bytes: u64,
 }
 
-/// What a member finds on its disk.
+/// A group's log as it is found on disk at a start.
 #[derive(Clone, Debug, Default)]
 pub struct StoredLog {
     pub hard: StoredHardState,
@@ -66,7 +67,7 @@ pub struct StoredLog {
     pub last: u64,
 }
 
-/// One atomic change to a member's disk.
+/// One atomic write to a member's log.
 #[derive(Debug)]
 pub struct LogWrite {
     /// Whether the existing log is deleted first.
@@ -101,7 +102,7 @@ impl LogMeta {
 }
 
 impl StoredLog {
-    /// Whether its parts agree with one another.
+    /// Whether the hard state, the metadata and the last index agree.
     pub fn is_consistent(&self) -> bool {
         let LogMeta { base, runs, memberships } = &self.meta;
         let covered = runs.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
@@ -182,7 +183,7 @@ impl GroupLog {
         }
     }
 
-    /// Drops every entry, and goes on after `base`.
+    /// Drops every entry, and continues after `base`.
     pub fn reset(&mut self, base: LogId) {
         (self.meta.base, self.meta.runs, self.meta_changed) = (base, Vec::new(), true);
         (self.last, self.cache, self.cache_bytes) = (base.index, VecDeque::new(), 0);

@@ -28,7 +28,8 @@ pub fn in_force<'a>(logged: &'a [Membership], given: &'a Membership) -> &'a Memb
     logged.last().unwrap_or(if given.index == 0 { given } else { &EMPTY_MEMBERSHIP })
 }
 
-/// What a member knows from its log, committed up to `commit`, and from its caller.
+/// The memberships that a member knows from its log, which is committed up to `commit`, and from
+/// its caller.
 pub fn known_membership(logged: &[Membership], commit: u64, given: &Membership) -> KnownMembership {
     let is_pending = logged.last().is_some_and(|last| last.index > commit);
     let (settled, pending) = logged.split_at(logged.len() - usize::from(is_pending));
@@ -68,7 +69,8 @@ impl Member {
         }
     }
 
-    /// Logs a change. It is in force first, so a member is never sent the entry that removes it.
+    /// Logs a membership change. It takes effect first, so a member is never sent the entry that
+    /// removes it.
     pub(super) fn change_membership(&mut self, next: Membership) {
         // Consecutive memberships must have overlapping majorities.
         let voters = &self.membership().voters;
@@ -108,7 +110,7 @@ impl Member {
         }
     }
 
-    /// Tells the crate, the sessions and the leadership what is in force.
+    /// Applies the membership in force to the `raft` crate, the sessions and the leader's state.
     pub(super) fn enforce_membership(&mut self) {
         self.pairing.forget_held();
         let membership = self.membership().clone();

@@ -58,7 +58,7 @@ use crate::types::{Options, Progress, StartMode, Status};
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
 const HEARTBEAT_TICKS: u64 = 3;
-/// Messages that may be on their way to one follower.
+/// The most messages that may be in flight to one follower.
 const WINDOW_MESSAGES: usize = 64;
 /// The most that one message or one delivery holds, unless it is a single entry.
 const BATCH_BYTES: u64 = 1 << 20;
@@ -76,7 +76,7 @@ pub struct MemberConfig {
     pub options: Options,
 }
 
-/// What the driver is to do.
+/// What the driver must do after a flush.
 #[derive(Default)]
 pub struct MemberEffects {
     pub messages: Vec<(MemberId, MessageEnvelope)>,
@@ -110,12 +110,13 @@ pub struct Member {
     random: SmallRng,
 }
 
-/// A write that is on its way to the disk.
+/// A write that is not yet durable.
 struct UnsyncedWrite {
-    /// The log will be durable up to here, as far as no later write replaces it.
+    /// The log will be durable up to this index. It is lowered if a later write replaces those
+    /// entries.
     last: u64,
     changes_vote: bool,
-    /// The tick in which it was handed over.
+    /// The tick in which the write was issued.
     since: u64,
     held_messages: Vec<(MemberId, MessageEnvelope)>,
 }
@@ -406,7 +407,8 @@ impl Member {
 
     /// Updates the leadership and election state after Raft's role may have changed.
     fn follow_role(&mut self) {
-        // A lone member wins its election at once, and must not use a term that it could forget.
+        // A group of one wins its election at once, but must not lead in a term that is not yet on
+        // disk.
         let is_synced = self.raft.store().hard.term == self.raft.term && !self.is_syncing_vote();
         let leads = (self.raft.state == StateRole::Leader && is_synced).then_some(self.raft.term);
         if self.leadership.as_ref().map(LeaderState::term) != leads {

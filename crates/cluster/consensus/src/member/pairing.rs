@@ -131,7 +131,8 @@ impl Member {
     pub(super) fn may_receive(&self, peer: MemberId, body: &MessageBody) -> bool {
         self.pairing.allows(peer)
             || match body {
-                // A voter that rejoins is about to count on this member, so it waits for the release.
+                // A recovering voter is about to rely on this member, so it must wait until the
+                // promise is released.
                 MessageBody::Ask { .. } => !self.is_voter(peer),
                 // A learner may think that it has been promoted, and ask for a vote or send a log.
                 MessageBody::Raft { message, .. } => {
@@ -145,7 +146,7 @@ impl Member {
         self.leadership.is_some() && self.membership().learners.contains(&peer)
     }
 
-    /// The partner whose silence keeps this member from working with the third.
+    /// The partner, if its silence keeps this member from working with the third member.
     pub(super) fn awaited_partner(&self) -> Option<MemberId> {
         let partner = self.pairing.given_to()?;
         (self.pairing.is_bound() && !self.has_heard(partner, SILENCE_TICKS)).then_some(partner)
@@ -183,7 +184,7 @@ impl Member {
                 self.pairing.given = None;
                 return;
             }
-            // A new boot keeps the promise until it can judge for itself whether it is still
+            // A new boot keeps the promise until it can tell by itself whether the promise is still
             // needed.
             let can_judge = self.rejoin.is_recovered() && self.pairing.down.is_some();
             let message = match state == PromiseState::Void || can_judge && wanted != Some(partner)
@@ -232,7 +233,8 @@ impl Member {
         self.send(from, MessageBody::Pairing(reply));
     }
 
-    /// The other voter that is up, if this member is one of a settled three of which one is down.
+    /// The other voter that is up, if this member is one of three settled voters of which one is
+    /// down.
     fn wanted_partner(&self) -> Option<MemberId> {
         let down = self.pairing.down.as_ref().filter(|down| !down.is_empty())?;
         let membership = self.membership();

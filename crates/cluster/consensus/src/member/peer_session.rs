@@ -43,7 +43,7 @@ pub struct PeerSession {
 
 /// What an envelope's nonces show.
 pub struct NonceCheck {
-    /// The peer is not the boot that we last heard from.
+    /// The message is from another boot of the peer than the previous message was.
     pub restarted: bool,
     /// The message quotes our current nonce, so it is accepted.
     pub current: bool,

@@ -67,7 +67,7 @@ impl Member {
         }
     }
 
-    /// Stops relying on anything that an earlier boot of `peer` said.
+    /// Discards everything that an earlier boot of `peer` reported.
     fn forget(&mut self, peer: MemberId) {
         self.raft.msgs.retain(|message| message.to != peer.0);
         if self.leadership.is_some() {
@@ -174,7 +174,7 @@ impl Member {
         self.follow_role();
     }
 
-    /// Becomes a follower of nobody, in the same term.
+    /// Becomes a follower with no known leader, in the same term.
     pub(super) fn step_down(&mut self) {
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         self.follow_role();

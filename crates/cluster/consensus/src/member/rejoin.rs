@@ -117,12 +117,13 @@ struct RecoveryResponder {
 }
 
 impl RejoinState {
-    /// For a member that never promised anything.
+    /// The state of a new member, which has never voted or acknowledged anything.
     pub const fn recovered() -> Self {
         RejoinState { min_term: Some(0), poll: None }
     }
 
-    /// For any other start, with what the member's disk and its caller know of the membership.
+    /// The state at any other start. `known` is the membership from the member's disk and its
+    /// caller.
     pub fn recovering(me: MemberId, known: KnownMembership) -> Self {
         let poll = RecoveryPoll {
             me,
@@ -142,7 +143,7 @@ impl RejoinState {
         self.min_term
     }
 
-    /// Whether the member's disk is known to hold all that it ever promised.
+    /// Whether the member's disk is known to hold every vote and entry that it ever acknowledged.
     pub fn is_recovered(&self) -> bool {
         self.poll.is_none()
     }
@@ -376,7 +377,7 @@ mod tests {
     }
 
     #[test]
-    fn votes_go_only_above_the_floor_and_to_logs_that_reach_the_bar() {
+    fn votes_go_only_above_min_term_and_to_logs_that_reach_min_log() {
         let rejoin = told_by([RejoinRole::Leader, RejoinRole::Follower, RejoinRole::Follower]);
         assert!(rejoin.may_vote(6, LAST));
         assert!(!rejoin.may_vote(5, LAST));
@@ -385,7 +386,7 @@ mod tests {
     }
 
     #[test]
-    fn a_late_report_from_the_first_round_does_not_lower_the_floor() {
+    fn a_late_report_from_the_first_round_does_not_lower_the_min_term() {
         let three = settled(1, &[1, 2, 3]);
         let mut rejoin = recovering(&three, &[2, 3]);
         for (peer, round, term) in [(2, 2, 6), (2, 1, 5), (3, 2, 5)] {
@@ -395,7 +396,7 @@ mod tests {
     }
 
     #[test]
-    fn a_mere_majority_must_have_a_leader_and_no_suspect() {
+    fn a_mere_majority_must_have_a_leader_and_no_recovering_member() {
         assert_eq!(told_by([RejoinRole::Follower; 3]).min_term(), None);
         assert_eq!(
             told_by([RejoinRole::Leader, RejoinRole::Follower, RejoinRole::Recovering]).min_term(),
@@ -404,7 +405,7 @@ mod tests {
     }
 
     #[test]
-    fn a_partner_answers_alone_with_the_later_of_its_own_log_and_the_pledge() {
+    fn a_partner_answers_alone_with_the_later_of_its_own_log_and_the_promise() {
         let three = settled(1, &[1, 2, 3]);
         let ahead = LogId { term: 7, index: 11 };
         for (pledged, min_term, min_log) in [(LogId::default(), 5, LAST), (ahead, 7, ahead)] {
@@ -445,7 +446,7 @@ mod tests {
     }
 
     #[test]
-    fn a_learners_log_sets_no_bar_but_the_settled_membership_does() {
+    fn a_learners_log_sets_no_min_log_but_the_settled_membership_does() {
         let mut known_membership = settled(7, &[1]);
         known_membership.settled.learners.push(MemberId(2));
         let mut rejoin = recovering(&known_membership, &[2]);

@@ -58,7 +58,8 @@ pub enum MessageBody {
         term: u64,
         message: RaftMessage,
     },
-    /// The leader's commit index, as far as the receiver's log is known to match. It has no reply.
+    /// The leader's commit index, limited to where the receiver's log is known to match. It has no
+    /// reply.
     Commit {
         term: u64,
         index: u64,
@@ -70,7 +71,7 @@ pub enum MessageBody {
     },
     /// A follower sends this with each answer to a heartbeat.
     Fitness(FitnessReport),
-    /// "Is this still your term?"
+    /// Asks whether the receiver is still in `term`. ReadIndex and the recount of votes use it.
     Poll {
         term: u64,
         round: u64,
@@ -94,15 +95,15 @@ pub struct FitnessReport {
 pub struct RejoinReport {
     /// The round of the request that this answers.
     pub round: u64,
-    /// The newest term that it knows of.
+    /// The highest term that the sender knows of.
     pub term: u64,
-    /// Where its log ends.
+    /// The last entry of its log.
     pub last: LogId,
-    /// Its part in that term.
+    /// Its role in that term.
     pub role: RejoinRole,
     /// Whether its own log makes it a voter.
     pub is_voter: bool,
-    /// Who it takes the members to be.
+    /// The memberships that it knows.
     pub known_membership: KnownMembership,
     /// The promise that it holds from an earlier boot of the member that asks.
     pub promise: Option<PairingPromise>,
@@ -111,11 +112,11 @@ pub struct RejoinReport {
 /// A member's promise to take part in Raft with one partner only, from now on. See `pairing.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PairingPromise {
-    /// Drawn by the partner, and never used twice.
+    /// Chosen at random by the partner, and never used twice.
     pub id: u64,
     /// The member's term when it gave the promise.
     pub term: u64,
-    /// Where its log ended then.
+    /// The last entry of its log at that time.
     pub last: LogId,
 }
 
@@ -140,9 +141,9 @@ pub enum PairingMessage {
 /// What one member knows of its group's membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KnownMembership {
-    /// The newest that it knows to be committed.
+    /// The newest membership that it knows to be committed.
     pub settled: Membership,
-    /// The one that follows that in its log.
+    /// The uncommitted membership that follows it in the log, if any.
     pub pending: Option<Membership>,
 }
 
@@ -151,7 +152,7 @@ pub struct KnownMembership {
 pub enum RejoinRole {
     /// It does not know its own `min_term` yet.
     Recovering,
-    /// It takes part, and does not lead.
+    /// It takes part in Raft, and does not lead.
     Follower,
     /// It leads.
     Leader,
@@ -159,7 +160,7 @@ pub enum RejoinRole {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftMessage {
-    /// Entries are a term and data each. Some may make memberships.
+    /// Each entry is a term and data. `memberships` has the membership changes among them.
     Append {
         after: LogId,
         entries: Vec<(u64, Bytes)>,
@@ -199,7 +200,8 @@ pub enum RaftMessage {
 }
 
 impl LogId {
-    /// Whether a log of `term` could end here. Only the empty log ends at term or index 0.
+    /// Whether this can be the last entry of a log in `term`. Only the empty log ends at term or
+    /// index 0.
     pub fn fits(self, term: u64) -> bool {
         self.term <= term && self.index < MAX_NUMBER && (self.term == 0) == (self.index == 0)
     }
@@ -237,7 +239,7 @@ impl MessageBody {
 }
 
 impl MessageEnvelope {
-    /// Whether it only tells a follower what is committed, which no commit waits for.
+    /// Whether it only tells a follower the commit index. No commit waits for such a message.
     pub fn is_commit_notice(&self) -> bool {
         matches!(self.body, MessageBody::Commit { .. })
     }

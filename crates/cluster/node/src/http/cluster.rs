@@ -1,4 +1,4 @@
-//! What the cluster says about itself.
+//! The endpoints that describe the cluster: version, mappings, health, status and metrics.
 
 use std::sync::Arc;
 use std::time::Duration;

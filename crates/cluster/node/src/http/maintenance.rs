@@ -1,4 +1,4 @@
-//! What an operator can have the whole cluster do, by asking any one node.
+//! The maintenance endpoints, by which an operator asks any node to act on the whole cluster.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,8 +33,8 @@ pub struct CleanupRound {
     absent: Vec<String>,
 }
 
-/// Starts the rounds in which every member is asked to clean up. All operators who wait share one,
-/// which goes by the latest horizon that any of them wants.
+/// Starts the rounds in which every member is asked to clean up. All waiting operators share one
+/// round, which uses the latest horizon that any of them wants.
 pub fn start_cleanup_rounds(
     discovery: NodeDiscovery,
     network: Network,

@@ -25,7 +25,7 @@ use self::rate_limit::rate_limited;
 use crate::node::Node;
 
 /// How often a node serves each of the operators' endpoints. Health and status need no limit,
-/// because all who ask share one poll.
+/// because all their clients share one poll.
 const OPERATIONS_PER_SECOND: u32 = 10;
 const SCRAPES_PER_SECOND: u32 = 100;
 

@@ -25,13 +25,13 @@ const MAX_SPARE_BYTES: usize = 64 << 10;
 pub struct HttpRequest {
     /// The index in the path, if there is one.
     pub index: Option<String>,
-    /// The URL's parameters that nobody has taken yet.
+    /// The URL's parameters that no handler has taken yet.
     pub parameters: Vec<(String, String)>,
     pub body: String,
     pretty: bool,
 }
 
-/// An error on its way to the client.
+/// An error that is to be sent to the client.
 pub struct HttpError(Error);
 
 /// What a handler returns.
@@ -72,7 +72,7 @@ impl HttpRequest {
         self.take(name).map(|text| parse_duration(&text)).transpose()
     }
 
-    /// Refuses the parameters that nobody took.
+    /// Rejects the request if it has parameters that the handler did not take.
     pub fn expect_no_more(&self) -> Result<()> {
         match self.parameters.first() {
             Some((name, _)) => {
@@ -95,8 +95,9 @@ impl HttpRequest {
     }
 }
 
-/// A body that is too large is still read to its end, within reason. Most clients send all of it
-/// before they listen, and would otherwise see a broken connection in place of the refusal.
+/// Reads a body. One that is too large is still read to its end, up to a limit. Most clients send
+/// the whole body before they read, and would otherwise see a broken connection instead of the
+/// error.
 async fn read(body: Body) -> Result<Vec<u8>> {
     let mut chunks = body.into_data_stream();
     let mut kept = Vec::new();

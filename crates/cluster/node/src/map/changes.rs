@@ -16,7 +16,7 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use super::MapGroupMember;
 use crate::placement::{self, NodeReports};
 
-/// How long a node may take to show that it is up.
+/// How long a node may take to answer before it counts as down.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NODES: usize = 1000;
 
@@ -27,7 +27,7 @@ pub enum ChangeRoster {
     Register(NodeInfo),
     /// Drains the node of this name, removes it, or has it serve again.
     Assign(String, DesiredState),
-    /// Changes those of the settings that are given.
+    /// Changes the settings that are given.
     Set { replace_after_seconds: Option<u64>, copy_bytes_per_second: Option<u64> },
 }
 

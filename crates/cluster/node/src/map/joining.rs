@@ -1,4 +1,4 @@
-//! How a node finds its cluster, and gets into the roster.
+//! How a node finds its cluster, and is added to the roster.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,14 +14,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ChangeRoster;
 
-/// Holds the stores' addresses, which no map does.
+/// This file holds the stores' addresses, which are not in the map.
 const FILE: &str = "known-stores";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(3);
 
-/// Waits until one of `seeds`, or of the members that `dir` remembers, describes the cluster.
-/// There must be a seed.
+/// Waits until one of `seeds`, or one of the members saved in `dir`, describes the cluster. There
+/// must be at least one seed.
 pub async fn discover_cluster(dir: &Path, cluster: &str, me: &Member, seeds: &[String]) -> Cluster {
     let stores: Vec<Member> = state_file::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
     let known = stores.into_iter().chain(NodeDiscovery::known_map(dir).nodes());

@@ -70,7 +70,8 @@ impl MapVoter {
         consensus: Consensus,
         discovery: NodeDiscovery,
     ) -> Self {
-        // If the node's other copy of the map is damaged, it must not think that it never had one.
+        // Offer the replica's map, so that a node whose cached copy is damaged does not bootstrap a
+        // new cluster.
         discovery.map.offer(Arc::new(MapApplier::peek(dir).unwrap_or_default()));
         MapVoter { me, dir: dir.into(), disk, consensus, discovery, member: RwLock::default() }
     }

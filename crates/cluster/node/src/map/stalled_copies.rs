@@ -93,7 +93,7 @@ mod tests {
     const NEWCOMER: MemberId = MemberId(2);
 
     /// Runs one round per second, and returns the rounds after which the new node is excluded.
-    fn rests(seconds: u64, is_led: bool, copied_bytes: impl Fn(u64) -> u64) -> Vec<u64> {
+    fn excluded_rounds(seconds: u64, is_led: bool, copied_bytes: impl Fn(u64) -> u64) -> Vec<u64> {
         let stage = MoveStage::Copying { to: NEWCOMER, from: None };
         let moves = [(ReplicaGroup::Map, ReplicaMove { stage, since: 1 })].into();
         let mut map = ClusterMap { moves, ..Default::default() };
@@ -121,14 +121,14 @@ mod tests {
     fn a_node_whose_copy_stands_still_rests_and_is_then_tried_again() {
         let began = 10 + STALL_TIMEOUT.as_secs();
         assert_eq!(
-            rests(1000, true, |at| at.min(10)),
+            excluded_rounds(1000, true, |at| at.min(10)),
             Vec::from_iter(began..=began + EXCLUSION_TIME.as_secs())
         );
     }
 
     #[test]
     fn a_copy_may_be_as_slow_as_it_likes_or_wait_for_a_leader() {
-        assert!(rests(5000, true, |at| at / (STALL_TIMEOUT.as_secs() - 1)).is_empty());
-        assert!(rests(5000, false, |_| 0).is_empty());
+        assert!(excluded_rounds(5000, true, |at| at / (STALL_TIMEOUT.as_secs() - 1)).is_empty());
+        assert!(excluded_rounds(5000, false, |_| 0).is_empty());
     }
 }

@@ -20,15 +20,16 @@ pub struct NodeReports {
     pub(super) groups: HashMap<ReplicaGroup, GroupSummary>,
 }
 
-/// What the replicas of one group said.
+/// A summary of the reports of one group's replicas.
 #[derive(Default)]
 pub(super) struct GroupSummary {
-    /// The latest that any of them knows to be committed.
+    /// The latest membership that any replica knows to be committed.
     pub membership: Membership,
     pub leader: Option<MemberId>,
-    /// The highest term that any is in, and whether its leader has no change of membership pending.
+    /// The highest term of any replica, and whether that term's leader has no membership change
+    /// pending.
     pub settled: (u64, bool),
-    /// Those that vote and can answer searches, and how far each is in the feed.
+    /// The replicas that vote and can answer searches, each with its position in the feed.
     pub in_sync: Vec<(MemberId, Position)>,
     /// The highest position of the previous round. Reports are not simultaneous, so under writes no
     /// replica would appear to have caught up with this round's highest.

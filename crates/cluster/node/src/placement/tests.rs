@@ -328,7 +328,7 @@ proptest! {
 }
 
 #[test]
-fn an_index_made_on_one_node_gets_its_copies_and_the_map_its_keepers() {
+fn an_index_made_on_one_node_gets_its_copies_and_the_map_its_voters() {
     let mut world = SimulatedCluster::new(1, 0);
     world.add_index(4, 2);
     (0..2).for_each(|_| world.add_node());

@@ -30,10 +30,11 @@ const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::fr
 /// An overload is over when no search has been refused for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
-/// This many searches are always admitted. A few heavy ones make a long delay without any overload.
+/// This many searches are always admitted, because a few heavy ones cause a long delay without any
+/// overload.
 const MIN_CONCURRENCY: usize = 32;
 const MIN_CONCURRENCY_PER_CORE: usize = 4;
-/// With so many in progress, the queue is in this node's own threads, which no report shows.
+/// With this many in progress, the queue is in this node's own threads, which no load report shows.
 const MAX_CONCURRENCY_PER_CORE: usize = 512;
 
 /// A shorter time between two finished searches is not a stall.

@@ -31,7 +31,7 @@ use super::replica_costs::{ReplicaCosts, UNAVAILABLE_WAIT};
 use super::replica_selection::SelectedNode;
 
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// An attempt is left behind when it has taken so many times as long as the others of its round.
+/// An attempt is left behind when it has taken this many times as long as the others of its round.
 const LEFT_BEHIND_FACTOR: u32 = 4;
 
 /// The shards that one node searches, with the id under which it keeps state between rounds.
@@ -175,7 +175,8 @@ impl RoundAttempts<'_> {
         self.run_backups(backups, tried).await
     }
 
-    /// Backups to race against an attempt that has stalled, or an error if only a new selection can help.
+    /// Returns backups to race against a stalled attempt. It fails if only a new selection can
+    /// help.
     fn hedge(
         &self,
         stalled: &LeafAttempt,
@@ -199,7 +200,7 @@ impl RoundAttempts<'_> {
         }
     }
 
-    /// A whole search cannot be divided among several nodes.
+    /// A round can be split among several backups, but a whole search cannot.
     fn can_use(&self, backups: &[SelectedNode]) -> bool {
         backups.len() == 1 || matches!(self.work, LeafWork::Round { .. })
     }

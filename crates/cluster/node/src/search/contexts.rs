@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use super::request::BoundRequest;
 
 const ROOM_BYTES_PER_CORE: usize = 32 << 20;
-/// What is allowed for a context's request, and for each of its views.
+/// The estimated size of a context's request, and of each of its views.
 const REQUEST_BYTES: usize = 64 << 10;
 const VIEW_BYTES: usize = 1 << 10;
 /// A context is kept for between one and two of these.

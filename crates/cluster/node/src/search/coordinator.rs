@@ -1,4 +1,5 @@
-//! The node that a search arrives at: it finds the snapshot, and runs the search as its root.
+//! The coordinator of the searches that arrive at this node. It gets each search's snapshot, and
+//! then runs the search as its root.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,7 +34,8 @@ use crate::shards::LocalReplicas;
 /// There must be a limit, because an index that the nodes have lost looks dropped on every attempt.
 const MAX_REBUILD_RETRIES: usize = 8;
 
-/// How long this node's map may lag another coordinator's before a leaf request is handed back.
+/// How long a leaf waits for its map to learn of a generation, before the root is told to try
+/// another node.
 const MAP_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a search that waits for the database checks whether this node is partitioned.
 const CUT_OFF_INTERVAL: Duration = Duration::from_millis(200);
@@ -84,7 +86,7 @@ impl Coordinator {
         })
     }
 
-    /// Adds the answers to other nodes' coordinators.
+    /// Adds the handlers for requests from other nodes' roots.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let cancelling = self.clone();
         let listening = self.clone();
@@ -158,7 +160,8 @@ impl Coordinator {
         Ok(response)
     }
 
-    /// If the lease runs out and cleanup overtakes the snapshot, a later one is just as fresh.
+    /// Searches at a fresh snapshot. If the lease expires and cleanup passes that snapshot, the
+    /// search starts again at a later one, which is just as fresh.
     async fn search_fresh(
         &self,
         index: Option<&str>,

@@ -1,4 +1,4 @@
-//! How long a request may wait, and what it is told when the time is up.
+//! A request's deadline, and the error that it gets when it times out.
 
 use std::time::Duration;
 

@@ -23,12 +23,13 @@ use super::round_trips::RoundTripTimes;
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 /// A shorter wait is not worth reporting unasked.
 const NOTABLE_WAIT: Duration = Duration::from_millis(3);
-/// In a larger cluster every node is always being sent requests, and reports with its responses.
+/// The limit on nodes that get an unrequested load report. In a larger cluster every node is always
+/// receiving requests, and reports with its responses.
 const MAX_NODES_TOLD: usize = 4;
 /// A leaf goes on for this much longer than its root, so that the root is the one to notice a timeout.
 const TIMEOUT_SLACK: Duration = Duration::from_millis(20);
 
-/// Says that a node has a queue.
+/// Tells other nodes that this node has a queue.
 #[derive(Serialize, Deserialize)]
 pub struct BusyNotice {
     pub node: MemberId,

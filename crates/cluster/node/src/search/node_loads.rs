@@ -20,13 +20,13 @@ use tokio::time::Instant;
 const WAIT_HALF_LIFE: Duration = Duration::from_millis(100);
 /// A load is a mean over about this long.
 pub const LOAD_HALF_LIFE: Duration = Duration::from_millis(1400);
-/// Until a node has been silent for this long, its load is taken to be as it said.
+/// A node's reported load starts to decay once it has been silent for this long.
 const LOAD_GRACE: Duration = Duration::from_millis(100);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 const MAX_DELAY: Duration = Duration::from_secs(5);
 const MIN_LATENESS: Duration = Duration::from_millis(10);
 const MAX_LATENESS: Duration = Duration::from_millis(100);
-/// The usual time is over about this many requests.
+/// The usual latency is a moving average over about this many requests.
 const MEMORY: u32 = 32;
 
 /// The load on a node's cores.
@@ -42,7 +42,7 @@ pub struct LoadReport {
 #[derive(Clone, Copy, Default)]
 pub struct NodeStatus {
     pub report: LoadReport,
-    /// How long it keeps requests waiting before they even join its queue.
+    /// The recent time for which it blocked requests before they joined its queue.
     pub delay: Duration,
 }
 
@@ -55,7 +55,7 @@ pub enum HedgeReason {
     Slow,
 }
 
-/// What has been seen lately.
+/// The recent load and latency of the nodes, and the budgets for hedges.
 #[derive(Default)]
 pub struct NodeLoads(Mutex<LoadHistory>);
 
@@ -129,7 +129,7 @@ impl NodeLoads {
         (seen.usual + 4 * seen.deviation).clamp(MIN_LATENESS, MAX_LATENESS)
     }
 
-    /// Pays for a hedge, if the budget allows.
+    /// Takes one hedge from the budget. Returns false if the budget is empty.
     pub fn buy_hedge(&self, stall: HedgeReason) -> bool {
         let price = stall.requests_per_hedge();
         let owed = &mut self.0.lock().owed_requests[stall as usize];

@@ -14,7 +14,7 @@ use super::node_loads::{LoadReport, NodeStatus};
 use super::plan::SearchPlan;
 use super::replica_selection::{self, CostModel, SelectedNode};
 
-/// The wait that is expected of a replica that is down or far behind.
+/// The expected wait for a replica that is down or far behind.
 pub const UNAVAILABLE_WAIT: Duration = Duration::from_secs(60);
 /// The wait that is added each time a replica fails this search, so that replicas are tried in
 /// turn.
@@ -59,7 +59,8 @@ impl<'a> ReplicaCosts<'a> {
         )
     }
 
-    /// The same, unless one of them has been tried, or would keep the search waiting for `too_long`.
+    /// As `select`, but returns `None` if a chosen replica has been tried, or would delay the
+    /// search by `too_long`.
     pub fn backups(&self, shards: &[u16], too_long: Duration) -> Option<Vec<SelectedNode>> {
         let is_prompt = |SelectedNode { node, shards }: &SelectedNode| {
             let wait = |shard| self.delay(*node, shard) + self.report(*node).wait;

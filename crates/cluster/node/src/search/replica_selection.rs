@@ -1,9 +1,9 @@
 //! Choosing the replicas that answer a search.
 //!
-//! Three things are wanted. Few nodes should be asked, since each costs messages and may be the
-//! slow one. All should be equally busy, since a search waits for the busiest. And a query should
-//! go where it went before, with the same shards, since its counts are cached there. So there are
-//! two steps.
+//! There are three goals. Few nodes should be asked, since each costs messages and may be the slow
+//! one. All should be equally busy, since a search waits for the busiest. And a query should go
+//! where it went before, with the same shards, since its counts are cached there. So there are two
+//! steps.
 //!
 //! First, the query alone picks its *usual* nodes, by a greedy set cover. The shards are taken in
 //! turn, from one that the query picks. Each that is not yet covered adds the replica's node with
@@ -18,9 +18,9 @@
 //! ```
 //!
 //! Then single shards move off nodes that are unavailable, or much busier than another node with
-//! that shard. A move leaves the rest of the cover alone. The difference in load that it takes is
-//! drawn from the query, so a busy node always sheds the same queries first, and they warm the
-//! caches where they go.
+//! that shard. A move leaves the rest of the cover alone. The difference in load that a move needs
+//! is derived from a hash of the query, so a busy node always sheds the same queries first, and
+//! they warm the caches where they go.
 //!
 //! To avoid every node that has a queue would be unstable. The diverted searches miss the cache,
 //! which makes queues on the neighbours, which divert more searches (see `journal/even-covers.md`).
@@ -38,14 +38,14 @@ use super::node_loads::LoadReport;
 const TOLERANCE: Duration = Duration::from_millis(10);
 /// Or this much longer, whatever the ratio.
 const MAX_TOLERANCE: Duration = Duration::from_millis(200);
-/// In that comparison a queue counts for this many times less than it is, since to leave costs cache misses.
+/// In that comparison, the wait for a core is divided by this, because moving costs cache misses.
 const QUEUE_DIVISOR: u32 = 10;
 
 // The rest are in the units of `LoadReport::load`, in which 1 means that all of a node's cores are busy.
 
 /// Every query leaves a node that is this much busier than another node with that shard.
 const MAX_STICKINESS: f32 = 0.25;
-/// What is added for a node that would not be asked otherwise.
+/// The extra cost of a node that would not otherwise be a leaf.
 const EXTRA_LEAF_COST: f32 = 0.04;
 /// A queue of this length adds 1. Every query thus leaves a queue long before it would be refused for it.
 const QUEUE_PER_LOAD: Duration = Duration::from_millis(500);
@@ -61,7 +61,7 @@ pub struct SelectedNode {
     pub shards: Vec<u16>,
 }
 
-/// What replicas are chosen by.
+/// The costs by which replicas are chosen.
 pub trait CostModel {
     /// How long a replica would keep the search waiting, apart from the wait for a core.
     fn delay(&self, node: MemberId, shard: u16) -> Duration;
@@ -86,8 +86,8 @@ pub fn choose(
     query: u64,
     costs: &impl CostModel,
 ) -> Vec<SelectedNode> {
-    // A node that has every shard asks nobody else, unless it is slow. Clients bring it any query, so
-    // there is little in its cache to stay for, and a queue is reason enough to leave.
+    // A node that has every shard searches them itself, unless it is slow. Clients send it any
+    // query, so its cache is little reason to stay, and a queue is enough reason to leave.
     let has_all = shards.iter().all(|&shard| replica_nodes[usize::from(shard)].contains(&me));
     let queue_divisor = if has_all { 1 } else { QUEUE_DIVISOR };
     let wait = |node, shard| costs.delay(node, shard) + costs.report(node).wait / queue_divisor;
@@ -176,7 +176,7 @@ fn usual_nodes(replica_nodes: &[Vec<MemberId>], shards: &[u16], query: u64) -> V
     cover.into_iter().map(|candidate| candidate.expect("every shard is covered").node).collect()
 }
 
-/// A number from 0 to 1 that every node draws alike.
+/// A pseudo-random number from 0 to 1, which is the same on every node.
 fn fraction(from: impl Hash) -> f32 {
     FixedState::default().hash_one(from) as f32 / u64::MAX as f32
 }

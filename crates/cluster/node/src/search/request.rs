@@ -1,4 +1,4 @@
-//! A request that is bound to an index, and the work that it takes on a search's own thread.
+//! A request that has been parsed against an index's mapping, and its calls into the search engine.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use super::scheduler::CorePermit;
 /// A parsed request, and the index that it is for.
 pub struct BoundRequest {
     pub parsed: Request,
-    /// What `now` means in it, on every node.
+    /// The value of `now` in the request, which is the same on every node.
     pub now_micros: i64,
     pub deadline: Deadline,
     /// Its replicas may have moved since.
@@ -55,8 +55,9 @@ impl BoundRequest {
         LeafSearch::new(&self.parsed, self.mapping(), views, self.cache(), permit)
     }
 
-    /// The answer from views that hold every row that matters. It is printed here, while it is in this core's
-    /// cache, and so that its many small parts are freed by the thread that made them.
+    /// Runs the whole search over views that hold all the relevant rows. The response is printed
+    /// here, while it is in this core's cache, and so that its many small allocations are freed by
+    /// the thread that made them.
     pub fn answer(&self, views: &[View], permit: CorePermit) -> Result<Response> {
         let answer = snapdex_search::search_locally(
             &self.parsed,

@@ -41,18 +41,18 @@ const MAX_BOOSTED_WORK: Duration = Duration::from_millis(30);
 const CORES_PER_BOOSTED_CORE: u32 = 4;
 const FAVOURS_AT_ONCE_PER_CORE: u32 = 2;
 
-/// A heavy search may be old through its own work, so no more of its age counts than this.
+/// A heavy search may be old because of its own work, so at most this much of its age counts.
 const MAX_AGE_IF_HEAVY: Duration = Duration::from_millis(100);
 
 const BURST: Duration = Duration::from_secs(5);
 /// It is longer than any wait that admission control accepts.
 const MAX_WORK_AHEAD: Duration = Duration::from_secs(4);
 const MAX_WAITING_PER_CORE: usize = 16 << 10;
-/// The mean cost is over about this many searches.
+/// The mean cost is a moving average over about this many searches.
 const COST_MEMORY: u32 = 256;
 const MAX_LOAD: f32 = 2.0;
 
-/// Finds a search in the queue.
+/// Orders and identifies a search in the queue.
 pub type QueueKey = (Instant, u64);
 
 /// The searches that want a core, each with a `T` that starts or resumes it.
@@ -73,7 +73,7 @@ pub struct RunQueue<T> {
     credit: (Duration, Instant),
 }
 
-/// What one search has been charged.
+/// One search's CPU time and virtual deadline.
 #[derive(Clone, Copy)]
 pub struct CpuAccount {
     due: Instant,
@@ -98,8 +98,9 @@ impl CpuAccount {
         CpuAccount { due, worked, has_long_slot: false, is_boosted: false, age_credit }
     }
 
-    /// For a round of a search that reached the cluster `age` ago. In a backlog, its later rounds
-    /// must come before the first rounds of newer searches, or none would end until all had begun.
+    /// The account for a round of a search that reached the cluster `age` ago. In a backlog, its
+    /// later rounds must run before the first rounds of newer searches, or no search would end
+    /// until all had begun.
     pub fn aged(age: Duration, now: Instant) -> CpuAccount {
         let Some(due) = now.checked_sub(age.min(BURST)) else { return CpuAccount::new(now) };
         CpuAccount {
@@ -137,14 +138,14 @@ impl<T> RunQueue<T> {
         }
     }
 
-    /// How long a search that came now would wait. The cost of those ahead is only a guess, so it
-    /// is taken to be no less than the first of them has waited.
+    /// How long a new search would wait. The cost of the queued searches is only an estimate, so
+    /// the result is at least as long as the first of them has already waited.
     pub fn expected_wait(&self, now: Instant) -> Duration {
         self.work_ahead().max(self.wait_of_first(now))
     }
 
-    /// How many searches there have been for each core, lately. A queue counts only up to a point,
-    /// since it comes and goes by chance. This must be asked before that number changes.
+    /// The recent mean number of searches per core. Queued searches count only up to a limit,
+    /// because queues come and go by chance. Call this before the number of searches changes.
     pub fn load(&mut self, now: Instant) -> f32 {
         let (before, since) = self.load;
         let present = (self.running + self.waiting.len()) as f32 / self.cores as f32;
@@ -153,8 +154,9 @@ impl<T> RunQueue<T> {
         self.load.0
     }
 
-    /// Whether a search that has not begun should be refused. The first one's wait is only a last
-    /// resort here: it lags, so going by it refuses everything until the cores have run dry.
+    /// Whether a new search should be rejected. The wait of the first queued search is only a last
+    /// resort here. It lags behind the load, so relying on it would reject everything until the
+    /// cores were idle.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         self.work_ahead() > MAX_WORK_AHEAD
             || self.waiting.len() >= MAX_WAITING_PER_CORE * self.cores
@@ -224,7 +226,7 @@ impl<T> RunQueue<T> {
         if account.worked >= SHORT && !account.is_boosted {
             account.due += std::mem::take(&mut account.age_credit);
         }
-        // Work done on an idle node is not held against it.
+        // Work that was done while the node was idle does not count against the search.
         account.due = account.due.min(now) + slice * self.rate(account);
         if account.worked >= LONG && !account.has_long_slot {
             if self.long_slots_taken == self.cores {
@@ -453,7 +455,7 @@ mod tests {
     }
 
     #[test]
-    fn long_searches_beyond_the_bench_are_refused() {
+    fn long_searches_beyond_the_long_queue_are_refused() {
         let outcome = simulate(5000, |step| vec![100_000; usize::from(step % 50 == 0)]);
         assert!((20..=100 - 4 - 4 * LONG_QUEUE_PER_CORE).contains(&outcome.refused));
     }

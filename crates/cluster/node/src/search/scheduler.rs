@@ -1,14 +1,15 @@
 //! The threads that searches run on, no more of them at once than there are cores.
 //!
-//! A search is ordinary blocking code, so it gives way by putting its thread to sleep, at one of the
-//! points where it checks its [`YieldCheck`], and another thread takes the core. A thread that finishes a
-//! search takes the next itself, so a busy node wakes none. The [`RunQueue`] makes the decisions.
+//! A search is ordinary blocking code, so it yields by putting its thread to sleep, at one of the
+//! points where it checks its [`YieldCheck`], and another thread takes the core. A thread that
+//! finishes a search takes the next itself, so a busy node wakes none. The [`RunQueue`] makes the
+//! decisions.
 //!
-//! Waking a thread costs more than a trivial search does. So a new search that a running thread should
-//! get to very soon waits for that thread, even though a core is free.
+//! Waking a thread costs more than a trivial search does. So a new search that a running thread
+//! should get to very soon waits for that thread, even though a core is free.
 //!
-//! The threads are our own, and not a runtime's, because each must be steered to a free core before it is
-//! woken (see [`ThreadAffinity`]).
+//! The threads are our own, and not a runtime's, because each must be steered to a free core before
+//! it is woken (see [`ThreadAffinity`]).
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -70,7 +71,7 @@ enum QueuedSearch {
 /// One search thread.
 struct SearchThread {
     thread: Mutex<ThreadAffinity>,
-    /// What it is to do, if it has just been taken from the idle ones.
+    /// Its next job, if it has just been taken from the idle list.
     job: Mutex<Option<SearchJob>>,
     has_core: Condvar,
 }
@@ -90,7 +91,7 @@ struct SearchJob {
     work: Box<dyn FnOnce(CorePermit) + Send>,
 }
 
-/// A running search's hold on its core.
+/// A running search's permission to use a core.
 pub struct CorePermit(Rc<PermitState>);
 
 struct PermitState {
@@ -144,7 +145,7 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Runs `work` in its turn. Dropping the future stops it.
+    /// Queues `work`, and runs it on a search thread. Dropping the future cancels it.
     pub async fn run<T: Send + 'static>(
         &self,
         SearchPriority { age, is_writer }: SearchPriority,
@@ -220,7 +221,8 @@ impl Scheduler {
         }
     }
 
-    /// The life of one thread. It ends when it has had nothing to do for a while, which frees its memory.
+    /// The main loop of one search thread. It exits after being idle for a while, which frees its
+    /// memory.
     fn work(&self, first_job: SearchJob) {
         Priority::Search.adopt();
         let worker = Arc::new(SearchThread {
@@ -271,7 +273,7 @@ impl Scheduler {
         job
     }
 
-    /// Runs a job to its end. Returns what it has been charged, and the time that is still to charge.
+    /// Runs a job to its end. Returns its account, and the time that has not been charged yet.
     fn execute(&self, worker: &Arc<SearchThread>, job: SearchJob) -> (CpuAccount, Duration) {
         let meter = Rc::new(PermitState {
             scheduler: self.clone(),

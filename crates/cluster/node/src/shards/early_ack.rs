@@ -35,7 +35,7 @@ pub struct BatchHeader {
 }
 
 impl BatchHeader {
-    /// It is decoded whole, because a replica skips a batch that is garbled anywhere.
+    /// Decodes the whole batch, because a replica skips a batch that is corrupt anywhere.
     pub fn of(batch: &[u8]) -> Option<BatchHeader> {
         let small = Some(batch).filter(|batch| batch.len() <= MAX_BATCH_BYTES)?;
         let ChangeBatch { incarnation, first, changes } = postcard::from_bytes(small).ok()?;

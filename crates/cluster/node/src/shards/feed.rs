@@ -38,9 +38,9 @@ const INBOX_BATCHES: usize = 1024;
 /// A node with more replicas reads the whole feed, since naming them in each request would cost more.
 const MAX_NAMED_SHARDS: usize = 64;
 
-/// Every node reads the feed from one store, which is at its busiest when there are many commits. So
-/// a batch that shows a high rate is followed by a pause. A still larger one shows that the node is
-/// behind, and is not.
+/// Every node reads the feed from one store, which is busiest when there are many commits. So a
+/// batch whose size shows a high commit rate is followed by a pause. An even larger batch shows
+/// that the node is behind, so there is no pause.
 const LARGE_BATCH_POSITIONS: Range<u64> = 48..2048;
 const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 
@@ -169,7 +169,8 @@ impl Subscriber {
         self.empty_since.store(through.0, SeqCst);
     }
 
-    /// The subscription has missed what came before `position`. The replica is woken to notice.
+    /// Records that the subscription has missed what came before `position`, and wakes the replica
+    /// so that it notices.
     fn skip_to(&mut self, position: Position) {
         self.empty_since.store(position.0, SeqCst);
         self.offer(position);
@@ -205,7 +206,7 @@ impl FeedInbox {
 impl EmptyFeedRange {
     /// No record after its start and through its end concerns the shard.
     pub fn range(&mut self) -> Range<Position> {
-        // In this order, the start is at least as new as the end.
+        // `dispatched` is read first, so the start of the range is at least as new as its end.
         let dispatched = *self.dispatched.borrow_and_update();
         Position(self.since.load(SeqCst).max(self.invalidated.load(SeqCst)))..dispatched
     }
@@ -265,7 +266,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_whose_inbox_overflowed_has_no_lull_and_reads_by_itself() {
+    fn a_replica_whose_inbox_overflowed_has_no_empty_range_and_reads_by_itself() {
         let feed = FeedDispatcher::default();
         let last = INBOX_BATCHES as u64 + 1;
         let mut inbox = feed.subscribe(shard(0));
@@ -297,7 +298,7 @@ mod tests {
         /// Each step is a record, whether the subscription misses it, whether the shard is
         /// subscribed anew, and whether the record was read for the other shards only.
         #[test]
-        fn neither_a_lull_nor_a_batch_hides_a_record(
+        fn neither_an_empty_range_nor_a_batch_hides_a_record(
             steps in prop::collection::vec(
                 (prop::option::weighted(0.9, 0..4_u16), prop::bool::weighted(0.1), prop::bool::weighted(0.05), prop::bool::weighted(0.2)),
                 1..100,

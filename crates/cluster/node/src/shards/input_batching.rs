@@ -103,7 +103,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_rest_ends_early_only_for_somebody_who_needs_the_replica() {
+    async fn lingering_ends_early_only_for_somebody_who_needs_the_replica() {
         let searched = Arc::new(SearchedPosition::default());
         let own = ReplicaWaker::new(searched.clone());
         let other = ReplicaWaker::new(searched);

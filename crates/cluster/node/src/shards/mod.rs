@@ -58,7 +58,7 @@ pub struct LocalReplicas {
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
     open: RwLock<HashMap<ShardId, Arc<ReplicaHandle>>>,
-    /// Ticks when a replica has been opened.
+    /// Changes whenever a replica has been opened.
     opened: watch::Sender<()>,
 }
 
@@ -126,13 +126,13 @@ impl LocalReplicas {
         self.consensus.copied_bytes()
     }
 
-    /// Gives back the space in the node's log that the replicas' checkpoints have made needless.
+    /// Frees the space in the node's log that the replicas' checkpoints have made unnecessary.
     pub async fn shrink_log(&self) {
         self.consensus.shrink_log().await;
     }
 
-    /// Keeps the replicas in step with the map, running them on `runtime`. It ends only when one
-    /// fails for some other reason than its disk, which is the end of the node.
+    /// Opens and deletes replicas as the map changes, and runs them on `runtime`. It returns only
+    /// when a replica fails for a reason other than its disk, and that stops the node.
     pub async fn follow(
         self: &Arc<Self>,
         mut maps: watch::Receiver<Arc<ClusterMap>>,

@@ -52,7 +52,7 @@ impl ReplicaHandle {
         }
     }
 
-    /// Commits a batch to the shard's log, and says where its stream then stands.
+    /// Commits a batch to the shard's log, and returns the stream's resulting serial.
     pub fn append(
         &self,
         batch: Bytes,
@@ -148,8 +148,9 @@ impl ReplicaHandle {
         }
     }
 
-    /// Has the replica remove all that it can, if it is given a position to wait for first, and
-    /// waits until it has or the time is up. One that is being built has nothing to remove yet.
+    /// Waits until the replica has finished cleaning up, or until the deadline. With a position, it
+    /// first requests a full cleanup for when the replica has reached that position. A replica that
+    /// is being built has nothing to remove yet.
     pub async fn clean_up(&self, through: Option<Position>, until: Instant) -> CleanupProgress {
         let mut published = self.published.clone();
         if !published.borrow().state.is_ready() {
@@ -163,7 +164,8 @@ impl ReplicaHandle {
             let _ = published.wait_for(|now| !now.is_cleaning).await;
         };
         let done = timeout_at(until, cleaning).await.is_ok();
-        // Under writes there may always be another job to wait for, so this is not insisted on.
+        // Under writes there may always be another job to wait for, so a timeout here is not an
+        // error.
         drop(
             timeout_at(until, published.wait_for(|now| now.cleanup_phase == CleanupPhase::None))
                 .await,
@@ -174,7 +176,7 @@ impl ReplicaHandle {
         }
     }
 
-    /// How the replica is, once it has reached `expected` or the time is up.
+    /// The replica's report, once it has reached `expected` or the deadline has passed.
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use snapdex_index::ReplicaLimits;
 
-/// What all the tails may take before they are due to be sealed.
+/// The total size of all tails at which they are due to be sealed.
 const NODE_BYTES: usize = 256 << 20;
 
 /// Smaller tails would make too many small segments.

@@ -39,7 +39,7 @@ pub struct ClusterMap {
     pub map_voters: Vec<MemberId>,
     /// The moves that are under way.
     pub moves: BTreeMap<ReplicaGroup, ReplicaMove>,
-    /// For each group, the latest membership that it has been seen to commit.
+    /// For each group, the latest membership that it is known to have committed.
     pub memberships: BTreeMap<ReplicaGroup, Membership>,
     /// How replicas are moved.
     pub settings: PlacementSettings,
@@ -77,7 +77,7 @@ impl ClusterMap {
         MapVersion(self.latest, self.version, self.bootstrap_id)
     }
 
-    /// Whether it only stands in for a map that has not been seen yet.
+    /// Whether this is the placeholder that a process has before it has seen a map.
     pub fn is_placeholder(&self) -> bool {
         self.version == 0
     }

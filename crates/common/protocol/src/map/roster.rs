@@ -18,18 +18,18 @@ pub struct NodeInfo {
 pub struct RosterEntry {
     /// Who and where it is.
     pub info: NodeInfo,
-    /// What the operator wants of it.
+    /// The state that the operator wants it to be in.
     pub desired_state: DesiredState,
     /// Whether it has been silent for longer than [`PlacementSettings::replace_after_seconds`].
     pub is_away: bool,
 }
 
-/// What the operator wants of a node.
+/// The state that the operator wants a node to be in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DesiredState {
     /// It takes its share of the replicas.
     Serving,
-    /// It hands over all that it holds.
+    /// Its replicas are moved to other nodes.
     Draining,
     /// It is gone, and leaves the roster once no group refers to it.
     Removing,

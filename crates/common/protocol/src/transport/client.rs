@@ -1,7 +1,8 @@
-//! The calling side: a connection to each peer, opened on first use and reopened when it fails.
+//! The client side: a connection to each peer, opened on first use and reopened when it fails.
 //!
-//! Peers are learnt while the process runs, and may move. Nobody can tell which of two addresses for
-//! a peer is the later, so a few are kept and tried in turn, and the greeting shows which is right.
+//! Peers are discovered while the process runs, and may change their addresses. There is no way to
+//! tell which of two addresses is newer, so a few are kept and tried in turn, and the handshake
+//! shows which is right.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -222,8 +223,8 @@ impl Network {
 }
 
 impl Peer {
-    /// Sends `request`, and waits until it is answered or the connection fails. A peer that is
-    /// alive may take as long as it likes, so callers bring their own deadline.
+    /// Sends `request`, and waits until it is answered or the connection fails. A live peer may
+    /// take any length of time, so callers need their own deadline.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
         let failed = |reason: String| CallError { peer: self.0.name.clone(), reason };
         let call = PendingCall { connection: &self.0, id: self.0.next_call.fetch_add(1, Relaxed) };
@@ -300,7 +301,8 @@ impl Connection {
     async fn connect(&self) -> io::Result<TcpStream> {
         let connecting = TcpStream::connect(self.address());
         let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
-        // Dialling a free local port can pick that same port, which would keep its owner out.
+        // Connecting to a free local port can pick that same port as the source (a TCP
+        // self-connection), which would keep its owner from binding it.
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
@@ -329,7 +331,7 @@ impl Connection {
             tracing::warn!(channel = ?self.channel, "cannot reach {} at {}: {error}", self.name, self.address());
         }
         self.addresses.lock().rotate_left(1);
-        // In this order, a call whose frame is thrown away is always among those that fail.
+        // The outbox is cleared first, so every call whose frame is discarded is failed below.
         self.outbox.clear();
         for (_, caller) in self.calls.lock().drain() {
             let _ = caller.send(Err(error.to_string()));

@@ -172,7 +172,7 @@ async fn read_frames(
     let mut buffer = BytesMut::new();
     let mut is_used = false;
     loop {
-        // The buffer grows with what arrives, not with what a frame claims.
+        // The buffer grows with the bytes that arrive, not with the length that a frame claims.
         if buffer.capacity() - buffer.len() < READ_BYTES / 4 {
             buffer.reserve(READ_BYTES);
         }
@@ -185,7 +185,7 @@ async fn read_frames(
                 keepalive.on_receive(deliver_frames(&mut buffer, &mut receive)?)
             }
             _ = ticks.tick() => {
-                // Or it would stay as large as the largest frame ever was.
+                // Otherwise the buffer would stay as large as the largest frame ever received.
                 if buffer.is_empty() && std::mem::take(&mut is_used) {
                     buffer = BytesMut::new();
                 }
@@ -198,7 +198,7 @@ async fn read_frames(
     }
 }
 
-/// Has the whole frames of `buffer` received, and says whether any was a heartbeat.
+/// Passes each complete frame in `buffer` to `receive`. Returns whether any was a heartbeat.
 fn deliver_frames(
     buffer: &mut BytesMut,
     mut receive: impl FnMut(Frame) -> io::Result<()>,

@@ -43,7 +43,7 @@ pub trait Keepalive {
 
 /// The end that opened the connection.
 pub struct ClientKeepalive<'a, F> {
-    /// A process's connections all tick together, which wakes it once.
+    /// All of a process's connections tick at the same instants, so they wake it only once.
     epoch: Instant,
     outbox: &'a Outbox,
     has_calls: F,
@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_answers_beats_is_kept_and_seldom_bothered() {
+    fn a_peer_that_answers_heartbeats_is_kept_and_seldom_bothered() {
         assert_eq!(story(false, false, true), (vec![42, 84], None));
         assert_eq!(story(true, false, true).1, None);
     }

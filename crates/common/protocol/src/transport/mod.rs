@@ -31,7 +31,7 @@ pub enum Channel {
     Search,
 }
 
-/// A question with one reply.
+/// A request with one reply.
 ///
 /// Methods 1 to 19 are [`crate::to_database`], 20 to 39 [`crate::to_node`], 40 to 59 between nodes,
 /// 60 to 99 [`crate::upkeep`] and 100 to 199 consensus.

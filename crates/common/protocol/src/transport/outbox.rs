@@ -48,7 +48,7 @@ impl Outbox {
         let mut queue = self.queue.lock();
         queue.has_sent = true;
         let idle = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES);
-        // The task will meet any error too.
+        // An error is ignored here, because the writing task will get it too.
         let written = idle.and_then(|writer| writer.try_write(frame).ok()).unwrap_or(0);
         written == frame.len() || self.append(&mut queue, &frame[written..])
     }
@@ -95,7 +95,8 @@ impl Outbox {
             }
             if writing.is_empty() {
                 self.filled.notified().await;
-                // A task that is woken runs next, ahead of others that have more for this peer.
+                // A woken task runs next, before others that have more frames for this peer. Let
+                // those run first.
                 tokio::task::yield_now().await;
             }
             write_all(&writer, &writing).await?;

@@ -1,4 +1,4 @@
-//! The answering side: a table of handlers, and a task for each connection.
+//! The server side: a table of handlers, and a task for each connection.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -21,13 +21,14 @@ use super::outbox::Outbox;
 use super::{Channel, Message, Request};
 use crate::{Cluster, MemberId};
 
-/// Connections that may wait to be accepted. After a failover whole pools of clients come at once,
-/// and one that finds no room tries again only a second later.
+/// The listen backlog. After a failover, whole pools of clients connect at once, and a client that
+/// finds the backlog full retries only a second later.
 const BACKLOG: u32 = 4096;
-/// A process that has just been killed may let go of its folder before its ports.
+/// A process that has just been killed may release its folder before its ports.
 const PORT_TIMEOUT: Duration = Duration::from_secs(2);
 const PORT_RETRY: Duration = Duration::from_millis(20);
-/// Connections that have yet to greet. Anybody can make them, and each takes a file descriptor.
+/// The limit on connections that have not completed the handshake. Any client can open them, and
+/// each takes a file descriptor.
 const MAX_UNGREETED: usize = 128;
 /// At that limit, the oldest is closed once it has had this long. A member greets as it connects.
 const GREETING_GRACE: Duration = Duration::from_millis(50);
@@ -249,8 +250,8 @@ impl Router {
     }
 }
 
-/// A connection's way back. A reply cannot just be dropped, since its caller would wait for ever,
-/// so one that does not fit closes the connection.
+/// Sends one connection's replies. A reply that does not fit closes the connection, because its
+/// caller would wait for ever if it were simply dropped.
 struct ReplySender {
     channel: Channel,
     outbox: Outbox,

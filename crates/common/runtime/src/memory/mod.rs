@@ -30,7 +30,7 @@ pub const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_WORK: Duration = Duration::from_millis(100);
 /// A process is quiet if it used less CPU time than this in half a period.
 const QUIET_CPU_TIME: Duration = Duration::from_millis(500);
-/// The longest that a worker is kept from its work while the others are woken.
+/// The longest that a worker waits at the barrier for the others.
 const BARRIER_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// The machine's memory, or less if a container or a service manager has set a limit.

@@ -11,12 +11,12 @@
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::{Pid, getpid, gettid};
 
-/// One thread of a group that should not share cores.
+/// The CPU affinity of one thread, in a group of threads that should not share cores.
 pub struct ThreadAffinity {
     id: Pid,
-    /// Where it was when it last said so, unless it is asleep.
+    /// The core that it last reported, unless it is asleep.
     core: Option<usize>,
-    /// The mask that it is to get back.
+    /// The affinity mask to restore.
     full_mask: Option<CpuSet>,
 }
 

@@ -41,8 +41,8 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// Gives this thread, and those that it starts, this priority. A thread cannot become less nice
-    /// again. If the system refuses, the thread goes on as it was.
+    /// Applies this priority to the current thread, and to threads that it starts. A thread cannot
+    /// become less nice again. If the system refuses, nothing changes.
     pub fn adopt(self) {
         match self {
             Priority::Urgent => schedule(0, SHORT_SLICE),
@@ -53,8 +53,8 @@ impl Priority {
     }
 }
 
-/// Does `work` on a [`Priority::Background`] thread of its own, to its end, whether or not the caller
-/// waits. It fails if there is no thread to be had, or if `work` panics.
+/// Runs `work` to completion on its own [`Priority::Background`] thread, even if the caller stops
+/// waiting. It fails if no thread can be started, or if `work` panics.
 pub async fn in_background<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
@@ -67,15 +67,15 @@ pub async fn in_background<T: Send + 'static>(
     result.await.map_err(|_| io::Error::other(format!("the thread {name} failed as shown above")))
 }
 
-/// `niceness` is beyond the process's own, which an operator may have set. A `slice` of zero is the
-/// system's usual one.
+/// `niceness` is added to the process's own, which an operator may have set. A `slice` of zero
+/// means the system's default.
 #[cfg(target_os = "linux")]
 fn schedule(niceness: i32, slice: Duration) {
     use std::sync::LazyLock;
 
     use nix::libc;
 
-    // The first thread to come here is still as the process began.
+    // The first thread to get here still has the process's original niceness.
     static OF_PROCESS: LazyLock<i32> = LazyLock::new(|| {
         // SAFETY: it takes no pointer.
         unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) }

@@ -130,7 +130,7 @@ fn a_rolled_back_member_makes_no_second_group_with_two_that_were_removed_unaware
 
 /// The same, but B has been deleted, and is back as a newcomer that knows only why.
 #[test]
-fn a_member_that_was_deleted_is_no_witness_for_the_old_days() {
+fn a_member_that_was_deleted_does_not_answer_for_an_old_membership() {
     let mut world = three_and_spares();
     let yesterday = world.disk(A);
     split(&mut world, &[&[A, B, D, E]]);

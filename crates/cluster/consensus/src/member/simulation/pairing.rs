@@ -51,7 +51,7 @@ fn a_survivor_may_stay_down_for_a_long_time_before_it_restarts() {
 }
 
 #[test]
-fn a_new_boot_keeps_the_pledge_until_its_partner_releases_it() {
+fn a_new_boot_keeps_the_promise_until_its_partner_releases_it() {
     let mut world = without_c();
     restart(&mut world, B);
     world.run_until(|world| world.is_recovered(B));
@@ -77,7 +77,7 @@ fn once_the_third_is_back_any_member_may_fail_again() {
 }
 
 #[test]
-fn a_pledge_does_not_outlive_the_boot_that_holds_it() {
+fn a_promise_does_not_outlive_the_boot_that_holds_it() {
     let mut world = without_c();
     restart(&mut world, A);
     restart(&mut world, B);

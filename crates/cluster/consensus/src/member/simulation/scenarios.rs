@@ -122,7 +122,7 @@ fn disks_can_be_emptied_one_after_another() {
 }
 
 #[test]
-fn stalled_disks_hold_up_commits_but_not_confirmations_or_heartbeats() {
+fn stalled_disks_hold_up_commits_but_not_read_index_or_heartbeats() {
     let mut world = settled(3);
     let acknowledged = world.checker.acknowledged;
     world.disk_speeds.fill(0.0);
@@ -166,7 +166,7 @@ fn a_rolled_back_member_and_a_lagging_one_wait_for_the_third() {
 }
 
 #[test]
-fn a_member_that_knows_the_bar_votes_for_nobody_below_it() {
+fn a_member_that_knows_its_min_log_votes_for_nobody_below_it() {
     let mut world = settled(3);
     split(&mut world, &[&[A, B]]);
     world.commit();
@@ -181,7 +181,7 @@ fn a_member_that_knows_the_bar_votes_for_nobody_below_it() {
 }
 
 #[test]
-fn a_suspect_does_not_keep_a_leader_in_office() {
+fn a_recovering_member_does_not_keep_a_leader_in_office() {
     let mut world = settled(3);
     let acknowledged = world.checker.acknowledged;
     world.machines[C].crash(0);
@@ -271,7 +271,7 @@ fn a_late_acknowledgement_from_an_earlier_boot_is_not_counted() {
 
 /// The history with which `rejoin.rs` explains why it asks twice.
 #[test]
-fn a_report_made_before_everyone_knows_of_the_restart_sets_no_bar() {
+fn a_report_made_before_everyone_knows_of_the_restart_sets_no_min_log() {
     let mut world = settled(5);
     split(&mut world, &[&[A, B]]);
     world.propose(A);
@@ -318,7 +318,7 @@ fn a_vote_from_an_earlier_boot_does_not_complete_a_majority() {
 
 /// A stands for a term in which neither of the others may vote. Silence would leave it there.
 #[test]
-fn the_most_advanced_member_learns_of_a_floor_above_its_term() {
+fn the_most_advanced_member_learns_of_a_min_term_above_its_term() {
     let mut world = settled(3);
     split(&mut world, &[&[A]]);
     world.propose(A);

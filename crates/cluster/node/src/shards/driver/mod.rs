@@ -46,7 +46,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
 
-/// A piece of a turn's work.
+/// One input of a turn.
 enum ReplicaInput {
     Log(Option<Event>),
     Feed(Option<FeedBatch>),
@@ -249,7 +249,7 @@ impl ReplicaDriver {
         self.is_intact() && self.feed(batch)
     }
 
-    /// Says whether the batch was taken.
+    /// Returns whether the replica accepted the batch.
     fn feed(&mut self, batch: &FeedBatch) -> bool {
         self.node.feed_time.time(|| self.replica.feed(batch)).is_ok()
     }

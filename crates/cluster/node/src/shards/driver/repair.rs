@@ -44,7 +44,7 @@ pub fn open(
 }
 
 impl ReplicaDriver {
-    /// Whether no damage is known. Ask before the replica reads its segments, and afterwards.
+    /// Whether no damage is known. Call it both before and after the replica reads its segments.
     pub(super) fn is_intact(&mut self) -> bool {
         if self.damage.is_none() && !self.replica.is_intact() {
             let dir = self.config.dir.display();
@@ -69,7 +69,7 @@ impl ReplicaDriver {
         async move { disk.scrub(files).await }.boxed()
     }
 
-    /// Takes in what the scrubber found. Files that were merged away meanwhile do not count.
+    /// Records what the scrubber found. Files that have been merged away meanwhile are ignored.
     pub(super) fn note_scrubbed(&mut self, found: Vec<DamagedFile>) {
         let files = self.replica.checkpoint().files;
         if let Some(damage) = found.into_iter().find(|damage| files.contains(&damage.path)) {
@@ -94,7 +94,8 @@ impl ReplicaDriver {
         Ok(())
     }
 
-    /// The group's events are dropped meanwhile, which refuses a peer that wants our files.
+    /// Tries once to install a peer's checkpoint. The group's events are dropped meanwhile, which
+    /// rejects any peer's request for our files.
     async fn try_copy_from_peer(&mut self, pause: Duration, events: &mut Events) -> Result<bool> {
         let group = self.group.clone();
         let peer = self.any_peer();
