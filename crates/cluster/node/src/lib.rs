@@ -10,6 +10,7 @@
 //! A node decides nothing about transactions. It keeps what the database's link sends, asks the
 //! database what a snapshot is, and answers only from replicas that prove they have reached it.
 
+mod cleanup_rounds;
 mod coalesced_poll;
 mod database;
 mod executor;
@@ -172,7 +173,7 @@ async fn serve(
         metrics,
         status,
         store_metrics,
-        cleanup: http::start_cleanup_rounds(discovery.clone(), network.clone()),
+        cleanup: cleanup_rounds::start_cleanup_rounds(discovery.clone(), network.clone()),
     });
     tracing::info!("{} serves HTTP on {}", node.name, http.socket.local_addr()?);
 

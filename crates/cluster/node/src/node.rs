@@ -18,9 +18,9 @@ use snapdex_protocol::to_node::{
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::cleanup_rounds::CleanupRound;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::executor::{MAX_SMALL_BODY_BYTES, RequestExecutor, offload_if};
-use crate::http::CleanupRound;
 use crate::map::{ChangeRoster, MapVoter};
 use crate::metrics::Metrics;
 use crate::search::{Coordinator, Deadline, out_of_memory};

@@ -1,12 +1,11 @@
 //! The cluster's status: each process's report about itself, and the summary made from them all.
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Position, ShardId};
+use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
 
 use crate::map::BootId;
 use crate::membership::Membership;
 use crate::search_snapshot::SearchSnapshot;
-use crate::to_node::AppliedSerial;
 
 /// The whole cluster: the body of `GET /_status`, and what `snapdex status --json` prints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -303,6 +302,15 @@ pub struct ReplicaReport {
     pub segments: u64,
     /// The size of its files.
     pub disk_bytes: u64,
+}
+
+/// The last change of a shard's stream that is durable.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AppliedSerial {
+    /// The newest incarnation that the shard has heard from.
+    pub incarnation: Incarnation,
+    /// Its last change.
+    pub serial: Serial,
 }
 
 /// A snapshot that the database holds open.

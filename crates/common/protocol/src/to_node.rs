@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId, Snapshot};
+use snapdex_mvcc::{Generation, Position, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
 use crate::map::{ClusterMap, MapVersion};
+pub use crate::status::AppliedSerial;
 use crate::status::NodeReport;
 use crate::{MemberId, Message, requests};
 
@@ -40,15 +41,6 @@ pub struct AppendReply {
     pub applied: AppliedSerial,
     /// Where the batch is.
     pub logged: LogEntryId,
-}
-
-/// The last change of a shard's stream that is durable.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct AppliedSerial {
-    /// The newest incarnation that the shard has heard from.
-    pub incarnation: Incarnation,
-    /// Its last change.
-    pub serial: Serial,
 }
 
 /// The index and Raft term of an entry in a shard's log.

@@ -7,54 +7,19 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_mvcc::Position;
-use snapdex_protocol::discovery::NodeDiscovery;
-use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, VouchForSurvivors};
+use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::to_node::GetNodeReport;
-use snapdex_protocol::{Cluster, Member, Network};
+use snapdex_protocol::{Cluster, Member};
 use snapdex_schema::ErrorKind;
 
 use super::request::{HandlerResult, HttpRequest};
-use crate::coalesced_poll::CoalescedPoll;
 use crate::node::Node;
 use crate::search::Deadline;
 
-/// How long a process that is up may take to answer, beyond the work that it was asked for.
+/// How long a process that is up may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
-/// The least time between the starts of two rounds of cleanup.
-const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
-
-/// How far the members have got with a cleanup.
-pub struct CleanupRound {
-    is_done: bool,
-    removable_versions: u64,
-    absent: Vec<String>,
-}
-
-/// Starts the rounds in which every member is asked to clean up. All waiting operators share one
-/// round, which uses the latest horizon that any of them wants.
-pub fn start_cleanup_rounds(
-    discovery: NodeDiscovery,
-    network: Network,
-) -> CoalescedPoll<CleanupRound, Option<Position>> {
-    CoalescedPoll::start_with(CLEANUP_INTERVAL, move |through| {
-        let mut members = members(&discovery.cluster());
-        let network = network.clone();
-        async move {
-            let replies =
-                network.call_all(&members, &CleanUp { through }, CLEANUP_ROUND + TIMEOUT).await;
-            members.retain(|member| !replies.contains_key(&member.id()));
-            let busy = || replies.values().filter(|reply| !reply.done);
-            CleanupRound {
-                is_done: busy().next().is_none(),
-                removable_versions: busy().map(|reply| reply.removable_versions).sum(),
-                absent: members.into_iter().map(|member| member.name).collect(),
-            }
-        }
-    })
-}
 
 /// Has every process that answers remove what it can, and waits until they have or the time is up.
 pub async fn clean_up(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {

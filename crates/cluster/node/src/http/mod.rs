@@ -20,7 +20,6 @@ use axum::routing::{delete, get, head, post, put};
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
-pub use self::maintenance::{CleanupRound, start_cleanup_rounds};
 use self::rate_limit::rate_limited;
 use crate::node::Node;
 

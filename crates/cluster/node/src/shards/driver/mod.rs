@@ -2,7 +2,7 @@
 //!
 //! It gives the replica its two inputs, the shard's Raft log and the feed. It runs the replica's
 //! disk work on other threads, and publishes each new state for searches to read without a lock. It
-//! takes all that is queued of both inputs in one *turn*, and then [lingers](super::linger).
+//! takes all that is queued of both inputs in one *turn*, and then [lingers](super::input_batching).
 
 pub mod repair;
 
