@@ -180,9 +180,7 @@ impl CheckpointManager {
         match written {
             CheckpointOutcome::Complete(draft) => return self.adopt(draft),
             CheckpointOutcome::NoSpace { logged_bytes, items, took } => {
-                tracing::warn!(
-                    "there is no space for a checkpoint, so the log cannot be truncated"
-                );
+                tracing::warn!("there is no room for a checkpoint, so the log cannot be truncated");
                 self.logged_since_bytes += logged_bytes;
                 self.items = items;
                 self.postponed_until = Some(Instant::now() + MIN_PAUSE + took * PAUSE_PER_ATTEMPT);
