@@ -1,9 +1,9 @@
 //! The index's search against the oracle, in one process.
 //!
 //! Each seed makes a table, and scatters its rows among tails and segments together with versions
-//! that must stay invisible. Then random searches must give the oracle's response to the byte,
-//! however the parts are shared out. A failure names its seed; `SNAPDEX_SEEDS=17..18` replays it,
-//! and a wider range searches for longer.
+//! that must stay invisible. Random searches must then give the oracle's response to the byte,
+//! however the parts are divided among leaves. A failure names its seed. `SNAPDEX_SEEDS=17..18`
+//! replays it, and a wider range searches for longer.
 
 use std::ops::Range;
 use std::path::Path;
@@ -111,7 +111,8 @@ impl RandomIndex {
         }
     }
 
-    /// The response on which all agree, unless all refuse the search.
+    /// The response that the oracle, one leaf and several leaves agree on, unless all refuse the
+    /// search.
     fn compare(&self, random: &mut Random, body: &Value, seed: u64) -> Option<Value> {
         let mapping = &self.mapping;
         let request = Request::parse(&Body::parse(&body.to_string()).unwrap(), mapping, 0)
@@ -142,7 +143,7 @@ impl RandomIndex {
             });
             assert!(
                 found == expected,
-                "seed {seed}, {leaves} shares: {body}\nindex: {}\n scan: {}",
+                "seed {seed}, {leaves} leaves: {body}\n index: {}\noracle: {}",
                 around_difference(found, expected),
                 around_difference(expected, found),
             );

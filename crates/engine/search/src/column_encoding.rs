@@ -6,7 +6,7 @@ use snapdex_query::{Range, Scalar};
 
 use crate::ordered_key::number_of;
 
-/// What a column holds for −0.
+/// The number that a column stores for −0.
 const NEGATIVE_ZERO: i128 = -1;
 
 /// The numbers of a column that lie in a range.

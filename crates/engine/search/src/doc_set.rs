@@ -32,7 +32,7 @@ pub(crate) const BLOCK_WORDS: usize = BLOCK_DOCS / 64;
 
 /// How many words of a bitmap a filter masks at once.
 pub(crate) const WINDOW_WORDS: usize = 256;
-pub(crate) type WindowWords = SmallVec<[u64; WINDOW_WORDS]>;
+pub(crate) type BitmapWindow = SmallVec<[u64; WINDOW_WORDS]>;
 
 /// Sorting one doc costs as much as clearing and reading this many bits of a bitmap.
 const DOCS_PER_SORTED_DOC: u32 = 512;
@@ -220,7 +220,7 @@ impl DocSet {
             }
             DocSet::Bits(mut bits) => {
                 for (first, words) in bits.pieces_mut(WINDOW_WORDS) {
-                    let mut common = WindowWords::from_slice(words);
+                    let mut common = BitmapWindow::from_slice(words);
                     other.mask(first, &mut common);
                     and_not(words, &common);
                 }
@@ -290,7 +290,7 @@ impl DocSet {
                 let docs = &docs[docs.partition_point(|&doc| doc < first)..];
                 let docs = &docs[..docs.len().min(64 * words.len())];
                 let end = first.index() + 64 * words.len();
-                let mut own = WindowWords::from_elem(0, words.len());
+                let mut own = BitmapWindow::from_elem(0, words.len());
                 set_bits(&mut own, first, &docs[..docs.partition_point(|doc| doc.index() < end)]);
                 and(words, &own);
             }

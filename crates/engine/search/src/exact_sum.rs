@@ -38,7 +38,7 @@ impl ExactSums {
         self.add(64 / LIMB_BITS, bucket, integer >> 64, sign);
     }
 
-    /// The same for a double, in units of 2^−1074.
+    /// Adds or subtracts a double, in units of 2^−1074.
     #[inline]
     pub fn add_double(&mut self, bucket: usize, double: f64, sign: i64) {
         if !double.is_finite() {
@@ -155,15 +155,15 @@ pub(crate) fn limbs_of(numbers: &[i64]) -> Option<impl Iterator<Item = usize> + 
     (most < NOT_FINITE && limbs.len() <= MAX_LIMBS).then_some(limbs)
 }
 
-/// Numbers split into two digits each, so that [`SumDigits::MAX_ROWS`] digits can be added within
-/// 64 bits. A number is `low + high × 2^32`.
+/// Numbers split into two digits each, so that [`SplitSumDigits::MAX_ROWS`] digits can be added
+/// within 64 bits. A number is `low + high × 2^32`.
 #[derive(Default)]
-pub(crate) struct SumDigits {
+pub(crate) struct SplitSumDigits {
     pub low: Vec<i64>,
     pub high: Vec<i64>,
 }
 
-impl SumDigits {
+impl SplitSumDigits {
     pub const MAX_ROWS: usize = 1024;
     /// The largest magnitude of a digit.
     pub const MAX: u64 = 1 << 52;
@@ -272,11 +272,11 @@ mod tests {
             let mut plain = ExactSums::default();
             doubles.for_each(|double| plain.add_double(0, double, 1));
             let mut sum = ExactSums::default();
-            let mut digits = SumDigits::default();
+            let mut digits = SplitSumDigits::default();
             for limb in limbs {
                 digits.cut_doubles(&numbers, limb, 1);
                 for (&low, &high) in digits.low.iter().zip(&digits.high) {
-                    prop_assert!(low.unsigned_abs().max(high.unsigned_abs()) <= SumDigits::MAX);
+                    prop_assert!(low.unsigned_abs().max(high.unsigned_abs()) <= SplitSumDigits::MAX);
                     sum.limb(limb, 1)[0] += i128::from(low) + (i128::from(high) << DIGIT_BITS);
                 }
             }

@@ -14,8 +14,8 @@ use crate::doc_set::DocSet;
 /// `cache::term_visibility` builds it, and keeps it up to date.
 pub(crate) struct TermVisibility {
     pub field: FieldId,
-    pub word: Box<str>,
-    pub moment: ViewId,
+    pub term: Box<str>,
+    pub view_id: ViewId,
     /// How many docs have the term, visible or not.
     pub docs: u32,
     /// Those of them that the view does not show, ascending.
@@ -28,21 +28,22 @@ impl TermVisibility {
         u64::from(self.docs) - self.hidden.len() as u64
     }
 
-    pub fn word(&self) -> (FieldId, &str) {
-        (self.field, &self.word)
+    pub fn term(&self) -> (FieldId, &str) {
+        (self.field, &self.term)
     }
 
     /// Lists the term's visible docs, together with some `others` that lack the term. `part` must
     /// be the segment that this describes.
     pub fn list(&self, part: &Part, others: DocSet) -> DocSet {
         let reader = part.reader();
-        let terms = reader.terms(self.field);
-        let ordinal = terms.find(&self.word).expect("a census is of a word with postings");
-        others.with_postings(reader.len(), terms.postings(ordinal), &self.hidden)
+        let dictionary = reader.terms(self.field);
+        let ordinal =
+            dictionary.find(&self.term).expect("only a term with postings has a visibility record");
+        others.with_postings(reader.len(), dictionary.postings(ordinal), &self.hidden)
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of::<TermVisibility>() + self.word.len() + size_of_val(&*self.hidden)
+        size_of::<TermVisibility>() + self.term.len() + size_of_val(&*self.hidden)
     }
 }
 
@@ -106,7 +107,7 @@ impl LazyDocSet {
 
     /// Adds docs. The set must not stand for the docs of a term.
     fn extend(&mut self, more: &[Doc]) {
-        assert!(self.visibility.is_none(), "the matches of a word were added to");
+        assert!(self.visibility.is_none(), "the matches of a term were added to");
         self.others.extend(more);
         self.len += more.len() as u64;
     }

@@ -82,8 +82,8 @@ impl<'a> LeafSearch<'a> {
     pub fn resume(&mut self, SavedMatches { matches, candidates }: SavedMatches) {
         let mut rows = LeafDocs::default();
         matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
-        (self.matches, self.candidates) =
-            (Some(MatchAggregator::new(self.request, rows)), Some(candidates));
+        self.matches = Some(MatchAggregator::new(self.request, rows));
+        self.candidates = Some(candidates);
     }
 
     /// The matches so far, if they would help a later round to pick hits.
@@ -160,8 +160,8 @@ impl<'a> LeafSearch<'a> {
                 rows.add(view, matches);
             }
         }
-        (self.matches, self.candidates) =
-            (Some(MatchAggregator::new(request, rows)), Some(candidates));
+        self.matches = Some(MatchAggregator::new(request, rows));
+        self.candidates = Some(candidates);
         Ok(statistics)
     }
 

@@ -69,9 +69,9 @@ impl MetricState {
 
     /// Computes one metric for a field of this type, or `None` for `null`. `Stats` has five
     /// results, which must be requested separately.
-    pub fn get(&self, figure: MetricKind, kind: FieldType) -> Option<MetricValue> {
+    pub fn get(&self, metric: MetricKind, kind: FieldType) -> Option<MetricValue> {
         let double = |value| MetricValue::Value(Scalar::double(value));
-        match figure {
+        match metric {
             MetricKind::ValueCount => Some(MetricValue::Count(self.count)),
             MetricKind::Cardinality => Some(MetricValue::Count(self.distinct.len() as u64)),
             MetricKind::Min => self.min.clone().map(MetricValue::Value),

@@ -245,7 +245,7 @@ impl<'a> AggregationPrinter<'a> {
             let figure = match &key.by {
                 OrderBy::Key => Some(MetricValue::Value(value.clone())),
                 OrderBy::Count => Some(MetricValue::Count(bucket.count)),
-                OrderBy::Sub { path, figure } => self.figure_at(all.subs, bucket, path, *figure),
+                OrderBy::Sub { path, figure } => self.metric_at(all.subs, bucket, path, *figure),
             };
             OrderedValue::new(figure, key.descending, Nulls::Last)
         };
@@ -255,7 +255,7 @@ impl<'a> AggregationPrinter<'a> {
         values
     }
 
-    fn figure_at(
+    fn metric_at(
         &self,
         subs: &[Aggregation],
         bucket: &Bucket,
@@ -270,7 +270,7 @@ impl<'a> AggregationPrinter<'a> {
         if let AggregationKind::Metric(metric) = &sub.kind {
             return state.metric_state.get(figure?, self.kind(&metric.values));
         }
-        self.figure_at(
+        self.metric_at(
             &sub.subs,
             BucketsByKey::new(sub, state).get(&BucketKey::Place(0)),
             rest,

@@ -9,10 +9,10 @@ const TAGS: FieldType = FieldType::Keyword { array: true };
 const MONEY: FieldType = FieldType::ScaledFloat { scale: 2, scaling_factor: 100.0 };
 
 /// A table with one field, `f`, and the keys 1, 2, 3 and so on.
-struct Table(Mapping, Vec<Row>);
+struct OneFieldTable(Mapping, Vec<Row>);
 
-impl Table {
-    fn new(kind: FieldType, values: impl IntoIterator<Item = Value>) -> Table {
+impl OneFieldTable {
+    fn new(kind: FieldType, values: impl IntoIterator<Item = Value>) -> OneFieldTable {
         let mapping = Mapping {
             key_column: "id".into(),
             key_type: KeyType::Int,
@@ -22,16 +22,16 @@ impl Table {
         };
         let rows =
             (1..).zip(values).map(|(id, value)| Row { key: Key::Int(id), values: vec![value] });
-        Table(mapping, rows.collect())
+        OneFieldTable(mapping, rows.collect())
     }
 
-    fn texts(texts: &[&str]) -> Table {
-        Table::new(FieldType::Text, texts.iter().map(|&text| Value::Text(text.into())))
+    fn texts(texts: &[&str]) -> OneFieldTable {
+        OneFieldTable::new(FieldType::Text, texts.iter().map(|&text| Value::Text(text.into())))
     }
 
-    fn tags(rows: &[&str]) -> Table {
+    fn tags(rows: &[&str]) -> OneFieldTable {
         let tag = |tag: &str| (tag != "NULL").then(|| tag.to_owned());
-        Table::new(
+        OneFieldTable::new(
             TAGS,
             rows.iter().map(|row| Value::Texts(row.split_whitespace().map(tag).collect())),
         )
@@ -64,7 +64,7 @@ impl Table {
 
 #[test]
 fn a_whole_response() {
-    let table = Table::new(MONEY, [Value::Decimal(-5), Value::Null, Value::Decimal(1250)]);
+    let table = OneFieldTable::new(MONEY, [Value::Decimal(-5), Value::Null, Value::Decimal(1250)]);
     let body = json!({"size": 1, "post_filter": {"range": {"f": {"lt": 0}}},
         "aggs": {"a": {"sum": {"field": "f"}, "meta": {"b": 1}}}});
     assert_eq!(
@@ -83,18 +83,18 @@ fn a_whole_response() {
 #[test]
 fn scores_are_lucenes() {
     let word = json!({"match": {"f": {"query": "Search", "boost": 2.2}}});
-    assert_eq!(Table::texts(&["search"]).scores(word.clone()), "1=0.2876821");
+    assert_eq!(OneFieldTable::texts(&["search"]).scores(word.clone()), "1=0.2876821");
 
     // One row of five has the word. It has 3 words, and the mean is 5.4.
     let six = "a b c d e f";
-    let table = Table::texts(&["trying out search", six, six, six, six, "", "--"]);
+    let table = OneFieldTable::texts(&["trying out search", six, six, six, six, "", "--"]);
     assert_eq!(table.scores(word), "1=1.6943598");
 }
 
 #[test]
 fn phrases_overlap_and_clauses_add_up() {
     // Every row has the mean length, so a score is idf × frequency / (frequency + 1.2).
-    let table = Table::texts(&["a a a", "a b a", "b c c", "c c c"]);
+    let table = OneFieldTable::texts(&["a a a", "a b a", "b c c", "c c c"]);
     let score = |query: Json| table.scores(query).split([' ', '=']).nth(1).unwrap().parse::<f64>();
     let idf = 2_f64.ln();
     let a = idf * 2.0 / 3.2;
@@ -115,7 +115,7 @@ fn phrases_overlap_and_clauses_add_up() {
 
 #[test]
 fn sorts_put_missing_last_and_page_through_it() {
-    let table = Table::tags(&["b d", "", "c", "NULL", "a e", "c"]);
+    let table = OneFieldTable::tags(&["b d", "", "c", "NULL", "a e", "c"]);
     let sorted = |key: Json, after: Json| {
         table.hits(json!({"sort": [{"f": key}, "_id"], "size": 4, "search_after": after}), "sort")
     };
@@ -125,7 +125,7 @@ fn sorts_put_missing_last_and_page_through_it() {
     let first = json!({"missing": "_first", "mode": "max"});
     assert_eq!(sorted(first, Json::Null), "2=[null,2] 4=[null,4] 3=[c,3] 6=[c,6]");
 
-    let many = Table::new(FieldType::Long, (0..1000).map(|n| Value::Int(n % 7)));
+    let many = OneFieldTable::new(FieldType::Long, (0..1000).map(|n| Value::Int(n % 7)));
     assert_eq!(
         many.hits(json!({"sort": {"f": "desc"}, "from": 1, "size": 2}), "sort"),
         "14=[6] 21=[6]"
@@ -135,7 +135,7 @@ fn sorts_put_missing_last_and_page_through_it() {
 #[test]
 fn one_key_seen_twice_has_one_order() {
     for names in [["pear", "apple"], ["apple", "pear"]] {
-        let mut table = Table::texts(&names);
+        let mut table = OneFieldTable::texts(&names);
         table.1[1].key = Key::Int(1);
         assert_eq!(table.hits(json!({}), "_source"), "1={f:apple} 1={f:pear}");
     }
@@ -144,7 +144,7 @@ fn one_key_seen_twice_has_one_order() {
 #[test]
 fn sums_are_exact() {
     let sum = |kind, values: Vec<Value>| {
-        Table::new(kind, values).aggregate(json!({"sum": {"field": "f"}}))
+        OneFieldTable::new(kind, values).aggregate(json!({"sum": {"field": "f"}}))
     };
     assert_eq!(
         sum(FieldType::Long, vec![Value::Int(i64::MAX); 1000]),
@@ -172,21 +172,22 @@ fn sums_are_exact() {
 #[test]
 fn stats_are_in_the_fields_type() {
     let stats = json!({"stats": {"field": "f"}});
-    let prices = Table::new(MONEY, [Value::Decimal(100), Value::Null, Value::Decimal(225)]);
+    let prices = OneFieldTable::new(MONEY, [Value::Decimal(100), Value::Null, Value::Decimal(225)]);
     assert_eq!(prices.aggregate(stats.clone()), "{count:2,min:1.00,max:2.25,avg:1.625,sum:3.25}");
     assert_eq!(
-        Table::new(FieldType::Date, []).aggregate(stats),
+        OneFieldTable::new(FieldType::Date, []).aggregate(stats),
         "{count:0,min:null,max:null,avg:null,sum:0}"
     );
     assert_eq!(
-        Table::new(FieldType::Date, [Value::Date(-500)]).aggregate(json!({"min": {"field": "f"}})),
+        OneFieldTable::new(FieldType::Date, [Value::Date(-500)])
+            .aggregate(json!({"min": {"field": "f"}})),
         "{value:-0.5,value_as_string:1969-12-31T23:59:59.999500Z}"
     );
 }
 
 #[test]
 fn terms_count_each_row_once() {
-    let table = Table::tags(&["b a a", "b c", "c NULL", "", "d"]);
+    let table = OneFieldTable::tags(&["b a a", "b c", "c NULL", "", "d"]);
     assert_eq!(table.aggregate(json!({"value_count": {"field": "f"}})), "{value:6}");
     assert_eq!(
         table.aggregate(json!({"cardinality": {"field": "f", "missing": "z"}})),
@@ -209,7 +210,7 @@ fn terms_count_each_row_once() {
 
 #[test]
 fn ranges_filters_and_histograms() {
-    let table = Table::new(FieldType::Long, [-1, 0, 9, 25].map(Value::Int));
+    let table = OneFieldTable::new(FieldType::Long, [-1, 0, 9, 25].map(Value::Int));
     assert_eq!(
         table.aggregate(
             json!({"range": {"field": "f", "ranges": [{"from": 8.5, "to": 1e7}, {"to": 9}]}})
@@ -231,7 +232,7 @@ fn ranges_filters_and_histograms() {
     );
     let half_bounded =
         json!({"histogram": {"field": "f", "interval": 10, "extended_bounds": {"max": 30}}});
-    assert_eq!(Table::new(MONEY, []).aggregate(half_bounded), "{buckets:[]}");
+    assert_eq!(OneFieldTable::new(MONEY, []).aggregate(half_bounded), "{buckets:[]}");
     let too_fine = json!({"aggs": {"a": {"histogram": {"field": "f", "interval": 1e-9}}}});
     assert!(table.search(too_fine).unwrap_err().reason.contains("65535"));
 }
@@ -239,8 +240,10 @@ fn ranges_filters_and_histograms() {
 #[test]
 fn months_follow_the_time_zone() {
     let date = |text: &str| Value::Date(text.parse::<jiff::Timestamp>().unwrap().as_microsecond());
-    let table =
-        Table::new(FieldType::Date, ["2026-02-28T21:59:59Z", "2026-03-31T21:00Z"].map(date));
+    let table = OneFieldTable::new(
+        FieldType::Date,
+        ["2026-02-28T21:59:59Z", "2026-03-31T21:00Z"].map(date),
+    );
     let months = json!({"field": "f", "calendar_interval": "month", "time_zone": "Europe/Vilnius"});
     assert_eq!(
         table.aggregate(json!({"date_histogram": months})),
@@ -252,7 +255,7 @@ fn months_follow_the_time_zone() {
 
 #[test]
 fn the_calendar_goes_beyond_9999() {
-    let table = Table::new(FieldType::Date, [Value::Date(253_402_300_799_999_999)]);
+    let table = OneFieldTable::new(FieldType::Date, [Value::Date(253_402_300_799_999_999)]);
     let day = json!({"field": "f", "calendar_interval": "day", "time_zone": "+01:00"});
     assert_eq!(
         table.aggregate(json!({"date_histogram": day})),
@@ -262,7 +265,7 @@ fn the_calendar_goes_beyond_9999() {
 
 #[test]
 fn composites_page_through_every_combination() {
-    let table = Table::tags(&["a b", "", "b"]);
+    let table = OneFieldTable::tags(&["a b", "", "b"]);
     let page = |after: Json| {
         table.aggregate(json!({"composite": {"size": 2, "after": after, "sources": [
             {"x": {"terms": {"field": "f", "order": "desc", "missing_bucket": true}}},
@@ -281,7 +284,7 @@ fn composites_page_through_every_combination() {
 
 #[test]
 fn buckets_are_named_and_annotated_as_in_opensearch() {
-    let table = Table::new(MONEY, [Value::Decimal(1_500_000_000)]);
+    let table = OneFieldTable::new(MONEY, [Value::Decimal(1_500_000_000)]);
     assert_eq!(
         table.aggregate(json!({"histogram": {"field": "f", "interval": 1e7, "keyed": true}})),
         "{buckets:{1.0E7:{key:10000000.0,doc_count:1}}}"
@@ -294,7 +297,7 @@ fn buckets_are_named_and_annotated_as_in_opensearch() {
 #[test]
 fn a_date_that_a_double_would_round_is_quoted() {
     let dates = [1_799_058_600_000_251, 253_402_300_799_999_000, 253_402_300_799_999_999];
-    let table = Table::new(FieldType::Date, dates.map(Value::Date));
+    let table = OneFieldTable::new(FieldType::Date, dates.map(Value::Date));
     let response = table.search(json!({"sort": "f"})).unwrap();
     for sort in ["[1799058600000.251]", "[253402300799999]", r#"["253402300799999.999"]"#] {
         assert!(response.contains(sort), "{response}");

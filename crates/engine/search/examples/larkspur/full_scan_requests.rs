@@ -1,4 +1,4 @@
-//! Requests that visit every row. Those that stand together should cost about the same.
+//! Requests that visit every row. Those in one group should cost about the same.
 
 use snapdex_larkspur::FINANCE_REPORT;
 

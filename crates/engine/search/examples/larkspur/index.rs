@@ -83,7 +83,7 @@ impl<'a> LarkspurIndex<'a> {
         }
     }
 
-    /// The views, with the shards dealt out among this many leaves.
+    /// The views, with the shards divided among the given number of leaves.
     pub fn leaves(&self, leaves: usize) -> Vec<Vec<View>> {
         let leaf = |first| self.shards.iter().skip(first).step_by(leaves).flatten().cloned();
         (0..leaves).map(|first| leaf(first).collect()).collect()

@@ -35,7 +35,7 @@ static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::
 const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]
-struct Options {
+struct BenchmarkOptions {
     /// Where the segments are kept.
     dir: PathBuf,
     #[arg(long, default_value_t = 10_000_000)]
@@ -46,11 +46,11 @@ struct Options {
     table_rows: Option<u64>,
     #[arg(long, default_value_t = 1)]
     shards: u64,
-    /// Among how many nodes the shards are dealt out. Their costs are added up.
+    /// The number of leaves that the shards are divided among. Their costs are added up.
     #[arg(long, default_value_t = 1)]
     leaves: usize,
-    /// Times only what one of this many leaves does, and its part of the root's work. There are
-    /// then no responses.
+    /// Times only one of this many leaves, and its fraction of the root's work. No responses are
+    /// produced.
     #[arg(long)]
     leaf_of: Option<usize>,
     /// Takes only the queries that would keep to one of this many copies of the shards.
@@ -66,12 +66,12 @@ struct Options {
     /// How many searches of the mix are timed.
     #[arg(long, default_value_t = 10_000)]
     searches: usize,
-    /// How many go before those.
+    /// How many untimed searches run first.
     #[arg(long, default_value_t = 1000)]
     warm_up: usize,
     #[arg(long, default_value_t = 2)]
     seed: u64,
-    /// How many writes there are for a hundred searches.
+    /// The number of writes per 100 searches.
     #[arg(long, default_value_t = 25)]
     writes: u64,
     /// Only searches of this kind, as the table names it.
@@ -80,10 +80,10 @@ struct Options {
     /// Leaves the aggregations out.
     #[arg(long)]
     no_facets: bool,
-    /// What the cache entries may take.
+    /// The size of the cache, in MiB.
     #[arg(long, default_value_t = 1024)]
     cache_mib: usize,
-    /// Keeps no cache entries from one search to the next.
+    /// Disables the cache.
     #[arg(long)]
     no_cache: bool,
     /// How much of the segments' columns can be expected to stay in memory.
@@ -98,7 +98,7 @@ struct Options {
     /// Runs each request that visits every row this many times, after the searches.
     #[arg(long, default_value_t = 0)]
     heavy: usize,
-    /// Only those of them whose names start with this.
+    /// Runs only the full-scan requests whose names start with this.
     #[arg(long)]
     only_heavy: Option<String>,
     /// A file of requests to run in their place. Each line has a name, a tab and a body.
@@ -121,14 +121,14 @@ struct SearchCost {
 }
 
 struct SearchRunner<'a> {
-    options: &'a Options,
+    options: &'a BenchmarkOptions,
     mapping: &'a Mapping,
     cache: CacheHandle<'a>,
     digest: DefaultHasher,
 }
 
 fn main() {
-    let options = Options::parse();
+    let options = BenchmarkOptions::parse();
     options.resident_mib.inspect(|mib| snapdex_segment::limit_resident_bytes(mib << 20));
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
@@ -208,7 +208,8 @@ impl SearchRunner<'_> {
             request.aggregations = Default::default();
         }
         if self.options.no_hits {
-            (request.size, request.max_score) = (0, false);
+            request.size = 0;
+            request.max_score = false;
         }
         let mut cost = SearchCost { parse: cpu_time() - start, ..SearchCost::default() };
         if let Some(leaf_count) = self.options.leaf_of {
@@ -231,7 +232,7 @@ impl SearchRunner<'_> {
         }
     }
 
-    /// The root is given the one leaf's replies as those of all. Its time for each counts as
+    /// The root is given this leaf's response in place of every leaf's. Its time per leaf counts as
     /// printing.
     fn search_as_leaf(
         &self,

@@ -126,14 +126,14 @@ pub(super) struct AggregationNode<'a> {
     /// The array fields by which it groups rows.
     arrays: Vec<FieldId>,
     parents: usize,
-    branches: Vec<CollectorBranch<'a>>,
+    branches: Vec<CollectorPerRequestKind<'a>>,
     row_buckets: Vec<BucketOrdinal>,
     selection: RowSelection,
 }
 
 /// The collector for one kind of request, with the parent buckets in which the aggregation gets
 /// that request. Nearly always these are all the parent buckets.
-struct CollectorBranch<'a> {
+struct CollectorPerRequestKind<'a> {
     kind: Discriminant<AggregationRequest>,
     collector: Box<dyn AggregationCollector<'a> + 'a>,
     /// Maps each parent bucket to the collector's own ordinal. The last element is a [`NO_BUCKET`]
@@ -183,7 +183,12 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
             planner.collectors += 1;
             self.arrays = grouped_arrays(self.of, planner.context.mapping);
             let collector = (planner.new_collector)(self.of, request, planner)?;
-            self.branches.push(CollectorBranch { kind, collector, ordinals: Vec::new(), len: 0 });
+            self.branches.push(CollectorPerRequestKind {
+                kind,
+                collector,
+                ordinals: Vec::new(),
+                len: 0,
+            });
         }
         let place = place.unwrap_or(self.branches.len() - 1);
         let branch = &mut self.branches[place];
@@ -258,17 +263,17 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
 }
 
 /// Buckets that are known before any row is read. All of them must be added in the same way.
-pub(super) struct KnownBuckets<'a> {
+pub(super) struct PredefinedBuckets<'a> {
     counts: Vec<i64>,
     slots: Vec<ReplyIndex>,
     subs: Vec<AggregationNode<'a>>,
     row_buckets: Vec<BucketOrdinal>,
 }
 
-impl<'a> KnownBuckets<'a> {
+impl<'a> PredefinedBuckets<'a> {
     pub fn new(of: &'a Aggregation) -> Self {
         let subs = of.subs.iter().map(AggregationNode::new).collect();
-        KnownBuckets { counts: Vec::new(), slots: Vec::new(), subs, row_buckets: Vec::new() }
+        PredefinedBuckets { counts: Vec::new(), slots: Vec::new(), subs, row_buckets: Vec::new() }
     }
 
     /// Adds a bucket whose count is the next reply.

@@ -137,6 +137,7 @@ impl DenseCounts {
             let most = old_last.saturating_add_unsigned(reach);
             move |key: i64| (least <= key) & (key <= most)
         };
+        // Widen the range eightfold at a time, until it covers all the keys but the outliers.
         let mut reach = (2 * span + 16).min(max_reach);
         while reach < max_reach
             && (count_where(keys, within(reach)) as usize) < keys.len() - outliers

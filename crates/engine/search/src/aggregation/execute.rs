@@ -7,7 +7,7 @@
 //!
 //! A corrected state may not be enough. For example, a group that the cache left out may now be
 //! among the largest, or the row that held a `max` may be gone. The aggregation is then run again
-//! with the next [`StateSource`].
+//! with the next [`AggregationStateSource`].
 
 use std::hash::Hasher;
 use std::slice;
@@ -26,7 +26,9 @@ use super::range_buckets::RangeBucketsCollector;
 use super::saved_state::{StateReader, StateWriter};
 use super::selected_groups::SelectedGroupsCollector;
 use super::top_groups::TopGroupsCollector;
-use crate::cache::{AggregationCache, CacheHandle, CacheKey, EntryLevel, SavedAggregationState};
+use crate::cache::{
+    AggregationCache, CacheEntryLevel, CacheHandle, CacheKey, SavedAggregationState,
+};
 use crate::lazy_doc_set::LeafDocs;
 use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
 
@@ -40,7 +42,7 @@ pub(crate) struct MatchAggregator<'a> {
 
 /// Where an aggregation's state comes from. Each is more work than the one before.
 #[derive(Clone, Copy, PartialEq)]
-enum StateSource {
+enum AggregationStateSource {
     /// The cache, and then the corrections.
     Load,
     /// A pass over the baseline, whose result is saved, and then the corrections.
@@ -56,9 +58,9 @@ struct PendingAggregation<'a> {
     requests: &'a [AggregationRequest],
     first_reply: usize,
     node: AggregationNode<'a>,
-    state_source: StateSource,
+    state_source: AggregationStateSource,
     /// Which baseline its state covers, or will cover.
-    level: EntryLevel,
+    level: CacheEntryLevel,
     key: CacheKey,
 }
 
@@ -89,8 +91,11 @@ impl<'a> MatchAggregator<'a> {
 
         let mut planner = CollectorPlanner::new(context, group_limit, new_collector);
         planner.requests = &requests.list;
-        let state_source =
-            if cache.is_some() { StateSource::Load } else { StateSource::CollectMatches };
+        let state_source = if cache.is_some() {
+            AggregationStateSource::Load
+        } else {
+            AggregationStateSource::CollectMatches
+        };
         let tasks = self
             .request
             .aggregations
@@ -101,6 +106,9 @@ impl<'a> MatchAggregator<'a> {
         let list = (0..planner.replies).map(|_| AggregationReply::Count(0)).collect();
         let mut replies = ReplyBuilder { context, group_limit, list, is_incomplete: false };
 
+        // Each iteration collects all pending aggregations in one pass. An aggregation whose
+        // corrected state was not enough is planned again with the next source, so there are at
+        // most three iterations.
         while !tasks.is_empty() {
             let mut pass = CollectionPass::new(context, &planner.filters, planner.collectors);
             let mut retries = Vec::new();
@@ -109,22 +117,24 @@ impl<'a> MatchAggregator<'a> {
             }
             pass.collect(
                 &self.rows,
-                &mut nodes(&mut tasks, |it| it.state_source == StateSource::CollectMatches),
+                &mut nodes(&mut tasks, |it| {
+                    it.state_source == AggregationStateSource::CollectMatches
+                }),
             )?;
 
             for mut task in tasks.drain(..) {
                 task.node.reply(&mut replies)?;
                 match (std::mem::take(&mut replies.is_incomplete), task.state_source, &mut cache) {
-                    (false, StateSource::Load, Some(cache)) => cache.record_hit(),
+                    (false, AggregationStateSource::Load, Some(cache)) => cache.record_hit(),
                     (false, ..) => {}
-                    (true, StateSource::Load, _) => {
-                        retries.push((task, StateSource::CollectBaseline))
+                    (true, AggregationStateSource::Load, _) => {
+                        retries.push((task, AggregationStateSource::CollectBaseline))
                     }
-                    (true, StateSource::CollectBaseline, Some(cache)) => {
+                    (true, AggregationStateSource::CollectBaseline, Some(cache)) => {
                         // The baseline itself has an extreme that is gone, so later searches need a
                         // new baseline.
                         cache.discard();
-                        retries.push((task, StateSource::CollectMatches));
+                        retries.push((task, AggregationStateSource::CollectMatches));
                     }
                     (true, ..) => return Err(malformed()),
                 }
@@ -182,7 +192,7 @@ fn new_collector<'a>(
 impl<'a> PendingAggregation<'a> {
     fn plan(
         of: &'a Aggregation,
-        state_source: StateSource,
+        state_source: AggregationStateSource,
         planner: &mut CollectorPlanner<'a, '_>,
     ) -> Result<Self> {
         let first_reply = planner.replies;
@@ -191,7 +201,7 @@ impl<'a> PendingAggregation<'a> {
         node.read_request(planner)?;
         let requests = &requests[..requests.len() - planner.requests.len()];
         let mut key = CacheKey::default();
-        if state_source != StateSource::CollectMatches {
+        if state_source != AggregationStateSource::CollectMatches {
             let mut bytes = StateWriter::default();
             bytes.put(requests);
             key.write(&bytes.0);
@@ -203,7 +213,7 @@ impl<'a> PendingAggregation<'a> {
             first_reply,
             node,
             state_source,
-            level: EntryLevel::Recent,
+            level: CacheEntryLevel::Recent,
             key,
         })
     }
@@ -219,33 +229,33 @@ impl<'a> PendingAggregation<'a> {
 fn collect_through<'a>(
     cache: &mut AggregationCache,
     tasks: &mut Vec<PendingAggregation<'a>>,
-    retries: &mut Vec<(PendingAggregation<'a>, StateSource)>,
+    retries: &mut Vec<(PendingAggregation<'a>, AggregationStateSource)>,
     pass: &mut CollectionPass,
 ) -> Result<()> {
     let last = cache.last_level();
     for task in tasks.iter_mut() {
         // A task that begins again is collected over the baseline that is closest to the matches.
         task.level = last;
-        if task.state_source == StateSource::Load {
+        if task.state_source == AggregationStateSource::Load {
             match cache.find(&task.key) {
                 Some((level, SavedAggregationState::Bytes(bytes))) => {
                     task.level = level;
                     task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?;
                 }
                 Some((_, SavedAggregationState::Uncacheable)) => {
-                    task.state_source = StateSource::CollectMatches
+                    task.state_source = AggregationStateSource::CollectMatches
                 }
                 None => {
                     task.level = cache.first_level();
-                    task.state_source = StateSource::CollectBaseline;
+                    task.state_source = AggregationStateSource::CollectBaseline;
                 }
             }
         }
     }
 
-    for level in [EntryLevel::Full, EntryLevel::Recent] {
+    for level in [CacheEntryLevel::Full, CacheEntryLevel::Recent] {
         let is_due = |task: &PendingAggregation| {
-            task.state_source == StateSource::CollectBaseline && task.level == level
+            task.state_source == AggregationStateSource::CollectBaseline && task.level == level
         };
         if !tasks.iter().any(is_due) {
             continue;
@@ -260,7 +270,7 @@ fn collect_through<'a>(
                     state.is_none() && (level != last || cache.corrections.removed.len() > 0);
                 cache.insert(level, &task.key, state.unwrap_or(SavedAggregationState::Uncacheable));
                 if must_retry {
-                    retries.push((task, StateSource::CollectMatches));
+                    retries.push((task, AggregationStateSource::CollectMatches));
                     continue;
                 }
             }
@@ -269,20 +279,22 @@ fn collect_through<'a>(
     }
 
     let is_behind = |task: &PendingAggregation| {
-        task.state_source != StateSource::CollectMatches && task.level != last
+        task.state_source != AggregationStateSource::CollectMatches && task.level != last
     };
     if tasks.iter().any(is_behind) {
         let corrections = cache.full_to_recent();
         pass.correct(&corrections.added, &corrections.removed, &mut nodes(tasks, is_behind))?;
         // A state that has just been collected may have its rows in partitions, which a save would
         // miss. The next search loads it, and saves it here.
-        for task in
-            tasks.iter().filter(|task| is_behind(task) && task.state_source == StateSource::Load)
+        for task in tasks
+            .iter()
+            .filter(|task| is_behind(task) && task.state_source == AggregationStateSource::Load)
         {
             task.save().into_iter().for_each(|state| cache.insert(last, &task.key, state));
         }
     }
-    let mut nodes = nodes(tasks, |task| task.state_source != StateSource::CollectMatches);
+    let mut nodes =
+        nodes(tasks, |task| task.state_source != AggregationStateSource::CollectMatches);
     pass.correct(&cache.corrections.added, &cache.corrections.removed, &mut nodes)
 }
 

@@ -3,7 +3,7 @@
 use snapdex_query::{Aggregation, Query};
 use snapdex_schema::Result;
 
-use super::collector::{AggregationCollector, CollectorPlanner, KnownBuckets, ReplyBuilder};
+use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::part_scan::{FilterId, PartScan};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, map_into};
 use super::saved_state::{StateReader, StateWriter};
@@ -14,7 +14,7 @@ use crate::messages::AggregationRequest;
 pub(super) struct FilterBucketsCollector<'a> {
     queries: &'a [Query],
     filters: Vec<FilterId>,
-    buckets: KnownBuckets<'a>,
+    buckets: PredefinedBuckets<'a>,
     selection: RowSelection,
     row_buckets: Vec<BucketOrdinal>,
 }
@@ -28,7 +28,7 @@ impl<'a> FilterBucketsCollector<'a> {
         FilterBucketsCollector {
             queries,
             filters: queries.iter().map(|query| planner.filter(query)).collect(),
-            buckets: KnownBuckets::new(of),
+            buckets: PredefinedBuckets::new(of),
             selection: RowSelection::default(),
             row_buckets: Vec::new(),
         }

@@ -133,6 +133,8 @@ impl<'a> GroupBy<'a> {
         let last_depth = self.levels.len() - 1;
         let mut outer: Option<&[KeyPrefix]> = None;
         let mut value_counts = SmallVec::<[usize; 4]>::new();
+        // A single doc with several arrays has a group for every combination of their values.
+        // Counting those values lets each level drop the prefixes that cannot reach the page.
         if let (true, &[doc]) = (self.has_several_arrays, block.docs) {
             value_counts.extend(self.levels.iter().map(|it| it.source.value_count(doc, scan)));
             if value_counts.contains(&0) {

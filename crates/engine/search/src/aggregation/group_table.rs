@@ -109,7 +109,7 @@ impl GroupTable {
         (self.len() - 1) as BucketOrdinal
     }
 
-    /// The same for many groups of one parent bucket.
+    /// Like [`push`](Self::push), for many groups of one parent bucket.
     pub fn extend(&mut self, parent: BucketOrdinal, keys: impl Iterator<Item = i64>) {
         let first = self.len();
         self.coding = None;

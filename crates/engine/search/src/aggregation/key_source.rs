@@ -411,7 +411,7 @@ impl NumberKeyEncoder<'_> {
         self.key_of(if self.uses_step_start { key_of(steps, step) } else { step })
     }
 
-    /// The same for a block, except that it gives [`NO_KEY`] where the step is very large.
+    /// Like [`round`](Self::round), for a block. It gives [`NO_KEY`] where the step is very large.
     fn round_numbers(&self, numbers: &[i64], keys: &mut Vec<i64>, interval: f64, offset: f64) {
         let uses_step_start = self.uses_step_start;
         let key_of = move |value: f64| {

@@ -13,7 +13,7 @@ use super::part_scan::{AggregationContext, PartScan};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
 use super::saved_state::{StateReader, StateWriter};
 use crate::cache::CacheKey;
-use crate::exact_sum::{DIGIT_BITS, ExactSums, SumDigits, limbs_of};
+use crate::exact_sum::{DIGIT_BITS, ExactSums, SplitSumDigits, limbs_of};
 use crate::messages::{AggregationReply, AggregationRequest};
 use crate::metric_state::{MetricState, MetricValue, units_in_one};
 use crate::ordered_key::{number_of, number_of_double};
@@ -33,7 +33,7 @@ pub(super) struct MetricAccumulator {
     greatest: Option<MinMaxByBucket>,
     numbers: NumberColumnReader,
     lengths: Vec<u32>,
-    digits: SumDigits,
+    digits: SplitSumDigits,
     zones: ZoneMapBounds,
     selection: RowSelection,
 }
@@ -51,7 +51,7 @@ impl MetricAccumulator {
             greatest: matches!(metric.kind, Max | Stats).then(MinMaxByBucket::greatest),
             numbers: NumberColumnReader::default(),
             lengths: Vec::new(),
-            digits: SumDigits::default(),
+            digits: SplitSumDigits::default(),
             zones: ZoneMapBounds::default(),
             selection: RowSelection::default(),
         }
@@ -108,7 +108,7 @@ impl MetricAccumulator {
         }
     }
 
-    /// A bucket's metric values, unless an extreme is no longer known.
+    /// A bucket's state, unless its minimum or maximum is no longer known.
     pub fn metric_state(&self, bucket: BucketOrdinal) -> Option<MetricState> {
         let bucket = bucket as usize;
         let extreme = |extremes: &Option<MinMaxByBucket>| {
@@ -192,7 +192,7 @@ fn add_doubles(
     len: usize,
     block: RowBlock,
     numbers: &[i64],
-    digits: &mut SumDigits,
+    digits: &mut SplitSumDigits,
     sign: i64,
 ) {
     let Some(limbs) = limbs_of(numbers) else {
@@ -212,7 +212,7 @@ fn add_integers(
     len: usize,
     block: RowBlock,
     values: &BlockNumbers,
-    digits: &mut SumDigits,
+    digits: &mut SplitSumDigits,
     sign: i64,
 ) {
     let Some((least, most)) = bounds_of(&values.narrow) else { return };
@@ -220,7 +220,7 @@ fn add_integers(
         for (row, number) in values.iter().enumerate() {
             sums.add_wide_integer(block.bucket(row) as usize, number, sign);
         }
-    } else if sign > 0 && least.unsigned_abs().max(most.unsigned_abs()) <= SumDigits::MAX {
+    } else if sign > 0 && least.unsigned_abs().max(most.unsigned_abs()) <= SplitSumDigits::MAX {
         add_digits(sums.limb(0, len), block, &values.narrow, None);
     } else {
         digits.cut_integers(&values.narrow, sign);
@@ -228,7 +228,7 @@ fn add_integers(
     }
 }
 
-/// Adds each row's [`SumDigits`] to its bucket's sum.
+/// Adds each row's [`SplitSumDigits`] to its bucket's sum.
 fn add_digits(sums: &mut [i128], block: RowBlock, low: &[i64], high: Option<&[i64]>) {
     let join = |low: i128, high: i128| low + (high << DIGIT_BITS);
     let (first, last) = block.bucket_bounds();
@@ -260,7 +260,7 @@ fn sum_in_bucket(digits: &[i64], buckets: Option<&[BucketOrdinal]>, bucket: Buck
         move || {
             let mut sum = 0;
             for (digits, first) in
-                digits.chunks(SumDigits::MAX_ROWS).zip((0..).step_by(SumDigits::MAX_ROWS))
+                digits.chunks(SplitSumDigits::MAX_ROWS).zip((0..).step_by(SplitSumDigits::MAX_ROWS))
             {
                 let own = |(&digit, &its): (&i64, &u32)| if its == bucket { digit } else { 0 };
                 sum += i128::from(match buckets {

@@ -11,7 +11,7 @@ use snapdex_schema::Result;
 use snapdex_segment::{count_where, look_up};
 
 use super::collector::{
-    AggregationCollector, CollectorPlanner, KnownBuckets, ReplyBuilder, ReplyIndex,
+    AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder, ReplyIndex,
 };
 use super::column_readers::{BlockNumbers, NumberColumnReader};
 use super::part_scan::PartScan;
@@ -28,7 +28,7 @@ const MAX_EDGES_FOR_PASSES: usize = 32;
 /// Answers [`AggregationRequest::FixedBuckets`] for ranges.
 pub(super) struct RangeBucketsCollector<'a> {
     ranges: &'a Ranges,
-    edges: RangeEdges,
+    edges: RangeBoundaries,
     /// The slices that each range covers.
     covered: Vec<Range<u32>>,
     /// Each slice's range. It is `None` if ranges overlap.
@@ -40,7 +40,7 @@ pub(super) struct RangeBucketsCollector<'a> {
     /// For each range of each parent bucket.
     slots: Vec<ReplyIndex>,
     /// It is `None` if there are no sub-aggregations.
-    buckets: Option<KnownBuckets<'a>>,
+    buckets: Option<PredefinedBuckets<'a>>,
     numbers: NumberColumnReader,
     row_slices: Vec<u32>,
     row_buckets: Vec<BucketOrdinal>,
@@ -48,10 +48,10 @@ pub(super) struct RangeBucketsCollector<'a> {
 }
 
 /// A number's slice is the number of edges at or below it.
-struct RangeEdges {
+struct RangeBoundaries {
     /// Ascending.
     all: Vec<i128>,
-    /// Those that divide the numbers of 64 bits, and how many come before them.
+    /// The edges that fit 64 bits, and how many edges come before them.
     narrow: Vec<i64>,
     before_narrow: u32,
 }
@@ -60,7 +60,7 @@ impl<'a> RangeBucketsCollector<'a> {
     pub fn new(of: &'a Aggregation, ranges: &'a Ranges) -> Self {
         let numbers: Vec<_> = ranges.buckets.iter().map(|it| numbers_in(&it.range)).collect();
         let ends = numbers.iter().flat_map(|it| [Some(*it.start()), it.end().checked_add(1)]);
-        let edges = RangeEdges::new(ends.flatten().filter(|&edge| edge > i128::MIN).collect());
+        let edges = RangeBoundaries::new(ends.flatten().filter(|&edge| edge > i128::MIN).collect());
         let covered: Vec<_> = (numbers.iter())
             .map(|it| match it.is_empty() {
                 true => 0..0,
@@ -79,7 +79,7 @@ impl<'a> RangeBucketsCollector<'a> {
             covered,
             counts: Vec::new(),
             slots: Vec::new(),
-            buckets: has_subs.then(|| KnownBuckets::new(of)),
+            buckets: has_subs.then(|| PredefinedBuckets::new(of)),
             numbers: NumberColumnReader::default(),
             row_slices: Vec::new(),
             row_buckets: Vec::new(),
@@ -195,13 +195,13 @@ impl<'a> AggregationCollector<'a> for RangeBucketsCollector<'a> {
     }
 }
 
-impl RangeEdges {
+impl RangeBoundaries {
     fn new(mut all: Vec<i128>) -> Self {
         all.sort_unstable();
         all.dedup();
         let before_narrow = all.partition_point(|&edge| edge < i64::MIN.into()) as u32;
         let narrow = all.iter().filter_map(|&edge| i64::try_from(edge).ok()).collect();
-        RangeEdges { all, narrow, before_narrow }
+        RangeBoundaries { all, narrow, before_narrow }
     }
 
     fn slices(&self) -> usize {
@@ -262,7 +262,7 @@ mod tests {
             numbers in vec(number(), 0..200),
         ) {
             let edges = edges.into_iter().map(|(edge, offset)| i128::from(edge) + offset);
-            let edges = RangeEdges::new(edges.collect());
+            let edges = RangeBoundaries::new(edges.collect());
             let slice_of = |&number: &i64| edges.all.iter().filter(|&&edge| edge <= number.into()).count();
             let mut expected = vec![0; edges.slices()];
             numbers.iter().for_each(|number| expected[slice_of(number)] += 1);

@@ -4,7 +4,7 @@
 use snapdex_query::{Aggregation, AggregationKind, Terms, ValuesSource};
 use snapdex_schema::{FieldType, Result};
 
-use super::collector::{AggregationCollector, CollectorPlanner, KnownBuckets, ReplyBuilder};
+use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::group_by::GroupBy;
 use super::page_window::PageWindows;
 use super::part_scan::{AggregationContext, PartScan};
@@ -23,7 +23,7 @@ pub(super) struct SelectedGroupsCollector<'a> {
     ordered_keys: Vec<&'a [OrderedKey]>,
     /// The groups are made when the first row comes, which with a cached state may be never.
     has_groups: bool,
-    buckets: KnownBuckets<'a>,
+    buckets: PredefinedBuckets<'a>,
     /// The docs that have any of the ordered keys, if those are worth listing, and the
     /// [`PartScan::id`] for that.
     candidates: Option<(usize, Option<DocSet>)>,
@@ -38,7 +38,7 @@ impl<'a> SelectedGroupsCollector<'a> {
             groups,
             ordered_keys: Vec::new(),
             has_groups: false,
-            buckets: KnownBuckets::new(of),
+            buckets: PredefinedBuckets::new(of),
             candidates: None,
             selection: RowSelection::default(),
         })

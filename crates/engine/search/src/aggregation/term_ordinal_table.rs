@@ -45,7 +45,7 @@ impl TermOrdinalTable {
         self.prepare(field, parents, 0, scan)
     }
 
-    /// The same for [`find_groups`](Self::find_groups).
+    /// Like [`prepare_counts`](Self::prepare_counts), for [`find_groups`](Self::find_groups).
     pub fn prepare_groups(&mut self, field: FieldId, parents: usize, scan: &PartScan) -> bool {
         self.prepare(field, parents, UNSEEN, scan)
     }

@@ -4,7 +4,7 @@
 //! over exactly those docs. A search compares its matches with the baseline:
 //!
 //! ```text
-//!   counts of the matches = counts of the baseline + counts of the added − counts of the removed
+//!   counts of the matches = counts of the baselineline + counts of the added − counts of the removed
 //! ```
 //!
 //! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or
@@ -75,7 +75,7 @@ pub(crate) enum SavedAggregationState {
 
 /// Names one of a search's two entries.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum EntryLevel {
+pub(crate) enum CacheEntryLevel {
     Full,
     Recent,
 }
@@ -106,6 +106,8 @@ impl<'a> AggregationCache<'a> {
         if !cache.is_worth_caching(matches.len()) {
             return None;
         }
+        // Step 1: decide which segments each entry covers. The tail and very small segments are in
+        // neither, so they are always counted as corrections.
         let largest = matches.parts().map(|(view, _)| segment_docs(view)).max()?;
         let is_recent = |view: &View| segment_docs(view) > largest / MAX_SIZE_RATIO;
         let in_recent = || matches.parts().filter(|(view, _)| is_recent(view));
@@ -117,15 +119,15 @@ impl<'a> AggregationCache<'a> {
         let min_full_size = min_full_size(in_recent(), recent_docs);
         let in_full = || in_recent().filter(|(view, _)| segment_docs(view) >= min_full_size);
 
-        let word = commonest_term(query, in_full());
+        let term = commonest_term(query, in_full());
         let full_rows = || -> Box<dyn Iterator<Item = (&View, &LazyDocSet)>> {
-            match &word {
+            match &term {
                 Some((_, rows)) => Box::new(rows.parts()),
                 None => Box::new(in_full()),
             }
         };
         let query_key = key::of_query(query);
-        let full_key = word.as_ref().map_or(query_key, |&(key, _)| key);
+        let full_key = term.as_ref().map_or(query_key, |&(key, _)| key);
         let shards = in_full().fold(0, |key, (view, _)| key::hash((key, view.part().address())));
         let mut opened = AggregationCache {
             cache,
@@ -149,6 +151,7 @@ impl<'a> AggregationCache<'a> {
             entry.baseline.corrections(matches, views, max_corrections)
         };
 
+        // Step 2: use the recent entry, unless it is due to be rebuilt.
         if let Some(recent) = opened.recent_slot.find(|entry| entry.baseline.is_within(views))
             && let Some(corrections) = correct(&recent)
             && !recent.charge(corrections.len().saturating_sub(small_docs))
@@ -156,6 +159,8 @@ impl<'a> AggregationCache<'a> {
             return Some(AggregationCache { entries: [full, Some(recent)], corrections, ..opened });
         }
 
+        // Step 3: otherwise use the full entry, or start a new one if there is none or it is due
+        // too.
         let full_docs: u64 = full_rows().map(|(_, docs)| docs.len()).sum();
         let found = full.and_then(|full| Some((correct(&full)?, full))).filter(|(it, full)| {
             !full.charge(it.removed.len() + full_docs.saturating_sub(full.baseline.len()))
@@ -169,6 +174,7 @@ impl<'a> AggregationCache<'a> {
             return Some(AggregationCache { entries: [Some(full), None], corrections, ..opened });
         }
 
+        // Step 4: the full entry needs many corrections, so save them in a new recent entry.
         let cost = corrections.len().saturating_sub(small_docs) + min_matches;
         let recent = AggregationCacheEntry::new(BaselineDocs::new(in_recent()), cost);
         opened.corrections = recent.baseline.corrections(matches, views, usize::MAX)?;
@@ -176,48 +182,48 @@ impl<'a> AggregationCache<'a> {
     }
 
     /// The entry in which an aggregation that has no state is counted.
-    pub fn first_level(&self) -> EntryLevel {
-        if self.entries[EntryLevel::Full as usize].is_some() {
-            EntryLevel::Full
+    pub fn first_level(&self) -> CacheEntryLevel {
+        if self.entries[CacheEntryLevel::Full as usize].is_some() {
+            CacheEntryLevel::Full
         } else {
-            EntryLevel::Recent
+            CacheEntryLevel::Recent
         }
     }
 
     /// The entry that is closest to the matches.
-    pub fn last_level(&self) -> EntryLevel {
-        if self.entries[EntryLevel::Recent as usize].is_some() {
-            EntryLevel::Recent
+    pub fn last_level(&self) -> CacheEntryLevel {
+        if self.entries[CacheEntryLevel::Recent as usize].is_some() {
+            CacheEntryLevel::Recent
         } else {
-            EntryLevel::Full
+            CacheEntryLevel::Full
         }
     }
 
-    fn entry(&self, level: EntryLevel) -> &AggregationCacheEntry {
+    fn entry(&self, level: CacheEntryLevel) -> &AggregationCacheEntry {
         self.entries[level as usize].as_ref().expect("only the first and the last level are used")
     }
 
-    fn entry_mut(&mut self, level: EntryLevel) -> &mut AggregationCacheEntry {
+    fn entry_mut(&mut self, level: CacheEntryLevel) -> &mut AggregationCacheEntry {
         let entry = self.entries[level as usize].as_mut();
         Arc::make_mut(entry.expect("only the first and the last level are used"))
     }
 
     /// The docs of an entry's baseline. Some may not be visible, but they can be read.
-    pub fn baseline(&self, level: EntryLevel) -> LeafDocs<'a> {
+    pub fn baseline(&self, level: CacheEntryLevel) -> LeafDocs<'a> {
         self.entry(level).baseline.rows(self.views)
     }
 
     /// The corrections from the full entry's baseline to the recent entry's.
     pub fn full_to_recent(&self) -> DocCorrections<'a> {
-        let full = &self.entry(EntryLevel::Full).baseline;
+        let full = &self.entry(CacheEntryLevel::Full).baseline;
         let corrections =
-            full.corrections(&self.baseline(EntryLevel::Recent), self.views, usize::MAX);
+            full.corrections(&self.baseline(CacheEntryLevel::Recent), self.views, usize::MAX);
         corrections.expect("there is no limit on the corrections")
     }
 
     /// An aggregation's state in the last entry that has one.
-    pub fn find(&self, key: &CacheKey) -> Option<(EntryLevel, &SavedAggregationState)> {
-        [EntryLevel::Recent, EntryLevel::Full].into_iter().find_map(|level| {
+    pub fn find(&self, key: &CacheKey) -> Option<(CacheEntryLevel, &SavedAggregationState)> {
+        [CacheEntryLevel::Recent, CacheEntryLevel::Full].into_iter().find_map(|level| {
             let states = &self.entries[level as usize].as_ref()?.states;
             states.iter().find(|state| state.0 == *key).map(|state| (level, &state.1))
         })
@@ -229,7 +235,7 @@ impl<'a> AggregationCache<'a> {
     }
 
     /// Counts a cache miss: an aggregation had to be computed over the entry's whole baseline.
-    pub fn record_miss(&mut self, level: EntryLevel) {
+    pub fn record_miss(&mut self, level: CacheEntryLevel) {
         self.cache.caches.misses.fetch_add(1, Ordering::Relaxed);
         let entry = self.entry_mut(level);
         entry.cost = entry.cost.max(entry.baseline.len());
@@ -237,7 +243,7 @@ impl<'a> AggregationCache<'a> {
 
     /// Keeps a state over an entry's baseline. Other searches see it once it is
     /// [published](Self::publish).
-    pub fn insert(&mut self, level: EntryLevel, key: &CacheKey, state: SavedAggregationState) {
+    pub fn insert(&mut self, level: CacheEntryLevel, key: &CacheKey, state: SavedAggregationState) {
         let states = &mut self.entry_mut(level).states;
         states.retain(|state| state.0 != *key);
         states.truncate(MAX_STATES - 1);
@@ -261,8 +267,8 @@ impl<'a> AggregationCache<'a> {
         let level = self.last_level();
         self.has_changed[level as usize] = false;
         match level {
-            EntryLevel::Full => self.replace_full(&self.entry(level).baseline, None),
-            EntryLevel::Recent => self.recent_slot.clear(),
+            CacheEntryLevel::Full => self.replace_full(&self.entry(level).baseline, None),
+            CacheEntryLevel::Recent => self.recent_slot.clear(),
         }
     }
 
@@ -313,8 +319,8 @@ fn commonest_term<'r>(
     for (view, docs) in matches {
         all_docs += docs.len();
         if let (Some(visibility), _) = docs.visibility_and_others() {
-            let (field, word) = visibility.word();
-            term_key = term_key.or_else(|| Some(key::of_term(field, word)));
+            let (field, term) = visibility.term();
+            term_key = term_key.or_else(|| Some(key::of_term(field, term)));
             rows.add(view, LazyDocSet::of_term(visibility.clone(), view));
         }
     }

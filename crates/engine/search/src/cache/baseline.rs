@@ -94,7 +94,7 @@ impl BaselineDocs {
         let mut views = views.iter();
         for part in &self.parts {
             let view = views.find(|view| view.part().address() == part.id.address());
-            let view = view.expect("a base is used only if all its segments are there");
+            let view = view.expect("a baseline is used only if all its segments are there");
             rows.add(view, part.docs(view));
         }
         rows
@@ -136,7 +136,10 @@ impl BaselineDocs {
             };
             max_docs = max_docs.checked_sub(docs)?;
         }
-        assert!(before.peek().is_none() && now.peek().is_none(), "a part has no view");
+        assert!(
+            before.peek().is_none() && now.peek().is_none(),
+            "every part of both sets must be among the views"
+        );
         Some(corrections)
     }
 }

@@ -40,8 +40,11 @@ impl CompressedDocSet {
     }
 
     fn listed(docs: &[Doc]) -> Self {
-        let (packer, (whole, rest)) = (BitPacker4x::new(), docs.as_chunks::<RUN_DOCS>());
-        let (mut runs, mut before, mut gaps) = (Vec::new(), 0, [0; 4 * RUN_DOCS]);
+        let packer = BitPacker4x::new();
+        let (whole, rest) = docs.as_chunks::<RUN_DOCS>();
+        let mut runs = Vec::new();
+        let mut before = 0;
+        let mut gaps = [0; 4 * RUN_DOCS];
         for run in whole.iter().map(|run| cast_slice::<Doc, u32>(run)) {
             let width_bits = packer.num_bits_sorted(before, run);
             let size_bytes = packer.compress_sorted(before, run, &mut gaps, width_bits);
@@ -131,7 +134,8 @@ fn each_run(
     rest: &[Doc],
     mut each: impl FnMut(&[Doc]) -> Option<()>,
 ) -> Option<()> {
-    let (packer, mut run) = (BitPacker4x::new(), [Doc(0); RUN_DOCS]);
+    let packer = BitPacker4x::new();
+    let mut run = [Doc(0); RUN_DOCS];
     while let Some((&width_bits, gaps)) = runs.split_first() {
         let before = run[RUN_DOCS - 1].0;
         let docs = cast_slice_mut(&mut run);

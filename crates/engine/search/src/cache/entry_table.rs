@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::{CacheHandle, key};
 
-/// What the table and the allocator take for each cache entry, beyond the cache entry itself.
+/// The bytes that the table and the allocator use for each entry, beyond the entry itself.
 const OVERHEAD_BYTES: usize = 128;
 
 /// The slot of one cache entry of type `T`. It may be empty.

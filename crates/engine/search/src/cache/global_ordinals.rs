@@ -37,7 +37,7 @@ const MAX_BYTES_PER_LOCK: usize = 256 << 10;
 
 /// A term that has no global ordinal yet: its place in its part's table, its text, and where the
 /// global ordinal is wanted.
-type NewTerm<'a> = (usize, &'a [u8], &'a mut u32);
+type TermWithoutOrdinal<'a> = (usize, &'a [u8], &'a mut u32);
 
 /// The global ordinals of one keyword field.
 pub(crate) struct GlobalOrdinals {
@@ -145,7 +145,7 @@ impl GlobalOrdinals {
         Ok(())
     }
 
-    fn add_terms(&self, part: &Part, terms: &TermDictionary, new: &mut [NewTerm]) {
+    fn add_terms(&self, part: &Part, terms: &TermDictionary, new: &mut [TermWithoutOrdinal]) {
         let mut contents = self.contents.write();
         if !self.has_tables {
             for &mut (place, text, &mut ref mut global) in new {
@@ -180,7 +180,7 @@ impl GlobalOrdinals {
 }
 
 impl GlobalOrdinalTables {
-    /// Removes a part's table, with at least this many places.
+    /// Takes a part's table out of the map, and grows it to at least `places` elements.
     fn take_table(&mut self, part: &Part, places: usize) -> Vec<u32> {
         let mut table = self.tables.remove(&part.address()).unwrap_or_else(|| {
             self.tables.retain(|part, _| part.exists());

@@ -20,8 +20,8 @@ pub fn of_query(query: &Query) -> u64 {
         Query::Range { field, range } => hash((3u8, field, &range.from, &range.to)),
         Query::Exists(field) => hash((4u8, field)),
         Query::Ids(keys) => hash((5u8, keys)),
-        Query::Word { field, word, .. } => of_term(*field, word),
-        Query::Phrase { field, words, .. } => hash((7u8, field, words)),
+        Query::Word { field, word: term, .. } => of_term(*field, term),
+        Query::Phrase { field, words: terms, .. } => hash((7u8, field, terms)),
         Query::Constant { filter, .. } => of_query(filter),
         Query::DisMax { queries, .. } => at_least(1, queries),
         Query::Bool(it) => {
@@ -33,9 +33,9 @@ pub fn of_query(query: &Query) -> u64 {
     }
 }
 
-/// The same for a query that is one term.
-pub(super) fn of_term(field: FieldId, word: &str) -> u64 {
-    hash((6u8, field, word))
+/// Like [`of_query`], for a query that is a single term.
+pub(super) fn of_term(field: FieldId, term: &str) -> u64 {
+    hash((6u8, field, term))
 }
 
 fn at_least(least: usize, queries: &[Query]) -> u64 {
@@ -101,8 +101,8 @@ impl CacheKey {
             Query::Range { field, range } => (field, &range.from, &range.to).hash(self),
             Query::Exists(field) => field.hash(self),
             Query::Ids(keys) => keys.hash(self),
-            Query::Word { field, word, .. } => (field, word).hash(self),
-            Query::Phrase { field, words, .. } => (field, words).hash(self),
+            Query::Word { field, word: term, .. } => (field, term).hash(self),
+            Query::Phrase { field, words: terms, .. } => (field, terms).hash(self),
             Query::Constant { filter, .. } => self.add_query(filter),
             Query::DisMax { queries, .. } => self.add_queries(queries),
             Query::Bool(bool) => {

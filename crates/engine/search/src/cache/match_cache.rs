@@ -30,10 +30,10 @@ pub(crate) struct CachingMatcher<'a> {
     query: Cow<'a, Query>,
     cache: CacheHandle<'a>,
     /// A term whose docs all match.
-    word: Option<(FieldId, &'a str)>,
+    term: Option<(FieldId, &'a str)>,
     /// Finds the matches that lack the term, if there can be any.
     others: Option<Box<CachingMatcher<'a>>>,
-    /// The query in full, and a hash of that, if its matches are to be kept.
+    /// The query's cache key and its hash, if the matches are to be cached.
     query_key: Option<(Arc<[u8]>, u64)>,
     /// Whether the matches may be only [counted](LazyDocSet::counted).
     may_count: bool,
@@ -53,10 +53,10 @@ impl<'a> CachingMatcher<'a> {
         cache: CacheHandle<'a>,
     ) -> Self {
         let mut matcher = CachingMatcher::without_splitting(Cow::Borrowed(query), mapping, cache);
-        if let Query::Word { field, word, .. } = query {
-            matcher.word = Some((*field, word));
-        } else if let Some((word, others)) = split(query, views).filter(|_| cache.is_enabled) {
-            matcher.word = Some(word);
+        if let Query::Word { field, word: term, .. } = query {
+            matcher.term = Some((*field, term));
+        } else if let Some((term, others)) = split(query, views).filter(|_| cache.is_enabled) {
+            matcher.term = Some(term);
             matcher.others =
                 Some(CachingMatcher::without_splitting(Cow::Owned(others), mapping, cache).into());
         }
@@ -72,7 +72,7 @@ impl<'a> CachingMatcher<'a> {
             });
         let query_key = query_key.filter(CacheKey::is_short).map(|key| key.0);
         let query_key = query_key.map(|bytes| (Arc::from(&bytes[..]), key::hash(bytes)));
-        CachingMatcher { query, cache, word: None, others: None, query_key, may_count: false }
+        CachingMatcher { query, cache, term: None, others: None, query_key, may_count: false }
     }
 
     /// With `may_count`, the matcher only counts a part's matches when that is much cheaper than
@@ -83,10 +83,10 @@ impl<'a> CachingMatcher<'a> {
 
     /// The visible matches of a part.
     pub fn find(&self, part: QueryCompiler, view: &View) -> Result<LazyDocSet> {
-        if let Some((field, word)) = self.word
-            && let Some(postings) = part.postings(field, word)
+        if let Some((field, term)) = self.term
+            && let Some(postings) = part.postings(field, term)
             && let Some(visibility) =
-                TermVisibility::take(part, (field, word), &postings, view, self.cache)?
+                TermVisibility::take(part, (field, term), &postings, view, self.cache)?
         {
             return Ok(match &self.others {
                 Some(others) => LazyDocSet::of_term_or(visibility, view, others.list(part, view)?),
@@ -148,13 +148,13 @@ fn split<'a>(query: &'a Query, views: &[View]) -> Option<((FieldId, &'a str), Qu
         return None;
     }
     let largest = views.iter().map(View::part).max_by_key(|part| part.len())?.reader();
-    let words = clauses.iter().enumerate().filter_map(|(place, clause)| {
-        let Query::Word { field, word, .. } = clause else { return None };
-        let terms = largest.terms(*field);
-        Some((terms.doc_count(terms.find(word)?), place, (*field, word.as_str())))
+    let terms = clauses.iter().enumerate().filter_map(|(place, clause)| {
+        let Query::Word { field, word: term, .. } = clause else { return None };
+        let dictionary = largest.terms(*field);
+        Some((dictionary.doc_count(dictionary.find(term)?), place, (*field, term.as_str())))
     });
-    let (_, place, word) = words.max()?;
+    let (_, place, term) = terms.max()?;
     let mut should = clauses.clone();
     let must_not = vec![should.remove(place)];
-    Some((word, Query::Bool(Bool { should, must_not, minimum_should_match: 1, ..Bool::default() })))
+    Some((term, Query::Bool(Bool { should, must_not, minimum_should_match: 1, ..Bool::default() })))
 }

@@ -33,16 +33,18 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use snapdex_query::Request;
 use snapdex_schema::FieldId;
 
-pub(crate) use self::aggregation_cache::{AggregationCache, EntryLevel, SavedAggregationState};
+pub(crate) use self::aggregation_cache::{
+    AggregationCache, CacheEntryLevel, SavedAggregationState,
+};
 pub(crate) use self::global_ordinals::{GlobalOrdinals, NULL_ORDINAL, first_batch};
 pub(crate) use self::key::CacheKey;
 pub use self::key::of_query as query_key;
 pub(crate) use self::match_cache::CachingMatcher;
 pub(crate) use self::term_visibility::visible_docs;
 
-/// About what global ordinals take for each term.
+/// The typical memory that global ordinals use per term.
 const BYTES_PER_TERM: usize = 64;
-/// About what a cache entry takes.
+/// The typical size of a cache entry.
 const TYPICAL_ENTRY_BYTES: usize = 2 << 10;
 /// The table of entries has one lock for every this many bytes, which is also the size of the
 /// largest entry. An aggregation over all of a node's rows takes one bit per row.
@@ -51,16 +53,17 @@ const BYTES_PER_LOCK: usize = 256 << 20;
 /// The limits of the caches. They affect speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
-    /// What the global ordinals of all fields together may take.
+    /// The most memory for the global ordinals of all fields together.
     pub ordinal_bytes: usize,
-    /// What all cache entries together may take.
+    /// The most memory for all cache entries together.
     pub entry_bytes: usize,
     /// With fewer matches than this, processing them is quicker than finding and correcting a cache
     /// entry.
     pub min_matches: u64,
-    /// How many of a facet's groups are kept, beyond those that were asked for.
+    /// How many extra groups of a `terms` are cached, beyond those that were requested.
     pub spare_groups: usize,
-    /// What one search's groups may take in one leaf. Beyond that they are read in pages.
+    /// The most memory for one search's groups in one leaf. Beyond that, the groups are read in
+    /// pages.
     pub group_bytes: usize,
 }
 
@@ -92,9 +95,9 @@ pub struct CacheStatistics {
     pub hits: u64,
     /// How many aggregations were eligible for the cache, but had to be counted in full.
     pub misses: u64,
-    /// What the cache entries take.
+    /// The memory that cache entries use.
     pub entry_bytes: u64,
-    /// What the global ordinals take.
+    /// The memory that global ordinals use.
     pub ordinal_bytes: u64,
 }
 

@@ -29,16 +29,16 @@ const MIN_POSTINGS_FACTOR: u64 = 8;
 /// How many visible docs of a part have a term.
 pub(crate) fn visible_docs(
     part: QueryCompiler,
-    (field, word): (FieldId, &str),
+    (field, term): (FieldId, &str),
     view: &View,
     cache: CacheHandle,
 ) -> Result<u64> {
-    let Some(postings) = part.postings(field, word) else { return Ok(0) };
+    let Some(postings) = part.postings(field, term) else { return Ok(0) };
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }
     if cache.is_worth_caching(u64::from(postings.len()) / MIN_POSTINGS_FACTOR)
-        && let Some(visibility) = TermVisibility::take(part, (field, word), &postings, view, cache)?
+        && let Some(visibility) = TermVisibility::take(part, (field, term), &postings, view, cache)?
     {
         return Ok(visibility.visible());
     }
@@ -51,25 +51,25 @@ impl TermVisibility {
     /// docs would be as cheap.
     pub fn take(
         part: QueryCompiler,
-        (field, word): (FieldId, &str),
+        (field, term): (FieldId, &str),
         postings: &Postings,
         view: &View,
         cache: CacheHandle,
     ) -> Result<Option<Arc<TermVisibility>>> {
         // Where most docs are hidden, a list of them would be longer than one of the matches.
         let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
-        let Some(moment) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
+        let Some(view_id) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
         let docs = postings.len();
         // A record that is too small to be cached by itself still makes the aggregation cache's
         // entries smaller.
         if !cache.is_worth_caching(u64::from(docs) * MIN_POSTINGS_FACTOR) {
             return Ok(None);
         }
-        let slot = cache.slot((moment.tree(), field, word), u64::from(docs) / MIN_POSTINGS_FACTOR);
+        let slot = cache.slot((view_id.tree(), field, term), u64::from(docs) / MIN_POSTINGS_FACTOR);
 
         let cached =
-            slot.as_ref().and_then(|it| it.find(|it: &TermVisibility| it.word() == (field, word)));
-        if cached.as_ref().is_some_and(|cached| cached.moment == moment) {
+            slot.as_ref().and_then(|it| it.find(|it: &TermVisibility| it.term() == (field, term)));
+        if cached.as_ref().is_some_and(|cached| cached.view_id == view_id) {
             return Ok(cached);
         }
         let hidden = match cached.and_then(|cached| cached.hidden_in(view, postings)) {
@@ -80,9 +80,9 @@ impl TermVisibility {
                 view.hidden_among(postings.restart()).into()
             }
         };
-        let heap_bytes = word.len() + size_of_val(&*hidden);
+        let heap_bytes = term.len() + size_of_val(&*hidden);
         let visibility =
-            Arc::new(TermVisibility { field, word: word.into(), moment, docs, hidden });
+            Arc::new(TermVisibility { field, term: term.into(), view_id, docs, hidden });
         slot.inspect(|slot| slot.insert(visibility.clone(), heap_bytes));
         Ok(Some(visibility))
     }
@@ -90,7 +90,7 @@ impl TermVisibility {
     /// The hidden docs in another view of the segment, unless too much has changed.
     fn hidden_in(&self, view: &View, postings: &Postings) -> Option<Arc<[Doc]>> {
         let max_changes = (self.docs / POSTINGS_PER_CHANGE) as usize;
-        let mut changed = view.changes_since(self.moment, max_changes)?;
+        let mut changed = view.changes_since(self.view_id, max_changes)?;
         PostingsCursor::new(postings.restart()).retain(&mut changed);
         if changed.is_empty() {
             return Some(self.hidden.clone());
@@ -102,7 +102,11 @@ impl TermVisibility {
             let (before, after) = rest.split_at(rest.partition_point(|&it| it < doc));
             hidden.extend_from_slice(before);
             let was_hidden = after.first() == Some(&doc);
-            assert_eq!(was_hidden, view.contains(doc), "a doc that has changed is as it was");
+            assert_eq!(
+                was_hidden,
+                view.contains(doc),
+                "a doc that changed must have flipped its visibility"
+            );
             hidden.extend((!was_hidden).then_some(doc));
             rest = &after[usize::from(was_hidden)..];
         }
@@ -113,7 +117,7 @@ impl TermVisibility {
     /// The docs that have become visible and the docs that have become hidden since an `earlier`
     /// record for the same segment. It is `None` if that record is for another term.
     pub fn changes_since(&self, earlier: &TermVisibility) -> Option<DocSetDifference> {
-        if self.word() != earlier.word() {
+        if self.term() != earlier.term() {
             return None;
         }
         if Arc::ptr_eq(&self.hidden, &earlier.hidden) {

@@ -8,7 +8,7 @@ use snapdex_query::{Bool, Query, Request};
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
-use super::sort_column::{Granularity, LazyScores};
+use super::sort_column::{LazyScores, TopKGranularity};
 use super::top_k::{ScoreCollector, TopK};
 use crate::cache::CacheHandle;
 use crate::doc_set::DocSet;
@@ -95,9 +95,9 @@ fn offer_by_zone(
     let mut coarse = Vec::new();
     if has_coarse_zones {
         let all = range.start / FAN_OUT..range.end.div_ceil(FAN_OUT);
-        coarse = top.zones(all.collect(), Granularity::CoarseZones);
+        coarse = top.zones(all.collect(), TopKGranularity::CoarseZones);
     } else {
-        zones = top.zones(range.clone().collect(), Granularity::Zones);
+        zones = top.zones(range.clone().collect(), TopKGranularity::Zones);
     }
     let zones_of =
         |coarse: u32| range.start.max(coarse * FAN_OUT)..range.end.min((coarse + 1) * FAN_OUT);
@@ -120,11 +120,13 @@ fn offer_by_zone(
     let mut narrowed = None;
     loop {
         deadline.spend(zones.len() + coarse.len())?;
-        top.prune_zones(&mut coarse, Granularity::CoarseZones)?;
+        top.prune_zones(&mut coarse, TopKGranularity::CoarseZones)?;
         let opened = batch_size.div_ceil(zones_per_coarse_zone);
-        let best = top.take_best_zones(&mut coarse, opened, Granularity::CoarseZones)?;
-        zones.extend(top.zones(best.into_iter().flat_map(zones_of).collect(), Granularity::Zones));
-        top.prune_zones(&mut zones, Granularity::Zones)?;
+        let best = top.take_best_zones(&mut coarse, opened, TopKGranularity::CoarseZones)?;
+        zones.extend(
+            top.zones(best.into_iter().flat_map(zones_of).collect(), TopKGranularity::Zones),
+        );
+        top.prune_zones(&mut zones, TopKGranularity::Zones)?;
         let zones_left = zones.len() + FAN_OUT as usize * coarse.len();
         if zones_left == 0 {
             return Ok(());
@@ -160,7 +162,7 @@ fn offer_by_zone(
             narrowed = Some(LazyDocSet::from(passed));
         }
 
-        let mut batch = top.take_best_zones(&mut zones, batch_size, Granularity::Zones)?;
+        let mut batch = top.take_best_zones(&mut zones, batch_size, TopKGranularity::Zones)?;
         batch.sort_unstable();
         let runs = batch.chunk_by(|zone, next| zone + 1 == *next).count();
         search_cost += COST_PER_ZONE * (batch.len() + ZONES_PER_RUN * runs);

@@ -39,7 +39,7 @@ enum HitsPhase {
     Counting {
         provisional_hits: usize,
     },
-    /// Leaves are asked for this many hits.
+    /// Leaves are asked for the given number of hits.
     Ranking(usize),
     Done,
 }
@@ -161,7 +161,8 @@ impl<'a> HitReducer<'a> {
 
     /// The page, once no leaf is open.
     pub fn take(&mut self) -> Result<TopHits> {
-        let (Request { from, size, sort, .. }, total) = (self.request, self.total());
+        let Request { from, size, sort, .. } = self.request;
+        let total = self.total();
         let max_score = self.leaves.iter().flat_map(|leaf| leaf.max_score).reduce(f32::max);
         let mut best: Vec<_> = self.leaves.drain(..).flat_map(|leaf| leaf.best).collect();
         // Ordered keys tie only if the snapshot sees a key twice, and even then it has just one

@@ -41,7 +41,7 @@ const MAX_ELEMENTS_AT_ONCE: usize = 1 << 16;
 
 /// Whether entries are docs, zones or coarse zones.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Granularity {
+pub(super) enum TopKGranularity {
     Docs,
     Zones,
     CoarseZones,
@@ -276,12 +276,12 @@ impl<'a> SortColumn<'a> {
     pub fn zone_keys(
         &self,
         zones: &[u32],
-        granularity: Granularity,
+        granularity: TopKGranularity,
         floor: i64,
         keys: &mut Vec<i64>,
     ) {
         let level = |map: ZoneMap<'a>| {
-            if granularity == Granularity::Zones { Some(map) } else { map.coarse() }
+            if granularity == TopKGranularity::Zones { Some(map) } else { map.coarse() }
         };
         let Some(zone_map) = self.zone_map.and_then(level) else {
             keys.clear();

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, vectorised};
 
-use super::sort_column::{Granularity, SortColumn, SortValue};
+use super::sort_column::{SortColumn, SortValue, TopKGranularity};
 use crate::matching::{Filter, QueryCompiler};
 
 /// This many docs may tie with the threshold before the next column is read to tell them apart.
@@ -129,7 +129,7 @@ impl<'a> TopK<'a> {
             #[inline(always)]
             || {
                 self.least_key = keys.iter().copied().min().into_iter().chain(self.least_key).min();
-                // Once there is a threshold few docs pass, this many are tested at a time.
+                // Once there is a threshold, few docs pass, so several docs are tested at a time.
                 for (keys, docs) in keys.chunks(LANES).zip(docs.chunks(LANES)) {
                     let bits = keys.iter().enumerate();
                     let mut mask =
@@ -149,10 +149,20 @@ impl<'a> TopK<'a> {
             return Ok(());
         }
         if let Some(threshold) = &self.threshold {
-            self.columns.retain(&mut self.block, threshold, Ordering::Less, Granularity::Docs)?;
+            self.columns.retain(
+                &mut self.block,
+                threshold,
+                Ordering::Less,
+                TopKGranularity::Docs,
+            )?;
         }
         if let Some(after) = &self.after {
-            self.columns.retain(&mut self.block, after, Ordering::Greater, Granularity::Docs)?;
+            self.columns.retain(
+                &mut self.block,
+                after,
+                Ordering::Greater,
+                TopKGranularity::Docs,
+            )?;
         }
         self.best.extend_from_slice(&self.block);
         if self.best.len() >= self.capacity {
@@ -167,7 +177,7 @@ impl<'a> TopK<'a> {
             return Ok(());
         }
         let (kept, threshold) =
-            self.columns.select(&mut self.best, self.k, spare, Granularity::Docs)?;
+            self.columns.select(&mut self.best, self.k, spare, TopKGranularity::Docs)?;
         self.best.truncate(kept);
         self.capacity = 2 * kept;
         // The new threshold may be the old one with fewer columns, which would let more docs pass.
@@ -181,7 +191,7 @@ impl<'a> TopK<'a> {
 
     /// The zones among `zones` that may contain a hit, each with a lower bound on its keys in the
     /// first column.
-    pub fn zones(&mut self, zones: Vec<u32>, granularity: Granularity) -> Vec<TopKEntry> {
+    pub fn zones(&mut self, zones: Vec<u32>, granularity: TopKGranularity) -> Vec<TopKEntry> {
         let SortColumns { list, keys, .. } = &mut self.columns;
         let floor = first_key(&self.after).unwrap_or(i64::MIN);
         list[0].zone_keys(&zones, granularity, floor, keys);
@@ -237,7 +247,7 @@ impl<'a> TopK<'a> {
     pub fn prune_zones(
         &mut self,
         zones: &mut Vec<TopKEntry>,
-        granularity: Granularity,
+        granularity: TopKGranularity,
     ) -> Result<()> {
         self.shrink_to_k(0)?;
         if let Some(threshold) = &self.threshold {
@@ -251,7 +261,7 @@ impl<'a> TopK<'a> {
         &mut self,
         zones: &mut Vec<TopKEntry>,
         count: usize,
-        granularity: Granularity,
+        granularity: TopKGranularity,
     ) -> Result<Vec<u32>> {
         if zones.len() > count {
             self.columns.select(zones, count, 0, granularity)?;
@@ -329,7 +339,7 @@ impl<'a> SortColumns<'a> {
         entries: &mut Vec<TopKEntry>,
         boundary: &SortBoundary,
         side: Ordering,
-        granularity: Granularity,
+        granularity: TopKGranularity,
     ) -> Result<()> {
         // The entries before `decided` are kept. The others have tied on every column so far.
         let mut decided = 0;
@@ -346,7 +356,7 @@ impl<'a> SortColumns<'a> {
                 break;
             } else if column.is_exact(*key) {
                 continue;
-            } else if granularity != Granularity::Docs {
+            } else if granularity != TopKGranularity::Docs {
                 keeps_ties = true;
                 break;
             }
@@ -371,7 +381,7 @@ impl<'a> SortColumns<'a> {
         entries: &mut [TopKEntry],
         count: usize,
         spare: usize,
-        granularity: Granularity,
+        granularity: TopKGranularity,
     ) -> Result<(usize, SortBoundary<'a>)> {
         let mut boundary = SortBoundary { keys: SmallVec::new(), is_inclusive: true };
         // The entries that tie with the last of the best on every column so far.
@@ -389,7 +399,7 @@ impl<'a> SortColumns<'a> {
             let key = entries[count - 1].key;
             if column.is_exact(key) {
                 boundary.keys.push((key, SortValue::Null));
-            } else if granularity == Granularity::Docs {
+            } else if granularity == TopKGranularity::Docs {
                 let value = |entry: &TopKEntry| column.value(entry.doc);
                 tied = ties_of_nth(entries, tied, count - 1, |a, b| {
                     column.compare(&value(a), &value(b))
@@ -413,17 +423,17 @@ impl<'a> SortColumns<'a> {
         &mut self,
         level: usize,
         entries: &mut [TopKEntry],
-        granularity: Granularity,
+        granularity: TopKGranularity,
     ) -> Result<()> {
         let column = &mut self.list[level];
-        if column.is_score() && granularity == Granularity::Docs {
+        if column.is_score() && granularity == TopKGranularity::Docs {
             entries.sort_unstable_by_key(|entry| entry.doc);
         }
         self.docs.clear();
         self.docs.extend(entries.iter().map(|entry| entry.doc));
         match granularity {
-            Granularity::Docs => column.keys(&self.docs, &mut self.keys)?,
-            Granularity::Zones | Granularity::CoarseZones => {
+            TopKGranularity::Docs => column.keys(&self.docs, &mut self.keys)?,
+            TopKGranularity::Zones | TopKGranularity::CoarseZones => {
                 column.zone_keys(cast_slice(&self.docs), granularity, i64::MIN, &mut self.keys)
             }
         }

@@ -55,14 +55,14 @@ impl<'a> QueryCompiler<'a> {
             Query::Range { field, range } => self.range(*field, range)?,
             Query::Exists(field) => self.exists(*field),
             Query::Ids(keys) => self.keys(keys)?,
-            Query::Word { field, word, .. } => {
-                self.word(*field, word).map_or(Filter::None, Filter::Term)
+            Query::Word { field, word: term, .. } => {
+                self.term_cursor(*field, term).map_or(Filter::None, Filter::Term)
             }
-            Query::Phrase { field, words, .. } => {
-                self.deadline.spend(64 * words.len())?;
-                let Some(phrase) = self.phrase(*field, words) else { return Ok(Filter::None) };
-                let words = phrase.approximation().map(|cursor| Filter::Term(Box::new(cursor)));
-                let mut clauses = Vec::from_iter(words);
+            Query::Phrase { field, words: terms, .. } => {
+                self.deadline.spend(64 * terms.len())?;
+                let Some(phrase) = self.phrase(*field, terms) else { return Ok(Filter::None) };
+                let terms = phrase.approximation().map(|cursor| Filter::Term(Box::new(cursor)));
+                let mut clauses = Vec::from_iter(terms);
                 clauses.push(Filter::Phrase(phrase));
                 Filter::and(clauses)
             }
@@ -73,19 +73,19 @@ impl<'a> QueryCompiler<'a> {
     }
 
     /// A term's postings, if the part has any.
-    pub fn postings(self, field: FieldId, word: &str) -> Option<Postings<'a>> {
+    pub fn postings(self, field: FieldId, term: &str) -> Option<Postings<'a>> {
         let ordinal =
-            self.term_states.unwrap_or(&TermStates::default()).find(self.reader, field, word)?;
+            self.term_states.unwrap_or(&TermStates::default()).find(self.reader, field, term)?;
         Some(self.reader.terms(field).postings(ordinal))
     }
 
-    pub fn word(self, field: FieldId, word: &str) -> Option<Box<PostingsCursor<'a>>> {
-        self.postings(field, word).map(|postings| Box::new(PostingsCursor::new(postings)))
+    pub fn term_cursor(self, field: FieldId, term: &str) -> Option<Box<PostingsCursor<'a>>> {
+        self.postings(field, term).map(|postings| Box::new(PostingsCursor::new(postings)))
     }
 
     /// `None` if the part lacks one of the terms.
-    pub fn phrase(self, field: FieldId, words: &[String]) -> Option<PhraseMatcher<'a>> {
-        PhraseMatcher::new(words, |word| self.postings(field, word))
+    pub fn phrase(self, field: FieldId, terms: &[String]) -> Option<PhraseMatcher<'a>> {
+        PhraseMatcher::new(terms, |term| self.postings(field, term))
     }
 
     fn filters(self, queries: &[Query]) -> Result<Vec<Filter<'a>>> {

@@ -10,8 +10,8 @@
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, View};
 
-use super::bands::COST_TO_READ_VALUE;
 use super::filter::Filter;
+use super::numeric_range::COST_TO_READ_VALUE;
 use super::planner::find;
 use super::postings_cursor::PostingsCursor;
 use crate::deadline::Deadline;

@@ -10,7 +10,7 @@ use snapdex_segment::{Doc, NumericColumn, View, push_bits};
 use super::compile::QueryCompiler;
 use super::filter::Filter;
 use super::planner::{find, find_among};
-use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS, WindowWords};
+use crate::doc_set::{BLOCK_DOCS, BitmapWindow, DocSet, WINDOW_WORDS};
 use crate::lazy_doc_set::LazyDocSet;
 
 const ZONE_WORDS: usize = NumericColumn::ZONE_DOCS as usize / 64;
@@ -38,7 +38,7 @@ impl<'a> LazyMatches<'a> {
         LazyMatches { part, view, among, queries, found: OnceCell::new() }
     }
 
-    /// Those of its docs that also match some other queries.
+    /// The subset that also matches the `others`.
     pub fn and(&self, others: &[&'a Query]) -> Self {
         LazyMatches { queries: [&self.queries, others].concat(), found: OnceCell::new(), ..*self }
     }
@@ -57,7 +57,7 @@ impl<'a> LazyMatches<'a> {
         Ok(self.found.get_or_init(|| docs))
     }
 
-    /// Those of its docs that pass a filter.
+    /// The subset that passes a filter.
     pub fn passing(&self, filter: Filter<'a>) -> Result<DocSet> {
         let QueryCompiler { reader, deadline, .. } = self.part;
         if let Some(docs) = self.known() {
@@ -95,7 +95,7 @@ impl<'a> LazyMatches<'a> {
                     first..Doc((run[run.len() - 1] + 1) * NumericColumn::ZONE_DOCS),
                 );
             } else {
-                let mut words = WindowWords::from_elem(u64::MAX, ZONE_WORDS * run.len());
+                let mut words = BitmapWindow::from_elem(u64::MAX, ZONE_WORDS * run.len());
                 match self.among {
                     Some(among) => among.mask(first, &mut words),
                     None => self.view.mask(first.index() / 64, &mut words),

@@ -12,11 +12,11 @@
 //!
 //! A request that wants only a page and a total may not need the matches at all: see [`mod@count`].
 
-mod bands;
 mod compile;
 mod count;
 mod filter;
 mod lazy_matches;
+mod numeric_range;
 mod phrase;
 mod planner;
 mod postings_cursor;

@@ -24,17 +24,17 @@ const MAX_REPEATS_WITH_PASSES: usize = 2;
 /// A phrase in one part. The docs that it is asked about must ascend.
 pub(crate) struct PhraseMatcher<'a> {
     /// The terms that get a pass, each with its place in the phrase, the rarest first.
-    words: Vec<(PostingsCursor<'a>, u32)>,
+    terms: Vec<(PostingsCursor<'a>, u32)>,
     /// The rarest term's occurrences that may yet be in the phrase.
     starts: TermOccurrences,
     /// Present if some places get no pass.
-    repeats: Option<Box<KnuthMorrisPratt<'a>>>,
+    repeats: Option<Box<KnuthMorrisPrattMatcher<'a>>>,
 }
 
 /// Counts a phrase in one reading of the positions of its terms.
-struct KnuthMorrisPratt<'a> {
+struct KnuthMorrisPrattMatcher<'a> {
     /// Each distinct term with its first place in the phrase, which also serves as its name.
-    words: Vec<(PostingsCursor<'a>, u32)>,
+    terms: Vec<(PostingsCursor<'a>, u32)>,
     /// The phrase, as those names.
     pattern: Vec<u32>,
     /// For each prefix of the pattern, the length of its longest proper suffix that is also a
@@ -45,32 +45,32 @@ struct KnuthMorrisPratt<'a> {
 impl<'a> PhraseMatcher<'a> {
     /// `None` if there are no terms, or if one of them has no postings.
     pub fn new(phrase: &[String], postings: impl Fn(&str) -> Option<Postings<'a>>) -> Option<Self> {
-        let mut words = Vec::new();
+        let mut terms = Vec::new();
         let mut pattern = Vec::with_capacity(phrase.len());
-        for (place, word) in phrase.iter().enumerate() {
-            let first_place = phrase[..place].iter().position(|it| it == word).unwrap_or(place);
+        for (place, term) in phrase.iter().enumerate() {
+            let first_place = phrase[..place].iter().position(|it| it == term).unwrap_or(place);
             if first_place == place {
-                words.push((PostingsCursor::new(postings(word)?), place as u32));
+                terms.push((PostingsCursor::new(postings(term)?), place as u32));
             }
             pattern.push(first_place as u32);
         }
-        words.first()?;
-        let repeats = if pattern.len() - words.len() > MAX_REPEATS_WITH_PASSES {
-            Some(Box::new(KnuthMorrisPratt::new(&words, pattern)))
+        terms.first()?;
+        let repeats = if pattern.len() - terms.len() > MAX_REPEATS_WITH_PASSES {
+            Some(Box::new(KnuthMorrisPrattMatcher::new(&terms, pattern)))
         } else {
             for (place, _) in (0..).zip(pattern).filter(|(place, first)| place != first) {
-                words.push((PostingsCursor::new(postings(&phrase[place as usize])?), place));
+                terms.push((PostingsCursor::new(postings(&phrase[place as usize])?), place));
             }
             None
         };
-        words.sort_by_key(|(cursor, _)| cursor.len());
-        Some(PhraseMatcher { words, starts: TermOccurrences::default(), repeats })
+        terms.sort_by_key(|(cursor, _)| cursor.len());
+        Some(PhraseMatcher { terms, starts: TermOccurrences::default(), repeats })
     }
 
     /// New cursors for the terms that are worth testing before any positions are read: the two
     /// rarest, and any that has a bitmap. This is the approximation of Lucene's `TwoPhaseIterator`.
     pub fn approximation(&self) -> impl Iterator<Item = PostingsCursor<'a>> {
-        let cursors = self.words.iter().map(|(cursor, _)| cursor).enumerate();
+        let cursors = self.terms.iter().map(|(cursor, _)| cursor).enumerate();
         let chosen = cursors.filter(|(rank, it)| *rank < 2 || it.postings.bitmap().is_some());
         chosen.map(|(_, cursor)| PostingsCursor::new(cursor.restart()))
     }
@@ -103,7 +103,7 @@ impl<'a> PhraseMatcher<'a> {
         deadline: &Deadline,
         mut each: impl FnMut(Doc, u32),
     ) -> Result<()> {
-        let Some(((rarest, own), others)) = self.words.split_first_mut() else { return Ok(()) };
+        let Some(((rarest, own), others)) = self.terms.split_first_mut() else { return Ok(()) };
         rarest.postings.prefetch(docs);
         while !docs.is_empty() {
             docs = rarest.occurrences(docs, STARTS_PER_PASS, &mut self.starts);
@@ -127,11 +127,12 @@ impl<'a> PhraseMatcher<'a> {
     }
 }
 
-impl<'a> KnuthMorrisPratt<'a> {
-    fn new(words: &[(PostingsCursor<'a>, u32)], pattern: Vec<u32>) -> Self {
-        let words =
-            words.iter().map(|(cursor, name)| (PostingsCursor::new(cursor.restart()), *name));
-        let mut search = KnuthMorrisPratt { words: words.collect(), pattern, fallbacks: vec![0] };
+impl<'a> KnuthMorrisPrattMatcher<'a> {
+    fn new(terms: &[(PostingsCursor<'a>, u32)], pattern: Vec<u32>) -> Self {
+        let terms =
+            terms.iter().map(|(cursor, name)| (PostingsCursor::new(cursor.restart()), *name));
+        let mut search =
+            KnuthMorrisPrattMatcher { terms: terms.collect(), pattern, fallbacks: vec![0] };
         // The fallbacks are what searching the pattern itself, without its first term, would match.
         let mut matched = 0;
         for place in 1..search.pattern.len() {
@@ -141,19 +142,19 @@ impl<'a> KnuthMorrisPratt<'a> {
         search
     }
 
-    /// How many terms of the pattern are matched after `word`, if `matched` were before it.
-    fn step(&self, mut matched: usize, word: u32) -> usize {
-        while matched > 0 && self.pattern.get(matched) != Some(&word) {
+    /// How many terms of the pattern are matched after `term`, if `matched` were before it.
+    fn step(&self, mut matched: usize, term: u32) -> usize {
+        while matched > 0 && self.pattern.get(matched) != Some(&term) {
             matched = self.fallbacks[matched - 1];
         }
-        matched + usize::from(self.pattern[matched] == word)
+        matched + usize::from(self.pattern[matched] == term)
     }
 
     /// At how many positions of the doc the phrase starts.
     fn count(&mut self, doc: Doc, deadline: &Deadline) -> Result<u32> {
         let mut text = Vec::new();
         let mut found = TermOccurrences::default();
-        for (cursor, name) in &mut self.words {
+        for (cursor, name) in &mut self.terms {
             cursor.occurrences(&[doc], usize::MAX, &mut found);
             deadline.spend(Postings::BLOCK_DOCS + found.docs.len())?;
             text.extend(found.positions.iter().map(|&position| (position, *name)));
@@ -164,9 +165,9 @@ impl<'a> KnuthMorrisPratt<'a> {
         // No match reaches across a gap, because a term that is not in the phrase stands there.
         for stretch in text.chunk_by(|a, b| a.0 + 1 == b.0) {
             let mut matched = 0;
-            for &(_, word) in stretch {
+            for &(_, term) in stretch {
                 deadline.spend(0)?;
-                matched = self.step(matched, word);
+                matched = self.step(matched, term);
                 count += u32::from(matched == self.pattern.len());
             }
         }

@@ -18,8 +18,8 @@ use std::ops::Range;
 use snapdex_schema::Result;
 use snapdex_segment::{Doc, Postings, View};
 
-use super::bands::{BandLookup, COST_TO_READ_VALUE, SKETCH_DOCS_PER_COST};
 use super::filter::Filter;
+use super::numeric_range::{COST_TO_READ_VALUE, RangePostingsLookup, SKETCH_DOCS_PER_COST};
 use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
 use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
@@ -39,7 +39,7 @@ pub(crate) fn find(filter: Filter, view: &View, deadline: &Deadline) -> Result<D
     find_in(filter, view.part().len(), Some(view), deadline)
 }
 
-/// The matches of a part with this many docs, visible or not.
+/// All the matches of a part that has `part_docs` docs, visible or not.
 pub(crate) fn find_all(filter: Filter, part_docs: u32, deadline: &Deadline) -> Result<DocSet> {
     find_in(filter, part_docs, None, deadline)
 }
@@ -144,7 +144,7 @@ impl PartSearch<'_> {
             }
             Filter::Numbers(mut set) if asked >= MIN_DOCS_TO_TRY_BANDS => {
                 deadline.spend(64 * set.ranges.len())?;
-                let lookup = set.bands.map(|bands| BandLookup::new(bands, &set.ranges));
+                let lookup = set.bands.map(|bands| RangePostingsLookup::new(bands, &set.ranges));
                 match lookup.filter(|lookup| lookup.cost(part_docs, reach) <= column_cost) {
                     Some(lookup) => {
                         let retain = |docs: &mut Vec<Doc>| set.retain(docs);

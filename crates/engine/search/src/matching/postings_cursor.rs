@@ -6,7 +6,7 @@ use std::ops::Range;
 use snapdex_segment::{Doc, Positions, Postings, count_through, equal_bits, set_bits, vectorised};
 
 use crate::bitmap::and;
-use crate::doc_set::WindowWords;
+use crate::doc_set::BitmapWindow;
 
 /// Looking one doc up in a list costs about as much as turning this many postings into bits.
 const POSTINGS_PER_LOOKUP: u64 = 6;
@@ -155,7 +155,8 @@ impl<'a> PostingsCursor<'a> {
         docs.truncate(kept);
     }
 
-    /// Whether masking a window of this many docs beats looking up the `candidates` among them.
+    /// Whether masking a window of `window_docs` docs is quicker than looking up the `candidates`
+    /// in it.
     pub fn is_worth_masking(&self, candidates: u64, window_docs: u64) -> bool {
         let span = self.postings.last().map_or(window_docs, |last| u64::from(last.0) + 1);
         let postings_in_window = self.len() * window_docs / span;
@@ -171,7 +172,7 @@ impl<'a> PostingsCursor<'a> {
             return beyond.fill(0);
         }
         let end = first.index() + 64 * words.len();
-        let mut own = WindowWords::from_elem(0, words.len());
+        let mut own = BitmapWindow::from_elem(0, words.len());
         let mut next = self.postings.seek(first);
         while let Some(place) = next {
             let docs = &self.postings.docs()[place..];

@@ -14,7 +14,7 @@ const LOOKUPS_PER_BATCH: usize = 32;
 #[derive(Default)]
 pub(crate) struct TermStates<'a> {
     /// Ascending.
-    words: &'a [(FieldId, &'a str)],
+    terms: &'a [(FieldId, &'a str)],
     pub ordinals: TermOrdinals,
 }
 
@@ -23,37 +23,37 @@ pub(crate) type TermOrdinals = SmallVec<[Option<Ordinal>; 4]>;
 
 impl<'a> TermStates<'a> {
     /// Rebuilds the states from their terms and saved ordinals.
-    pub fn from_ordinals(words: &'a [(FieldId, &'a str)], ordinals: &TermOrdinals) -> Self {
-        TermStates { words, ordinals: ordinals.clone() }
+    pub fn from_ordinals(terms: &'a [(FieldId, &'a str)], ordinals: &TermOrdinals) -> Self {
+        TermStates { terms, ordinals: ordinals.clone() }
     }
 
     /// The states for each of some parts, in order. Looking terms up in many parts at once overlaps
     /// the cache misses.
     pub fn of_each<'p>(
-        words: &'a [(FieldId, &'a str)],
+        terms: &'a [(FieldId, &'a str)],
         parts: impl Iterator<Item = &'p Part>,
     ) -> Vec<Self> {
         let parts: Vec<_> = parts.collect();
-        let at_once = LOOKUPS_PER_BATCH.div_ceil(words.len().max(1));
+        let at_once = LOOKUPS_PER_BATCH.div_ceil(terms.len().max(1));
         let mut all_term_states = Vec::with_capacity(parts.len());
         for parts in parts.chunks(at_once) {
             let readers: Vec<_> = parts.iter().map(|part| part.reader()).collect();
             let sought = readers
                 .iter()
-                .flat_map(|reader| words.iter().map(|&(field, word)| (reader.terms(field), word)));
+                .flat_map(|reader| terms.iter().map(|&(field, term)| (reader.terms(field), term)));
             let mut found = TermDictionary::find_all(&sought.collect::<Vec<_>>()).into_iter();
             let next =
-                |_| TermStates { words, ordinals: found.by_ref().take(words.len()).collect() };
+                |_| TermStates { terms, ordinals: found.by_ref().take(terms.len()).collect() };
             all_term_states.extend(parts.iter().map(next));
         }
         all_term_states
     }
 
     /// The ordinal of any term of the part.
-    pub fn find(&self, reader: &PartReader, field: FieldId, word: &str) -> Option<Ordinal> {
-        match self.words.binary_search(&(field, word)) {
+    pub fn find(&self, reader: &PartReader, field: FieldId, term: &str) -> Option<Ordinal> {
+        match self.terms.binary_search(&(field, term)) {
             Ok(place) => self.ordinals[place],
-            Err(_) => reader.terms(field).find(word),
+            Err(_) => reader.terms(field).find(term),
         }
     }
 }

@@ -13,7 +13,7 @@ use snapdex_segment::{
     bits_where, compact, vectorised,
 };
 
-use super::bands::BandLookup;
+use super::numeric_range::RangePostingsLookup;
 use crate::deadline::Deadline;
 
 /// The Bloom filter of a set of numbers has at least this many bits for each.
@@ -123,10 +123,10 @@ impl<'a> NumberRangeFilter<'a> {
     }
 
     /// The bands that the range overlaps, if the column has any.
-    pub fn lookup(&self) -> Option<BandLookup<'a>> {
+    pub fn lookup(&self) -> Option<RangePostingsLookup<'a>> {
         let bands = self.bands?;
         let range = self.filter.range();
-        let mut lookup = BandLookup::new(bands, &[]);
+        let mut lookup = RangePostingsLookup::new(bands, &[]);
         lookup.add(range, self.overlapping.get_or_init(|| bands.meeting(range)).clone());
         Some(lookup)
     }

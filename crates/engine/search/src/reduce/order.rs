@@ -24,7 +24,7 @@ pub(super) fn paths(aggregation: &Aggregation) -> Vec<&[usize]> {
     paths.collect()
 }
 
-/// Sorts buckets, in which the sub-aggregations on the order's [`paths`] are settled.
+/// Sorts buckets. The sub-aggregations on the order's [`paths`] must be complete.
 pub(super) fn sort(buckets: &mut Vec<Bucket>, aggregation: &Aggregation, mapping: &Mapping) {
     let keys = keys(aggregation);
     match keys {
@@ -59,7 +59,7 @@ fn sort_by_count(buckets: &mut Vec<Bucket>) {
     *buckets = keys.into_iter().map(|(_, place)| std::mem::take(&mut buckets[place])).collect();
 }
 
-/// Sorts the chosen buckets at every level of some settled states.
+/// Sorts the selected buckets at every level of some complete states.
 pub(super) fn sort_all(
     states: &mut [ReduceState],
     aggregations: &[Aggregation],

@@ -32,14 +32,14 @@ use crate::ordered_key::OrderedKey;
 pub(super) enum TopGroupsProof {
     /// The largest groups are among these. Those in `to_recount` still need their exact counts.
     Among { exact: Vec<GroupResult>, to_recount: Vec<OrderedKey> },
-    /// Some group that no leaf named may be among the largest.
+    /// A group that no leaf reported may be among the largest.
     Unproven,
 }
 
-/// What is known of a group that some leaf named.
+/// What is known about a group that some leaf reported.
 struct CandidateGroup<'a> {
     ordered_key: &'a [u8],
-    /// The sum over the leaves that named it.
+    /// The sum of its counts over the leaves that reported it.
     min_total: u64,
     /// The part of the bound on unreported groups that comes from the leaves which reported this
     /// one.

@@ -28,7 +28,7 @@ const RELATIVE_MARGIN: f64 = 1e-9;
 const MIN_MAGNITUDE: f64 = 1e-200;
 const MAX_MAGNITUDE: f64 = 1e200;
 
-/// Whether `last` certainly comes before every group that no leaf named.
+/// Whether `last` certainly comes before every group that no leaf reported.
 pub(super) fn beats_omitted_groups(
     last: &Bucket,
     omitted_bounds: &[GroupResult],

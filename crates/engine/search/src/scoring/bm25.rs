@@ -37,15 +37,15 @@ pub(crate) struct Bm25 {
 
 impl Bm25 {
     /// For a term, or for the terms of a phrase, which are all in one field.
-    pub fn new(boost: f32, words: impl Iterator<Item = TermStatistics>) -> Self {
+    pub fn new(boost: f32, terms: impl Iterator<Item = TermStatistics>) -> Self {
         let mut idfs = 0.0;
         let mut mean_length = 0.0;
-        for word in words {
-            let all = word.field_docs as f64;
-            let with_word = word.term_docs as f64;
-            idfs += f64::from((1.0 + (all - with_word + 0.5) / (with_word + 0.5)).ln() as f32);
+        for term in terms {
+            let all = term.field_docs as f64;
+            let with_term = term.term_docs as f64;
+            idfs += f64::from((1.0 + (all - with_term + 0.5) / (with_term + 0.5)).ln() as f32);
             // If no visible doc has the field, no score matters, but none should be NaN.
-            mean_length = if all > 0.0 { (word.field_length as f64 / all) as f32 } else { 1.0 };
+            mean_length = if all > 0.0 { (term.field_length as f64 / all) as f32 } else { 1.0 };
         }
         Bm25 { weight: boost * idfs as f32, mean_length }
     }
@@ -195,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_lone_row_scores_as_in_opensearch() {
-        let word = TermStatistics { field_docs: 1, field_length: 2, term_docs: 1 };
-        assert_eq!(Bm25::new(1.0, [word].into_iter()).score(1, 2), 0.130_764_57);
+        let term = TermStatistics { field_docs: 1, field_length: 2, term_docs: 1 };
+        assert_eq!(Bm25::new(1.0, [term].into_iter()).score(1, 2), 0.130_764_57);
     }
 }

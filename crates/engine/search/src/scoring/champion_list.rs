@@ -112,7 +112,8 @@ impl SingleTermWeight<'_> {
         (hits, matches): (usize, u64),
         cache: CacheHandle,
     ) -> Result<Option<Arc<ChampionCacheEntry>>> {
-        let (SingleTermWeight { field, term, bm25 }, address) = (self, view.part().address());
+        let SingleTermWeight { field, term, bm25 } = self;
+        let address = view.part().address();
         let Some(slot) = cache.slot((address, field, term), matches) else { return Ok(None) };
         let fits = |it: &ChampionCacheEntry| {
             (it.part.address(), it.field, &*it.term) == (address, field, term)
@@ -175,7 +176,8 @@ impl ChampionList {
         champions.break_ties(part);
         if threshold < MIN_SCORE || champions.docs.len() > MAX_DOCS {
             // No view can pass this guard.
-            (champions.docs, champions.guards) = (Vec::new(), Vec::from([Range::default()]));
+            champions.docs = Vec::new();
+            champions.guards = Vec::from([Range::default()]);
         }
         Ok(champions)
     }

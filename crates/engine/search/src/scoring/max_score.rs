@@ -61,7 +61,7 @@ const MATCHES_PER_BATCH: usize = 256;
 /// Finds one part's competitive docs, in ascending order.
 pub(crate) struct BlockMaxScorer<'a> {
     /// By descending maximum.
-    words: Vec<TermScorer<'a>>,
+    terms: Vec<TermScorer<'a>>,
     /// The most that a doc can score by constants.
     constants: f32,
     /// The most by which rounding can leave a bound below the score that it bounds.
@@ -105,10 +105,10 @@ impl<'a> BlockMaxScorer<'a> {
     ) -> Self {
         let mut clauses = ScoringClauses::default();
         clauses.add(query);
-        let mut words = Vec::with_capacity(clauses.boosts.len());
+        let mut terms = Vec::with_capacity(clauses.boosts.len());
         let mut total_weight = clauses.constants;
         for ((field, phrase), boost) in clauses.boosts {
-            let cursors = phrase.iter().map(|word| part.word(field, word));
+            let cursors = phrase.iter().map(|term| part.term_cursor(field, term));
             // If the part lacks one of the terms, that is the least.
             let rarest = cursors.min_by_key(|cursor| cursor.as_ref().map(|it| it.len()));
             let Some(cursor) = rarest.flatten() else { continue };
@@ -116,11 +116,11 @@ impl<'a> BlockMaxScorer<'a> {
             total_weight += bm25.weight();
             let max_score = bm25.max_score(cursor.postings.best());
             let formula = Bm25Scorer::new(bm25, part.reader.lengths(field));
-            words.push(TermScorer { cursor, formula, max_score });
+            terms.push(TermScorer { cursor, formula, max_score });
         }
-        words.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
+        terms.sort_by(|a, b| b.max_score.total_cmp(&a.max_score));
         BlockMaxScorer {
-            words,
+            terms,
             constants: clauses.constants,
             margin: rounding_margin(clauses.count, total_weight),
             matches,
@@ -138,19 +138,19 @@ impl<'a> BlockMaxScorer<'a> {
     /// hits, so their scores are a high threshold to begin with. There are none if that would save
     /// little.
     pub fn likely_hits(&mut self) -> Result<Vec<Doc>> {
-        let postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
+        let postings = self.terms.iter().map(|term| term.cursor.len()).sum::<u64>();
         let postings = postings.min(self.match_count * POSTINGS_PER_PROBE) as usize;
-        if self.words.len() < 2 || postings < POSTINGS_PER_SAMPLE * Postings::BLOCK_DOCS {
+        if self.terms.len() < 2 || postings < POSTINGS_PER_SAMPLE * Postings::BLOCK_DOCS {
             return Ok(Vec::new());
         }
         let sampled = MAX_SAMPLED_POSTINGS.min(postings / POSTINGS_PER_SAMPLE);
         let mut docs = Vec::new();
         let mut scores = Vec::new();
-        for word in &mut self.words {
-            let mut postings = word.cursor.restart();
+        for term in &mut self.terms {
+            let mut postings = term.cursor.restart();
             while docs.len() < sampled && postings.next_block() {
                 let (block, frequencies) = postings.docs_and_frequencies();
-                word.formula.apply(block, frequencies, &mut scores);
+                term.formula.apply(block, frequencies, &mut scores);
                 docs.extend_from_slice(block);
             }
         }
@@ -220,32 +220,32 @@ impl<'a> BlockMaxScorer<'a> {
     fn essential_terms(&self, needed: f32) -> Option<usize> {
         if needed.is_nan() || needed <= 0.0 {
             // Any match may be a hit. A lone term's postings are the matches, without listing them.
-            let is_single_term = self.view.is_some() && self.words.len() == 1;
+            let is_single_term = self.view.is_some() && self.terms.len() == 1;
             return (is_single_term && needed.is_finite()).then_some(1);
         }
         if self.max_score_from(0) < needed {
             return Some(0);
         }
-        let mut essential = self.words.len();
-        let mut postings = self.words.iter().map(|word| word.cursor.len()).sum::<u64>();
+        let mut essential = self.terms.len();
+        let mut postings = self.terms.iter().map(|term| term.cursor.len()).sum::<u64>();
         let mut non_essential_score = 0.0;
-        for word in self.words.iter().rev() {
-            let is_common = word.cursor.len() > COMMON_RATIO * (postings - word.cursor.len());
+        for term in self.terms.iter().rev() {
+            let is_common = term.cursor.len() > COMMON_RATIO * (postings - term.cursor.len());
             let fraction =
                 if is_common { COMMON_NON_ESSENTIAL_FRACTION } else { NON_ESSENTIAL_FRACTION };
-            non_essential_score += word.max_score;
+            non_essential_score += term.max_score;
             if non_essential_score >= fraction * needed {
                 break;
             }
             essential -= 1;
-            postings -= word.cursor.len();
+            postings -= term.cursor.len();
         }
         (postings <= POSTINGS_PER_PROBE * self.match_count).then_some(essential)
     }
 
     /// The sum of the maxima of the terms from this one on.
-    fn max_score_from(&self, word: usize) -> f32 {
-        self.words[word..].iter().map(|word| word.max_score).sum()
+    fn max_score_from(&self, term: usize) -> f32 {
+        self.terms[term..].iter().map(|term| term.max_score).sum()
     }
 
     /// Reads some postings of the essential terms from `first` on, and appends the docs that can
@@ -261,16 +261,16 @@ impl<'a> BlockMaxScorer<'a> {
         let by_essential_terms = needed - self.max_score_from(essential);
         let total = self.max_score_from(0);
         // What a doc needs by one term, if it has all the others at their maxima.
-        let by_term = |word: &TermScorer| needed - (total - word.max_score);
-        let BlockMaxScorer { words, block, scores, window, touched, .. } = self;
+        let by_term = |term: &TermScorer| needed - (total - term.max_score);
+        let BlockMaxScorer { terms, block, scores, window, touched, .. } = self;
         deadline.spend(essential)?;
         let starts =
-            words[..essential].iter_mut().filter_map(|word| word.seek(first, by_term(word)));
+            terms[..essential].iter_mut().filter_map(|term| term.seek(first, by_term(term)));
         let Some(first) = starts.min() else { return Ok(None) };
 
-        if let [word] = &mut words[..essential] {
+        if let [term] = &mut terms[..essential] {
             deadline.spend(Postings::BLOCK_DOCS)?;
-            let next = word.score_block(first..Doc(u32::MAX), by_essential_terms, block);
+            let next = term.score_block(first..Doc(u32::MAX), by_essential_terms, block);
             let mut kept = docs.len();
             docs.resize(kept + block.docs.len(), Doc(0));
             scores.resize(docs.len(), 0.0);
@@ -288,11 +288,11 @@ impl<'a> BlockMaxScorer<'a> {
         window.resize(WINDOW_DOCS, 0.0);
         let window = &mut window[..WINDOW_DOCS];
         touched.clear();
-        for word in &mut words[..essential] {
+        for term in &mut terms[..essential] {
             let mut from = first;
-            while from < end && word.seek(from, by_term(word)).is_some_and(|doc| doc < end) {
+            while from < end && term.seek(from, by_term(term)).is_some_and(|doc| doc < end) {
                 deadline.spend(Postings::BLOCK_DOCS)?;
-                from = word.score_block(from..end, by_term(word), block);
+                from = term.score_block(from..end, by_term(term), block);
                 for (doc, score) in block.docs.iter().zip(&block.scores) {
                     window[doc.index() % WINDOW_DOCS] += score;
                 }
@@ -301,7 +301,7 @@ impl<'a> BlockMaxScorer<'a> {
         }
         // Few docs score enough, so a branch for each is well predicted. One that was touched twice
         // has a score of 0 the second time, which is never enough.
-        assert!(by_essential_terms > 0.0, "a doc without any essential word could be a hit");
+        assert!(by_essential_terms > 0.0, "a doc without any essential term could be a hit");
         let mut found = Vec::new();
         for &doc in &*touched {
             let score = std::mem::take(&mut window[doc.index() % WINDOW_DOCS]);
@@ -315,22 +315,22 @@ impl<'a> BlockMaxScorer<'a> {
         Ok(Some(end))
     }
 
-    /// Adds the scores of the terms from `first_word` on, and drops each doc as soon as it can no
+    /// Adds the scores of the terms from `first_term` on, and drops each doc as soon as it can no
     /// longer score what is `needed`.
     fn probe(
         &mut self,
-        first_word: usize,
+        first_term: usize,
         needed: f32,
         docs: &mut Vec<Doc>,
         deadline: &Deadline,
     ) -> Result<()> {
-        let mut still_possible = self.max_score_from(first_word);
-        for word in first_word..self.words.len() {
+        let mut still_possible = self.max_score_from(first_term);
+        for term in first_term..self.terms.len() {
             if docs.is_empty() {
                 break;
             }
             deadline.spend(docs.len())?;
-            let TermScorer { cursor, formula, max_score } = &mut self.words[word];
+            let TermScorer { cursor, formula, max_score } = &mut self.terms[term];
             let ScoredPostings { frequencies, scores, .. } = &mut self.block;
             cursor.frequencies(docs, frequencies);
             scores.clear();
@@ -358,7 +358,7 @@ impl<'a> BlockMaxScorer<'a> {
     }
 }
 
-/// The sum of the errors in this module's table, for this many clauses of this total weight.
+/// The sum of the errors in this module's table, for `clauses` clauses with this total weight.
 fn rounding_margin(clauses: usize, total_weight: f32) -> f32 {
     // A result that underflows is off by up to 2⁻¹⁵⁰ whatever its size. A margin for at least this
     // weight covers that too.

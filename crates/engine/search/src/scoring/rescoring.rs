@@ -24,7 +24,7 @@ use crate::messages::{ScoreInputs, TermStatistics};
 /// scores have the error that [`super::bm25`] computes. Their weights, mean lengths and the bound
 /// itself take under eight more roundings, and each level of nesting at most two.
 const ROUNDING: f64 = ((SCORE_ROUNDINGS + 8.0 + 2.0 * MAX_DEPTH as f32) * UNIT_ROUNDOFF) as f64;
-/// Outside this range of top scores, overflow or underflow could exceed that margin.
+/// Outside this range of top scores, overflow or underflow could exceed `ROUNDING`.
 const SAFE_SCORES: std::ops::Range<f32> = 1e-9..1e9;
 
 /// The inputs of some ascending docs that match `query`.
@@ -58,7 +58,7 @@ fn read_clause(
         ScoreKind::Zero | ScoreKind::Constant(_) => {}
         ScoreKind::Bm25 { field, terms: [term], .. } => {
             let mut frequencies = vec![0; docs.len()];
-            if let Some(mut cursor) = part.word(field, term) {
+            if let Some(mut cursor) = part.term_cursor(field, term) {
                 cursor.frequencies(docs, &mut frequencies);
             }
             push_frequencies(part, field, docs, &frequencies, inputs);
@@ -142,8 +142,8 @@ pub(crate) fn upper_bound(
     leaf: &QueryWeights,
     whole: &QueryWeights,
 ) -> f32 {
-    let idf = |word: &TermStatistics| f64::from(Bm25::new(1.0, [*word].into_iter()).weight());
-    let mean_length = |word: &TermStatistics| word.field_length as f64 / word.field_docs as f64;
+    let idf = |term: &TermStatistics| f64::from(Bm25::new(1.0, [*term].into_iter()).weight());
+    let mean_length = |term: &TermStatistics| term.field_length as f64 / term.field_docs as f64;
     let ratios = (leaf.statistics().iter().zip(whole.statistics()))
         // A term that the leaf lacks adds nothing to the score of any of its docs.
         .filter(|(leaf, _)| leaf.term_docs > 0)

@@ -34,11 +34,11 @@ impl<'a> ScoreKind<'a> {
             | Query::Exists(_)
             | Query::Ids(_) => ScoreKind::Zero,
             Query::Constant { score, .. } => ScoreKind::Constant(score),
-            Query::Word { field, ref word, boost } => {
-                ScoreKind::Bm25 { field, terms: from_ref(word), boost }
+            Query::Word { field, word: ref term, boost } => {
+                ScoreKind::Bm25 { field, terms: from_ref(term), boost }
             }
-            Query::Phrase { field, ref words, boost } => {
-                ScoreKind::Bm25 { field, terms: words, boost }
+            Query::Phrase { field, words: ref terms, boost } => {
+                ScoreKind::Bm25 { field, terms, boost }
             }
             Query::Bool(Bool { ref must, ref should, .. }) => ScoreKind::Sum { must, should },
             Query::DisMax { ref queries, tie_breaker } => {

@@ -29,18 +29,19 @@ impl<'a> Scorer<'a> {
     /// A scorer for docs that are known to match `query`.
     pub fn new(query: &Query, weights: &QueryWeights, part: QueryCompiler<'a>) -> Result<Self> {
         part.deadline.spend(64)?;
-        let formula = |field, words, boost| {
-            Bm25Scorer::new(weights.bm25(field, words, boost), part.reader.lengths(field))
+        let formula = |field, terms, boost| {
+            Bm25Scorer::new(weights.bm25(field, terms, boost), part.reader.lengths(field))
         };
         let optional = |query| Scorer::optional(query, weights, part);
         Ok(match ScoreKind::of(query) {
             ScoreKind::Zero => Scorer::Constant(0.0),
             ScoreKind::Constant(score) => Scorer::Constant(score),
-            ScoreKind::Bm25 { field, terms: terms @ [term], boost } => match part.word(field, term)
-            {
-                Some(cursor) => Scorer::Term(cursor, formula(field, terms, boost), Vec::new()),
-                None => Scorer::Constant(0.0),
-            },
+            ScoreKind::Bm25 { field, terms: terms @ [term], boost } => {
+                match part.term_cursor(field, term) {
+                    Some(cursor) => Scorer::Term(cursor, formula(field, terms, boost), Vec::new()),
+                    None => Scorer::Constant(0.0),
+                }
+            }
             ScoreKind::Bm25 { field, terms, boost } => match part.phrase(field, terms) {
                 Some(phrase) => Scorer::Phrase(phrase, formula(field, terms, boost)),
                 None => Scorer::Constant(0.0),

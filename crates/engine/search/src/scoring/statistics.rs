@@ -23,21 +23,21 @@ pub(crate) fn needs_scores(request: &Request) -> bool {
 /// The terms whose statistics a request needs, in an order that every node agrees on.
 pub(crate) struct ScoredTerms<'a>(Vec<(FieldId, &'a str)>);
 
-/// Those terms with their statistics over the whole index.
+/// The scored terms with their statistics, from which the BM25 weights follow.
 pub(crate) struct QueryWeights<'a> {
-    words: &'a ScoredTerms<'a>,
+    terms: &'a ScoredTerms<'a>,
     statistics: Vec<TermStatistics>,
 }
 
 impl<'a> ScoredTerms<'a> {
     pub fn of(request: &'a Request) -> Self {
-        let mut words = ScoredTerms(Vec::new());
+        let mut terms = ScoredTerms(Vec::new());
         if needs_scores(request) {
-            words.collect(&request.query);
+            terms.collect(&request.query);
         }
-        words.0.sort_unstable();
-        words.0.dedup();
-        words
+        terms.0.sort_unstable();
+        terms.0.dedup();
+        terms
     }
 
     fn collect(&mut self, query: &'a Query) {
@@ -84,13 +84,13 @@ impl<'a> ScoredTerms<'a> {
         cache: CacheHandle,
         statistics: &mut [TermStatistics],
     ) -> Result<()> {
-        for (&(field, word), sum) in self.0.iter().zip(statistics) {
+        for (&(field, term), sum) in self.0.iter().zip(statistics) {
             part.deadline.spend(64)?;
             let totals = view.totals(field);
             sum.field_docs += totals.docs;
             sum.field_length += totals.length;
             sum.term_docs +=
-                known.map_or_else(|| visible_docs(part, (field, word), view, cache), Ok)?;
+                known.map_or_else(|| visible_docs(part, (field, term), view, cache), Ok)?;
         }
         Ok(())
     }
@@ -118,7 +118,7 @@ impl<'a> ScoredTerms<'a> {
         if statistics.len() != self.0.len() {
             return Err(malformed());
         }
-        Ok(QueryWeights { words: self, statistics })
+        Ok(QueryWeights { terms: self, statistics })
     }
 }
 
@@ -129,17 +129,17 @@ impl QueryWeights<'_> {
 
     /// The weight of the query's term, if the query is a single term.
     pub fn term_weight<'q>(&self, query: &'q Query) -> Option<SingleTermWeight<'q>> {
-        let &Query::Word { field, ref word, boost } = query else { return None };
+        let &Query::Word { field, word: ref term, boost } = query else { return None };
         Some(SingleTermWeight {
             field,
-            term: word,
-            bm25: self.bm25(field, std::slice::from_ref(word), boost),
+            term,
+            bm25: self.bm25(field, std::slice::from_ref(term), boost),
         })
     }
 
     /// The formula for a term or a phrase of the request's query.
-    pub(super) fn bm25(&self, field: FieldId, words: &[String], boost: f32) -> Bm25 {
-        let places = words.iter().flat_map(|word| self.words.0.binary_search(&(field, word)));
+    pub(super) fn bm25(&self, field: FieldId, terms: &[String], boost: f32) -> Bm25 {
+        let places = terms.iter().flat_map(|term| self.terms.0.binary_search(&(field, term)));
         Bm25::new(boost, places.map(|place| self.statistics[place]))
     }
 }

@@ -48,10 +48,10 @@ proptest! {
         for _ in 0..3 {
             for body in &bodies {
                 let Ok(request) = layout.request(body) else { continue };
-                let scanned = layout.scan(&request).map_err(|it| it.kind);
-                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
+                let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "in one leaf: {body}");
                 let gathered = layout.search_in_rounds(&request).map(|it| it.json).map_err(|it| it.kind);
-                assert_eq!(gathered, scanned, "in rounds: {body}");
+                assert_eq!(gathered, expected, "in rounds: {body}");
             }
             layout.leaves = changed(&layout.leaves, &table, 3, random);
         }
@@ -73,7 +73,7 @@ fn a_cached_extreme_serves_until_the_last_row_that_has_it_is_gone() {
     let request = layout.request(r#"{"size":0,"aggs":{"a":{"max":{"field":"count"}}}}"#).unwrap();
     let mut hits_after_hiding = |id| {
         hide(&mut layout, id);
-        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
         layout.caches.report().hits
     };
     // Rows 998 and 999 have the greatest. The search that finds both gone counts again.
@@ -92,7 +92,7 @@ fn a_top_that_was_corrected_and_saved_again_still_knows_that_it_left_groups_out(
     // The third changes less than the second, or it would make another.
     for hidden in [0..0, 1200..1620, 0..345] {
         hidden.for_each(|id| hide(&mut layout, id));
-        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
     }
 }
 
@@ -115,7 +115,11 @@ fn a_state_that_is_partitioned_or_flushed_can_join_a_query_s_two_entries() {
                 hidden.for_each(|id| hide(&mut layout, 300 * id));
                 let body = json!({"size": 0, "aggs": {"a": aggregation}});
                 let request = layout.request(&body.to_string()).unwrap();
-                assert_eq!(layout.answer(&request), layout.scan(&request), "{group_bytes}: {body}");
+                assert_eq!(
+                    layout.answer(&request),
+                    layout.oracle_answer(&request),
+                    "{group_bytes}: {body}"
+                );
             }
         }
     }
@@ -131,8 +135,9 @@ fn a_long_page_that_is_flushed_in_the_middle_of_a_part_counts_each_row_once() {
     let body = json!({"size": 0, "aggs": {"a": {"composite": composite}}});
     let mut request = layout.request(&body.to_string()).unwrap();
     request.uses_cache = false;
-    let [answer, scanned] = [layout.answer(&request), layout.scan(&request)].map(Result::unwrap);
-    assert!(answer == scanned, "{answer:.400} is not {scanned:.400}");
+    let [answer, expected] =
+        [layout.answer(&request), layout.oracle_answer(&request)].map(Result::unwrap);
+    assert!(answer == expected, "{answer:.400} is not {expected:.400}");
 }
 
 #[test]
@@ -144,7 +149,7 @@ fn sparse_numbers_and_distinct_values_are_cached_like_any_others() {
     let request = layout.request(&body.to_string()).unwrap();
     for searches in 0..3 {
         hide(&mut layout, searches as i64);
-        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
         assert_eq!(layout.caches.report().hits, 2 * searches);
     }
 }
@@ -237,12 +242,12 @@ proptest! {
         for _ in 0..2 {
             for body in &bodies {
                 let Ok(mut request) = layout.request(body) else { continue };
-                let scanned = layout.scan(&request).map_err(|it| it.kind);
-                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "cached: {body}");
+                let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "cached: {body}");
                 request.uses_cache = false;
-                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "in one share: {body}");
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "in one leaf: {body}");
                 let gathered = layout.search_in_rounds(&request).map(|it| it.json).map_err(|it| it.kind);
-                assert_eq!(gathered, scanned, "in rounds: {body}");
+                assert_eq!(gathered, expected, "in rounds: {body}");
             }
             layout.leaves = changed(&layout.leaves, &table, 3, random);
         }
@@ -353,9 +358,9 @@ proptest! {
                 let metric = json!({figure: {"field": pick(random, &["small", "ratio"])}});
                 let body = json!({"size": 0, "aggs": {"a": {"terms": terms, "aggs": {"m": metric}}}});
                 let request = layout.request(&body.to_string()).unwrap();
-                let scanned = layout.scan(&request);
-                assert_eq!(layout.answer(&request), scanned, "in one share: {body}");
-                assert_eq!(layout.search_in_rounds(&request).map(|it| it.json), scanned, "in rounds: {body}");
+                let expected = layout.oracle_answer(&request);
+                assert_eq!(layout.answer(&request), expected, "in one leaf: {body}");
+                assert_eq!(layout.search_in_rounds(&request).map(|it| it.json), expected, "in rounds: {body}");
             }
         }
     }
@@ -422,7 +427,7 @@ fn rows_are_never_taken_out_of_a_page_that_has_been_flushed() {
         let body =
             json!({"size": 0, "aggs": {"a": {"composite": {"sources": sources, "size": size}}}});
         let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), layout.scan(&request), "size {size}");
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request), "size {size}");
     };
     // A page of two has room for the four groups, so its state is cached.
     check(&layout, 2);
@@ -444,7 +449,7 @@ fn a_log_s_rows_on_the_boundaries_of_steps_are_in_the_later_step() {
             json!({"field": "at", "calendar_interval": interval, "time_zone": "Europe/Paris"});
         let body = json!({"size": 0, "aggs": {"a": {"date_histogram": steps}}});
         let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
     }
 }
 
@@ -457,6 +462,6 @@ fn a_cached_extreme_is_corrected_when_a_run_of_rows_is_taken_out() {
     let request = layout.request(&json!({"size": 0, "aggs": aggregations}).to_string()).unwrap();
     for hidden in [0..0, 8998..9000, 0..6, 8990..8998] {
         hidden.for_each(|id| hide(&mut layout, id));
-        assert_eq!(layout.answer(&request).unwrap(), layout.scan(&request).unwrap());
+        assert_eq!(layout.answer(&request).unwrap(), layout.oracle_answer(&request).unwrap());
     }
 }

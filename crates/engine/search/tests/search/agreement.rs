@@ -64,11 +64,15 @@ impl EquivalentIndexes {
     fn check(&self, random: Random) {
         for (request, body) in self.requests(random) {
             let clean = self.clean.answer(&request);
-            assert_eq!(self.spread.answer(&request), clean, "in one share: {body}");
+            assert_eq!(self.spread.answer(&request), clean, "in one leaf: {body}");
             let gathered = self.spread.search_in_rounds(&request).map(|outcome| outcome.json);
             assert_eq!(gathered, clean, "in rounds: {body}");
-            let scanned = snapdex_oracle::scan(&request, &self.clean.mapping, "things", self);
-            assert_eq!(clean.map_err(|it| it.kind), scanned.map_err(|it| it.kind), "scan: {body}");
+            let expected = snapdex_oracle::scan(&request, &self.clean.mapping, "things", self);
+            assert_eq!(
+                clean.map_err(|it| it.kind),
+                expected.map_err(|it| it.kind),
+                "oracle: {body}"
+            );
         }
     }
 }

@@ -99,9 +99,9 @@ proptest! {
             for body in &bodies {
                 let Ok(request) = layout.request(&body.to_string()) else { continue };
                 let plain = plainly(&layout).answer(&request);
-                let scanned = layout.scan(&request).map_err(|it| it.kind);
-                assert_eq!(plain.clone().map_err(|it| it.kind), scanned, "scan: {body}");
-                assert_eq!(layout.answer(&request), plain, "in one share: {body}");
+                let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
+                assert_eq!(plain.clone().map_err(|it| it.kind), expected, "oracle: {body}");
+                assert_eq!(layout.answer(&request), plain, "in one leaf: {body}");
                 assert_eq!(layout.search_in_rounds(&request).map(|it| it.json), plain, "in rounds: {body}");
             }
         }
@@ -170,10 +170,10 @@ proptest! {
             for query in &queries {
                 let body = json!({"size": 3, "query": query, "aggs": pick(random, &aggregations)});
                 let Ok(request) = layout.request(&body.to_string()) else { continue };
-                let scanned = layout.scan(&request).map_err(|it| it.kind);
-                assert_eq!(layout.answer(&request).map_err(|it| it.kind), scanned, "{body}");
+                let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
+                assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "{body}");
                 let gathered = layout.search_in_rounds(&request).map(|it| it.json);
-                assert_eq!(gathered.map_err(|it| it.kind), scanned, "in rounds: {body}");
+                assert_eq!(gathered.map_err(|it| it.kind), expected, "in rounds: {body}");
             }
         }
         prop_assert!(layout.caches.report().hits > 0);
@@ -200,7 +200,7 @@ fn counts_outlive_writes_and_are_shared_by_queries_that_match_alike() {
         body["aggs"] = kept_shapes();
         layout.leaves = changed(&layout.leaves, &NO_NULLS_OR_EXTREMES, 10, random);
         let request = layout.request(&body.to_string()).unwrap();
-        assert_eq!(layout.answer(&request), layout.scan(&request));
+        assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
         let report = layout.caches.report();
         (report.hits, report.misses)
     };
@@ -217,7 +217,7 @@ fn search(layout: &mut TestIndex, views: &[&[View]], query: Value) -> (u64, u64)
     layout.leaves = vec![views.concat()];
     let body = json!({"query": query, "aggs": {"n": kept_shapes()["prices"]}});
     let request = layout.request(&body.to_string()).unwrap();
-    assert_eq!(layout.answer(&request), layout.scan(&request));
+    assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
     let report = layout.caches.report();
     (report.hits, report.misses)
 }
@@ -245,7 +245,7 @@ fn counts_of_some_shards_serve_a_leaf_that_is_given_more() {
 }
 
 #[test]
-fn queries_for_any_of_several_words_leaf_the_counts_of_the_commonest() {
+fn queries_for_any_of_several_words_share_the_counts_of_the_commonest() {
     let mut layout = sealed(3000, &mut Random::new(5));
     let views = layout.leaves.concat();
     let texts = ["red wool", "red", "zebra red", "red wool"];
@@ -277,7 +277,7 @@ fn a_full_entry_is_renewed_once_its_corrections_have_cost_as_much_as_a_recount()
     let request = layout.request(&body.to_string()).unwrap();
     let misses_after = |searches, layout: &TestIndex| {
         for _ in 0..searches {
-            assert_eq!(layout.answer(&request), layout.scan(&request));
+            assert_eq!(layout.answer(&request), layout.oracle_answer(&request));
         }
         layout.caches.report().misses
     };

@@ -87,7 +87,7 @@ proptest! {
             snapshots.push(layout.leaves.clone());
             for (request, body) in requests.iter().zip(&bodies) {
                 let plain = plain_answer(&layout, request);
-                prop_assert_eq!(&layout.answer(request).unwrap(), &plain, "in one share: {}", body);
+                prop_assert_eq!(&layout.answer(request).unwrap(), &plain, "in one leaf: {}", body);
                 prop_assert_eq!(layout.search_in_rounds(request).unwrap().json, plain, "in rounds: {}", body);
             }
         }

@@ -269,7 +269,7 @@ fn nesting_a_long_array_in_itself_takes_little_memory() {
     let field = json!({"field": "tags"});
     let by_tag = |inner| json!({"terms": {"field": "tags", "size": 300}, "aggs": {"b": inner}});
     let sources = json!([{"x": {"terms": field}}, {"y": {"terms": field}}]);
-    // Each case has this many distinct values, among this many elements.
+    // Each case gives the number of distinct values and the number of elements.
     let cases = [
         (300, 30_000, by_tag(json!({"value_count": field}))),
         (300, 30_000, by_tag(json!({"cardinality": field}))),

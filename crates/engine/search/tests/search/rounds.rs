@@ -14,7 +14,7 @@ use crate::test_index::TestIndex;
 
 const TOP_ONE: &str = r#"{"size": 0, "aggs": {"a": {"terms": {"field": "name", "size": 1}}}}"#;
 
-/// Leaves that have this many rows of each value in a field.
+/// Leaves with the given number of rows for each value of a field.
 fn layout(field: &str, leaves: &[&[(&str, usize)]]) -> TestIndex {
     let mut ids = 0..;
     let mut rows_of = |leaf: &[(&str, usize)]| -> Vec<Row> {

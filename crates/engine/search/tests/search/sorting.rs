@@ -159,7 +159,7 @@ proptest! {
             layout.each_view(|view| flip_a_few(view, random));
             for body in &bodies {
                 let request = layout.request(body).unwrap();
-                let scanned = layout.scan(&request).unwrap();
+                let scanned = layout.oracle_answer(&request).unwrap();
                 assert_eq!(layout.answer(&request).unwrap(), scanned, "{body}");
                 assert_eq!(layout.search_in_rounds(&request).unwrap().json, scanned, "in rounds: {body}");
                 if random.percent(50) {

@@ -18,9 +18,10 @@ use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::row_generator::skewed;
 
-/// With these, nothing is kept from one search to the next.
+/// With these limits, nothing is cached.
 pub const NO_CACHES: CacheLimits = CacheLimits { ordinal_bytes: 0, entry_bytes: 0, ..EAGER };
-/// With these, every query's counts are kept, and so few of them that they often fall short.
+/// With these limits, every query's aggregations are cached, but with so few groups that the cache
+/// is often not enough.
 pub const EAGER: CacheLimits = CacheLimits {
     ordinal_bytes: 1 << 24,
     entry_bytes: 1 << 24,
@@ -97,7 +98,7 @@ impl TestIndex {
         self.answer_by(request, far_off())
     }
 
-    /// The same with a deadline.
+    /// Like `answer`, with a deadline.
     pub fn answer_by(&self, request: &Request, deadline: impl YieldCheck) -> Result<String> {
         let answer = search_locally(
             request,
@@ -109,8 +110,8 @@ impl TestIndex {
         Ok(self.print(&answer, request))
     }
 
-    /// What the oracle makes of the visible rows.
-    pub fn scan(&self, request: &Request) -> Result<String> {
+    /// The oracle's response for the visible rows.
+    pub fn oracle_answer(&self, request: &Request) -> Result<String> {
         snapdex_oracle::scan(request, &self.mapping, "things", self)
     }
 

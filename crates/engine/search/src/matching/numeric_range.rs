@@ -1,4 +1,6 @@
-//! Finding or counting the docs of some ranges of numbers, by a field's bands and its sketch.
+//! Finds or counts the docs in some ranges of numbers, with a field's range postings and its column
+//! sketch. A *band* is one range of values with its own postings list. A *bin* is a coarser range,
+//! for which the sketch has a bitmap.
 //!
 //! ```text
 //!   bins    │       4       │       5       │       6       │       7       │
@@ -29,7 +31,7 @@ pub(super) const SKETCH_DOCS_PER_COST: u64 = 16;
 const MIN_SPARSENESS_NOT_TO_SORT: u64 = 16;
 
 /// The bands that some ranges of numbers overlap.
-pub(crate) struct BandLookup<'a> {
+pub(crate) struct RangePostingsLookup<'a> {
     bands: RangePostings<'a>,
     /// Runs of the bands that lie inside a range, so that all their docs match.
     inside: SmallVec<[Range<usize>; 1]>,
@@ -38,17 +40,18 @@ pub(crate) struct BandLookup<'a> {
 }
 
 /// The bins that come closest to a run of bands.
-struct NearestBins<'a> {
+struct NearestSketchBins<'a> {
     sketch: ColumnSketch<'a>,
     bins: Range<usize>,
     /// The bands between each end of the bins and that end of the run.
     differences: [Range<usize>; 2],
 }
 
-impl<'a> BandLookup<'a> {
+impl<'a> RangePostingsLookup<'a> {
     /// The ranges must ascend.
     pub fn new(bands: RangePostings<'a>, ranges: &[RangeInclusive<i128>]) -> Self {
-        let mut lookup = BandLookup { bands, inside: SmallVec::new(), crossing: SmallVec::new() };
+        let mut lookup =
+            RangePostingsLookup { bands, inside: SmallVec::new(), crossing: SmallVec::new() };
         let mut first = 0;
         for range in ranges {
             let run = bands.meeting_from(first, range);
@@ -94,7 +97,7 @@ impl<'a> BandLookup<'a> {
     }
 
     /// The bins to start from and what that costs, if it is less than reading the bands inside.
-    fn nearest_bins(&self, reach: &Range<Doc>) -> Option<(NearestBins<'a>, u64)> {
+    fn nearest_bins(&self, reach: &Range<Doc>) -> Option<(NearestSketchBins<'a>, u64)> {
         let sketch = *self.bands.sketch()?;
         let [run] = &self.inside[..] else { return None };
         let sketch_cost = u64::from(reach.end.0 - reach.start.0) / SKETCH_DOCS_PER_COST;
@@ -115,7 +118,7 @@ impl<'a> BandLookup<'a> {
         let corrections: u64 = differences.iter().map(|it| self.bands.doc_count(it.clone())).sum();
         let cost = sketch_cost + corrections;
         let is_cheaper = !bins.is_empty() && cost < self.inside_docs();
-        is_cheaper.then_some((NearestBins { sketch, bins, differences }, cost))
+        is_cheaper.then_some((NearestSketchBins { sketch, bins, differences }, cost))
     }
 
     /// The matches, given a test that keeps those of some docs in any order. Outside `reach`, the
@@ -128,7 +131,7 @@ impl<'a> BandLookup<'a> {
         deadline: &Deadline,
     ) -> Result<DocSet> {
         let mut matches = match self.nearest_bins(reach) {
-            Some((NearestBins { sketch, bins, differences }, cost)) => {
+            Some((NearestSketchBins { sketch, bins, differences }, cost)) => {
                 deadline.spend(cost as usize)?;
                 let mut bits = DocBitmap::of_bins(&sketch, bins, reach.clone());
                 self.bands.each_chunk(differences.into_iter().flatten(), |piece| {
