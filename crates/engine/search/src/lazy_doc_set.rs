@@ -115,6 +115,9 @@ impl LazyDocSet {
 
 impl From<DocSet> for LazyDocSet {
     fn from(docs: DocSet) -> Self {
+        if let DocSet::List { docs, .. } = &docs {
+            debug_assert!(docs.is_sorted_by(|a, b| a < b), "a match is repeated or out of order");
+        }
         LazyDocSet {
             len: docs.len(),
             visibility: None,

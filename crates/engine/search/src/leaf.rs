@@ -149,6 +149,7 @@ impl<'a> LeafSearch<'a> {
             let part = self.compiler(&reader).with_term_states(&term_states);
             let matches = matcher.find(part, view)?;
             let count = matches.len();
+            debug_assert!(count <= view.count(), "hidden docs were counted as matches");
             if counts_terms {
                 let known = matches!(request.query, Query::Word { .. }).then_some(count);
                 terms.count(part, view, known, self.cache, &mut statistics)?;

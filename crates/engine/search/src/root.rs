@@ -70,6 +70,8 @@ impl<'a> RootSearch<'a> {
     /// Records that a pending leaf has been split. The new leaf gets the next index, and must
     /// answer the current round too. A search that began with only one leaf must not be split.
     pub fn add_leaf(&mut self) {
+        // A single leaf scores by its own statistics, and counts distinct values by itself.
+        assert!(self.leaves > 1, "a search that began with one leaf cannot be split");
         self.asked.push(self.leaves);
         self.leaves += 1;
         self.hit_reducer.add_leaf();

@@ -140,6 +140,11 @@ impl BaselineDocs {
             before.peek().is_none() && now.peek().is_none(),
             "every part of both sets must be among the views"
         );
+        debug_assert_eq!(
+            self.docs + corrections.added.len(),
+            rows.len() + corrections.removed.len(),
+            "the corrections must turn the baseline into the matches"
+        );
         Some(corrections)
     }
 }

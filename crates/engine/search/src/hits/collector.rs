@@ -273,6 +273,7 @@ impl<'a> TopHitsCollector<'a> {
 
         let best = top.finish()?;
         let docs: Vec<_> = best.iter().map(|entry| entry.doc).collect();
+        debug_assert!(docs.iter().all(|&doc| view.contains(doc)), "a hidden doc became a hit");
         let first_column = &top.columns()[0];
         let best_scores = match constant_score {
             Some(score) => vec![score; best.len()],

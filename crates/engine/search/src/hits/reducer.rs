@@ -161,6 +161,7 @@ impl<'a> HitReducer<'a> {
 
     /// The page, once no leaf is open.
     pub fn take(&mut self) -> Result<TopHits> {
+        assert!(self.open.is_empty(), "a leaf may still have a hit for the page");
         let Request { from, size, sort, .. } = self.request;
         let total = self.total();
         let max_score = self.leaves.iter().flat_map(|leaf| leaf.max_score).reduce(f32::max);

@@ -94,6 +94,7 @@ impl<'a> AggregationReducer<'a> {
 
     /// The final states. They must be complete.
     pub fn take(&mut self) -> Vec<ReduceState> {
+        debug_assert!(self.is_complete(), "an aggregation still needs a reply");
         order::sort_all(&mut self.states, self.aggregations, self.context.mapping);
         mem::take(&mut self.states)
     }
