@@ -40,15 +40,24 @@ pub(super) struct MetricAccumulator {
 
 impl MetricAccumulator {
     pub fn new(metric: &Metric, context: AggregationContext) -> Self {
-        use MetricKind::{Avg, Max, Min, Stats, Sum, ValueCount};
+        let (has_counts, has_sums, has_least, has_greatest) = match metric.kind {
+            MetricKind::ValueCount => (true, false, false, false),
+            MetricKind::Sum => (false, true, false, false),
+            MetricKind::Avg => (true, true, false, false),
+            MetricKind::Min => (false, false, true, false),
+            MetricKind::Max => (false, false, false, true),
+            MetricKind::Stats => (true, true, true, true),
+            // Distinct values are counted as groups.
+            MetricKind::Cardinality => (false, false, false, false),
+        };
         MetricAccumulator {
             field: metric.values.field,
             field_type: context.mapping.field(metric.values.field).kind,
             missing: metric.values.missing.as_ref().map(number_of),
-            counts: matches!(metric.kind, ValueCount | Avg | Stats).then(Vec::new),
-            sums: matches!(metric.kind, Sum | Avg | Stats).then(ExactSums::default),
-            least: matches!(metric.kind, Min | Stats).then(MinMaxByBucket::least),
-            greatest: matches!(metric.kind, Max | Stats).then(MinMaxByBucket::greatest),
+            counts: has_counts.then(Vec::new),
+            sums: has_sums.then(ExactSums::default),
+            least: has_least.then(MinMaxByBucket::least),
+            greatest: has_greatest.then(MinMaxByBucket::greatest),
             numbers: NumberColumnReader::default(),
             lengths: Vec::new(),
             digits: SplitSumDigits::default(),

@@ -7,7 +7,7 @@
 //! page, the leaf is done. Otherwise the leaf is asked again, for a whole page.
 //!
 //! If terms are scored, the first round adds up their statistics, and its hits are
-//! [provisional](super::provisional).
+//! [provisional].
 
 use snapdex_query::Request;
 use snapdex_schema::Result;

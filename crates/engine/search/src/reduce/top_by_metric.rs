@@ -61,7 +61,12 @@ pub(super) fn beats_omitted_groups(
             gains += theirs.max(0.0);
         }
     }
-    let is_additive = matches!(kind, MetricKind::Sum | MetricKind::ValueCount);
-    let bound = if is_additive && best > 0.0 { gains } else { best };
+    let bound = match kind {
+        MetricKind::Sum | MetricKind::ValueCount if best > 0.0 => gains,
+        MetricKind::Sum | MetricKind::ValueCount => best,
+        MetricKind::Min | MetricKind::Max | MetricKind::Avg => best,
+        // No bound is known, so the root must read all the groups.
+        MetricKind::Cardinality | MetricKind::Stats => return None,
+    };
     Some(ours - RELATIVE_MARGIN * ours.abs() - MIN_MAGNITUDE > bound)
 }
