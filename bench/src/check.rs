@@ -17,11 +17,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use snapdex_tests::expect_same_answer;
 
-use crate::system::{Pin, System};
+use crate::system::{PinnedSnapshot, SystemUnderTest};
 
 const WRONG_ANSWERS_SHOWN: u64 = 5;
 /// This many samples of each kind are checked, however long scans take.
-const FEWEST_TURNS: u32 = 3;
+const MIN_TURNS: u32 = 3;
 
 /// The ways in which an answer comes to be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,37 +49,37 @@ pub enum Kind {
 }
 
 /// Answers that one scan can check.
-pub struct Sample {
+pub struct SampledAnswers {
     pub kind: Kind,
-    pub pin: Pin,
+    pub pin: PinnedSnapshot,
     pub body: String,
     pub answers: Vec<Bytes>,
 }
 
 /// The answers that wait for a scan, and the verdicts so far.
 #[derive(Default)]
-pub struct Evidence {
+pub struct AnswerChecker {
     /// A peer is wrong only if it differs from its database when it has caught up.
     is_of_peer: bool,
-    waiting: Mutex<BTreeMap<Kind, Vec<Sample>>>,
-    verdicts: Mutex<Verdicts>,
+    waiting: Mutex<BTreeMap<Kind, Vec<SampledAnswers>>>,
+    verdicts: Mutex<CheckResults>,
 }
 
-pub type Verdicts = BTreeMap<Kind, Score>;
+pub type CheckResults = BTreeMap<Kind, CheckCounts>;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Score {
+pub struct CheckCounts {
     checked: u64,
     wrong: u64,
 }
 
-impl Evidence {
-    pub fn new(is_of_peer: bool) -> Evidence {
-        Evidence { is_of_peer, ..Evidence::default() }
+impl AnswerChecker {
+    pub fn new(is_of_peer: bool) -> AnswerChecker {
+        AnswerChecker { is_of_peer, ..AnswerChecker::default() }
     }
 
     /// Keeps a sample for [`Self::judge`]. A peer has no scan to judge it by.
-    pub fn keep(&self, sample: Sample) {
+    pub fn keep(&self, sample: SampledAnswers) {
         if !self.is_of_peer {
             self.waiting.lock().entry(sample.kind).or_default().push(sample);
         }
@@ -100,12 +100,14 @@ impl Evidence {
 
     /// Scans for one sample of each kind in turn, the latest first, until there are none left or
     /// `allowance` has passed.
-    pub async fn judge(&self, system: &dyn System, allowance: Duration) -> Result<Value> {
+    pub async fn judge(&self, system: &dyn SystemUnderTest, allowance: Duration) -> Result<Value> {
         println!("checking answers against the database");
         let began = Instant::now();
         let mut waiting = std::mem::take(&mut *self.waiting.lock());
         for turn in 1.. {
-            for Sample { kind, pin, body, answers } in waiting.values_mut().filter_map(Vec::pop) {
+            for SampledAnswers { kind, pin, body, answers } in
+                waiting.values_mut().filter_map(Vec::pop)
+            {
                 let expected = system.scan(&pin, &body).await.context("cannot scan")?;
                 for (place, answer) in answers.iter().enumerate() {
                     let verdict = match kind {
@@ -116,30 +118,30 @@ impl Evidence {
                 }
             }
             waiting.retain(|_, samples| !samples.is_empty());
-            if waiting.is_empty() || (turn >= FEWEST_TURNS && began.elapsed() > allowance) {
+            if waiting.is_empty() || (turn >= MIN_TURNS && began.elapsed() > allowance) {
                 break;
             }
         }
         Ok(self.figures())
     }
 
-    pub fn verdicts(&self) -> Verdicts {
+    pub fn verdicts(&self) -> CheckResults {
         self.verdicts.lock().clone()
     }
 
     /// Counts verdicts that were reached elsewhere.
-    pub fn add(&self, more: &Verdicts) {
+    pub fn add(&self, more: &CheckResults) {
         let mut verdicts = self.verdicts.lock();
-        for (&kind, Score { checked, wrong }) in more {
+        for (&kind, CheckCounts { checked, wrong }) in more {
             let score = verdicts.entry(kind).or_default();
-            *score = Score { checked: score.checked + checked, wrong: score.wrong + wrong };
+            *score = CheckCounts { checked: score.checked + checked, wrong: score.wrong + wrong };
         }
     }
 
     /// The verdicts so far.
     pub fn figures(&self) -> Value {
         let verdicts = self.verdicts.lock();
-        let each = |figure: fn(&Score) -> u64| -> Value {
+        let each = |figure: fn(&CheckCounts) -> u64| -> Value {
             verdicts.iter().map(|(kind, verdicts)| (kind.name(), figure(verdicts))).collect()
         };
         let scanned = verdicts.iter().filter(|(kind, _)| kind.is_scanned());

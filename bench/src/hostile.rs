@@ -18,15 +18,15 @@ use tokio::net::TcpStream;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use crate::cores::{self, Cores};
+use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
-use crate::report::Report;
+use crate::report::BenchmarkReport;
 use crate::scenarios::wait_until_idle;
-use crate::system::{Shape, Snapdex, System, Table};
-use crate::traffic::{Goal, Rates, Second, Traffic};
+use crate::system::{ClusterTopology, Snapdex, SystemUnderTest, Table};
+use crate::traffic::{ArrivalRates, LatencyGoal, SecondStats, Traffic};
 use crate::{drive, usage};
 
-const SHAPE: Shape = Shape { nodes: 3, stores: 3, shards: 3, copies: 3 };
+const SHAPE: ClusterTopology = ClusterTopology { nodes: 3, stores: 3, shards: 3, copies: 3 };
 const SEARCHES_PER_SECOND: f64 = 50.0;
 const WRITES_PER_SECOND: u32 = 1_000;
 /// Each node's `--request-memory`, and each store's `--session-memory`.
@@ -46,7 +46,7 @@ const SQL_STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
 /// What one hostile client does, over and over.
 #[derive(Clone)]
-enum Action {
+enum AttackAction {
     /// Sends an HTTP request, and reads the response.
     Request(Bytes),
     /// Sends these bytes to the HTTP port, and then neither reads nor writes.
@@ -64,12 +64,12 @@ enum Action {
     /// Sends these bytes to the SQL port, and then neither reads nor writes.
     SqlStall(Bytes),
     /// The clients take these actions in turn, one each.
-    Mix(Vec<Action>),
+    Mix(Vec<AttackAction>),
 }
 
 /// The name of each attack, its number of clients, and what they do.
-fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
-    let search = |body: Value| Action::Request(post("/listings/_search", body.to_string()));
+fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)>> {
+    let search = |body: Value| AttackAction::Request(post("/listings/_search", body.to_string()));
     let prefixes = (0..300).map(|at| json!({"prefix": {"title": &"abcdefghij"[at % 10..][..1]}}));
     let large_searches = "{}\n{\"size\": 10000}\n".repeat(1000);
     let unfinished = post("/listings/_search", " ".repeat(4_000_000)).slice(..4_000_000);
@@ -83,8 +83,8 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
     let slow_rows = "SELECT sum(length(upper(repeat('x', 1000000 + g)))) \
         FROM generate_series(1, 500) g";
     let phrase = json!({"query": {"match_phrase": {"title": "b ".repeat(1000)}}});
-    let plain = |line: &str, body: &str| Action::Request(request(line, "", body.as_bytes()));
-    let operations = Action::Mix(vec![
+    let plain = |line: &str, body: &str| AttackAction::Request(request(line, "", body.as_bytes()));
+    let operations = AttackAction::Mix(vec![
         plain("PUT /_cleanup", r#"{"automatic": true}"#),
         plain("PUT /_placement", r#"{"replace_after_seconds": 600}"#),
         plain("PUT /_placement", r#"{"replace_after_seconds": 601}"#),
@@ -92,10 +92,10 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
         plain("GET /metrics", ""),
     ]);
     let pin = plain("POST /listings/_search/point_in_time?keep_alive=2s", "");
-    let pins = Action::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
+    let pins = AttackAction::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
     let count = "GET /listings/_count HTTP/1.1\r\nhost: shop\r\n\r\n".repeat(5_000);
     let counts = [count.as_bytes(), &request("GET /", "", b"")].concat();
-    let sql = |statements: &str| Action::Sql(statements.into());
+    let sql = |statements: &str| AttackAction::Sql(statements.into());
     let query = |text: &str| {
         let length = (text.len() as u32 + 5).to_be_bytes();
         [b"Q", &length[..], text.as_bytes(), b"\0"].concat()
@@ -105,7 +105,7 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
     let random_id = "(random() * 1e15)::bigint";
     let token = format!("INSERT INTO scratch VALUES ({random_id}); SELECT snapdex.snapshot();");
     let write = |body: &str, rows: u32| {
-        Action::Sql(format!(
+        AttackAction::Sql(format!(
             "INSERT INTO scratch SELECT g, {body} FROM generate_series(1, {rows}) g \
              ON CONFLICT (id) DO UPDATE SET body = excluded.body"
         ))
@@ -113,28 +113,32 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
     let mut attacks = vec![
         ("long_phrase", 12, search(phrase)),
         ("prefixes", 12, search(json!({"query": {"bool": {"should": Vec::from_iter(prefixes)}}}))),
-        ("large_msearch", 12, Action::Request(post("/listings/_msearch", large_searches))),
-        ("unread_responses", 300, Action::Stall(post("/listings/_search?size=10000", "".into()))),
-        ("unfinished_bodies", 300, Action::Stall(unfinished)),
+        ("large_msearch", 12, AttackAction::Request(post("/listings/_msearch", large_searches))),
+        (
+            "unread_responses",
+            300,
+            AttackAction::Stall(post("/listings/_search?size=10000", "".into())),
+        ),
+        ("unfinished_bodies", 300, AttackAction::Stall(unfinished)),
         ("long_pattern", 12, search(json!({"_source": ["*".repeat(4_000_000)]}))),
-        ("idle_connections", 3 * (OPEN_FILES + 500), Action::IdleHttp),
-        ("idle_peer_connections", 3 * (OPEN_FILES + 500), Action::IdlePeer),
-        ("gzip_bomb", 24, Action::Request(zipped)),
-        ("long_url", 24, Action::Request(post(&long_url, "{}\n{}\n".repeat(1000)))),
-        ("status_flood", 900, Action::Request(request("GET /_status", "", b""))),
+        ("idle_connections", 3 * (OPEN_FILES + 500), AttackAction::IdleHttp),
+        ("idle_peer_connections", 3 * (OPEN_FILES + 500), AttackAction::IdlePeer),
+        ("gzip_bomb", 24, AttackAction::Request(zipped)),
+        ("long_url", 24, AttackAction::Request(post(&long_url, "{}\n{}\n".repeat(1000)))),
+        ("status_flood", 900, AttackAction::Request(request("GET /_status", "", b""))),
         ("long_token", 48, search(json!({"pit": {"id": "a".repeat(4_000_000)}}))),
-        ("many_tokens", 24, Action::Request(unpin)),
-        ("large_sql_searches", 48, Action::Sql(sql_search.into())),
-        ("slow_sql_rows", 12, Action::Sql(slow_rows.into())),
-        ("long_sql_text", 6, Action::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000)))),
-        ("http_pipelining", 48, Action::Pipeline(counts.into())),
+        ("many_tokens", 24, AttackAction::Request(unpin)),
+        ("large_sql_searches", 48, AttackAction::Sql(sql_search.into())),
+        ("slow_sql_rows", 12, AttackAction::Sql(slow_rows.into())),
+        ("long_sql_text", 6, AttackAction::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000)))),
+        ("http_pipelining", 48, AttackAction::Pipeline(counts.into())),
         ("operator_flood", 300, operations),
         ("pin_flood", 384, pins),
         ("cleanup_flood", 48, plain("POST /_cleanup", "")),
-        ("sql_pipelining", 24, Action::SqlPipeline(queries.into())),
+        ("sql_pipelining", 24, AttackAction::SqlPipeline(queries.into())),
         ("sql_table_scans", 48, sql("SELECT count(DISTINCT title) FROM listings")),
         ("large_sql_values", 24, sql("SELECT length(upper(repeat('x', 60000000)))")),
-        ("unread_sql_results", 100, Action::SqlStall(unread.into())),
+        ("unread_sql_results", 100, AttackAction::SqlStall(unread.into())),
         ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(500)))),
         ("sql_connections", 200, sql("SELECT 1")),
         (
@@ -150,7 +154,7 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, Action)>> {
         let temporary = sql("BEGIN; CREATE TEMPORARY TABLE t (); SELECT pg_sleep(2); ROLLBACK");
         // A bare VACUUM FULL would lock `listings` too, which stops its writers with or without an index.
         let vacuum = sql("VACUUM FULL pg_class, pg_type, pg_depend, snapdex.indexes, scratch");
-        attacks.push(("vacuum_full", 2, Action::Mix(vec![temporary, vacuum])));
+        attacks.push(("vacuum_full", 2, AttackAction::Mix(vec![temporary, vacuum])));
     }
     // This comes last, because the tables stay.
     attacks.push(("many_tables", 12, sql(&SCRATCH_TABLE.replace("scratch", "t{random}"))));
@@ -167,15 +171,15 @@ fn request(line: &str, headers: &str, body: &[u8]) -> Bytes {
     [head.as_bytes(), body].concat().into()
 }
 
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     let mut attacks = attacks(options.postgres)?;
     for name in &options.attacks {
         ensure!(attacks.iter().any(|attack| attack.0 == name), "there is no attack named {name}");
     }
     attacks.retain(|it| options.attacks.is_empty() || options.attacks.contains(&it.0.into()));
-    let cores = Cores::share_out(&cores::allowed()?, SHAPE.nodes);
+    let cores = CoreAssignment::share_out(&core_assignment::allowed()?, SHAPE.nodes);
     let stores = if options.postgres { 1 } else { SHAPE.stores };
-    let shape = Shape { shards: options.shards.unwrap_or(SHAPE.shards), stores, ..SHAPE };
+    let shape = ClusterTopology { shards: options.shards.unwrap_or(SHAPE.shards), stores, ..SHAPE };
     println!("{shape}\n{cores}");
     let snapdex = Snapdex::start_limited(options, shape, &cores, OPEN_FILES, MEMORY_MIB)?;
     let snapdex = Arc::new(snapdex);
@@ -188,10 +192,10 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
         }
         let traffic = Traffic::start(snapdex.clone(), catalogue, seed, options.hold()).await?;
         let writes = options.rate.unwrap_or(WRITES_PER_SECOND).into();
-        let rates = Rates { searches: SEARCHES_PER_SECOND, writes };
+        let rates = ArrivalRates { searches: SEARCHES_PER_SECOND, writes };
         let length = options.hold() / 8;
         traffic.begin_part("normal");
-        traffic.step(rates, length / 2, Goal::None).await?;
+        traffic.step(rates, length / 2, LatencyGoal::None).await?;
         let normal = measure(&traffic, rates, length * 2).await?;
         let p99 = |figures: &Value| figures["commit_p99_ms"].as_f64().unwrap_or(f64::INFINITY);
 
@@ -220,10 +224,10 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
 }
 
 /// Runs the ordinary traffic for `length`, and watches the heaps of the nodes and stores meanwhile.
-async fn measure(traffic: &Traffic, rates: Rates, length: Duration) -> Result<Value> {
+async fn measure(traffic: &Traffic, rates: ArrivalRates, length: Duration) -> Result<Value> {
     let processes = traffic.system().processes()?;
     let mut peak_bytes = [0; 2];
-    let mut stepping = std::pin::pin!(traffic.step(rates, length, Goal::None));
+    let mut stepping = std::pin::pin!(traffic.step(rates, length, LatencyGoal::None));
     let step = loop {
         for (peak, pids) in peak_bytes.iter_mut().zip([&processes.nodes, &processes.stores]) {
             for &pid in pids {
@@ -236,7 +240,7 @@ async fn measure(traffic: &Traffic, rates: Rates, length: Duration) -> Result<Va
             () = sleep(SAMPLE_INTERVAL) => {}
         }
     };
-    let total = Second::sum(&step.timeline.0);
+    let total = SecondStats::sum(&step.timeline.0);
     Ok(json!({
         "failed_commits": total.failed_writes,
         "commit_p99_ms": step.is_whole.then(|| step.commit_millis.percentile(99)),
@@ -256,17 +260,23 @@ struct Attackers {
 }
 
 impl Attackers {
-    async fn start(snapdex: &Arc<Snapdex>, count: usize, action: Action) -> Result<Attackers> {
+    async fn start(
+        snapdex: &Arc<Snapdex>,
+        count: usize,
+        action: AttackAction,
+    ) -> Result<Attackers> {
         let status = snapdex.http().ask(Method::GET, "/_status", Value::Null).await?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build()?;
         let outcomes = Arc::<Mutex<BTreeMap<String, u64>>>::default();
         let sql_address = block_in_place(|| snapdex.sql_address())?;
-        let actions = if let Action::Mix(actions) = action { actions } else { vec![action] };
+        let actions = if let AttackAction::Mix(actions) = action { actions } else { vec![action] };
         for (node, action) in (0..SHAPE.nodes).cycle().zip(actions.iter().cycle()).take(count) {
             let address = match action {
-                Action::IdlePeer => status["nodes"][node]["address"].as_str().unwrap_or_default(),
-                Action::SqlPipeline(_) | Action::SqlStall(_) => &sql_address,
+                AttackAction::IdlePeer => {
+                    status["nodes"][node]["address"].as_str().unwrap_or_default()
+                }
+                AttackAction::SqlPipeline(_) | AttackAction::SqlStall(_) => &sql_address,
                 _ => snapdex.http().address(node),
             };
             let address = address.to_owned();
@@ -298,29 +308,31 @@ impl Drop for Attackers {
     }
 }
 
-impl Action {
+impl AttackAction {
     async fn perform(&self, snapdex: &Snapdex, address: &str) -> Result<String> {
         let bytes = match self {
-            Action::Sql(statement) => {
+            AttackAction::Sql(statement) => {
                 let statement = statement.replace("{random}", &rand::random::<u64>().to_string());
                 snapdex.session().await?.batch_execute(&statement).await?;
                 return Ok("done".into());
             }
-            Action::Pipeline(bytes) | Action::SqlPipeline(bytes) => {
+            AttackAction::Pipeline(bytes) | AttackAction::SqlPipeline(bytes) => {
                 let (mut reader, mut writer) = TcpStream::connect(address).await?.into_split();
                 let mut replies = sink();
                 tokio::try_join!(writer.write_all(bytes), copy(&mut reader, &mut replies))?;
                 return Ok("done".into());
             }
-            Action::Request(bytes) | Action::Stall(bytes) | Action::SqlStall(bytes) => &bytes[..],
-            Action::IdleHttp | Action::IdlePeer | Action::Mix(_) => &[],
+            AttackAction::Request(bytes)
+            | AttackAction::Stall(bytes)
+            | AttackAction::SqlStall(bytes) => &bytes[..],
+            AttackAction::IdleHttp | AttackAction::IdlePeer | AttackAction::Mix(_) => &[],
         };
         let mut stream = TcpStream::connect(address).await?;
         stream.write_all(bytes).await?;
         let mut status_line = *b"HTTP/1.1 000";
         match self {
-            Action::Stall(_) | Action::SqlStall(_) => std::future::pending().await,
-            Action::Request(_) => _ = stream.read_exact(&mut status_line).await?,
+            AttackAction::Stall(_) | AttackAction::SqlStall(_) => std::future::pending().await,
+            AttackAction::Request(_) => _ = stream.read_exact(&mut status_line).await?,
             _ => {}
         }
         copy(&mut stream, &mut sink()).await?;

@@ -13,16 +13,16 @@
 
 mod check;
 mod cleanup;
-mod cliffs;
-mod cores;
+mod core_assignment;
 mod full;
 mod hostile;
 mod options;
-mod peak;
+mod peak_search;
+mod percentiles;
+mod performance_cliffs;
 mod profile;
 mod report;
 mod scenarios;
-mod series;
 mod system;
 mod text;
 mod traffic;
@@ -37,28 +37,31 @@ use serde_json::json;
 use snapdex_larkspur::Catalogue;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::cores::Cores;
+use crate::core_assignment::CoreAssignment;
 pub use crate::options::Options;
 use crate::options::Scenario;
 use crate::options::SystemName;
-pub use crate::report::Report;
-use crate::scenarios::{Run, Script};
-use crate::system::{Fallible, Host, OpenSearch, Postgres, Shape, Snapdex, System, Table};
+pub use crate::report::BenchmarkReport;
+use crate::scenarios::{ScenarioContext, ScenarioScript};
+use crate::system::{
+    ClusterTopology, FaultInjectingCluster, OpenSearch, Postgres, ProcessSandbox, Snapdex,
+    SystemUnderTest, Table,
+};
 use crate::traffic::Traffic;
 
 /// Starts a system, runs a scenario against it, and removes it again.
-pub fn run(options: &Options) -> Result<Report> {
+pub fn run(options: &Options) -> Result<BenchmarkReport> {
     run_through(options, |system| system)
 }
 
 /// As [`run`], with whatever `wrap` puts between the driver and the system.
 fn run_through(
     options: &Options,
-    wrap: impl FnOnce(Arc<dyn System>) -> Arc<dyn System>,
-) -> Result<Report> {
+    wrap: impl FnOnce(Arc<dyn SystemUnderTest>) -> Arc<dyn SystemUnderTest>,
+) -> Result<BenchmarkReport> {
     let began = Instant::now();
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let mut report = Report::default();
+    let mut report = BenchmarkReport::default();
     if !options.varied.compare.is_empty() {
         report.add(varied::compare_files(&options.varied.compare)?);
         return Ok(report);
@@ -85,12 +88,16 @@ fn run_through(
 
     rlimit::increase_nofile_limit(u64::MAX)?;
     match (options.scenario, options.system) {
-        (Scenario::Dead, SystemName::Snapdex) => cleanup::dead::run(options, seed, &mut report)?,
+        (Scenario::Dead, SystemName::Snapdex) => {
+            cleanup::dead_versions::run(options, seed, &mut report)?
+        }
         (Scenario::Report, SystemName::Snapdex) => {
             cleanup::report::run(options, seed, &mut report)?
         }
         (Scenario::Full, SystemName::Snapdex) => full::run(options, seed, &mut report)?,
-        (Scenario::Cliffs, SystemName::Snapdex) => cliffs::run(options, seed, &mut report)?,
+        (Scenario::Cliffs, SystemName::Snapdex) => {
+            performance_cliffs::run(options, seed, &mut report)?
+        }
         (Scenario::Hostile, SystemName::Snapdex) => hostile::run(options, seed, &mut report)?,
         (Scenario::Varied, _) => varied::run(options, seed, &mut report)?,
         (Scenario::Text, _) => text::run(options, seed, &mut report)?,
@@ -103,8 +110,8 @@ fn run_through(
 fn run_script(
     options: &Options,
     seed: u64,
-    wrap: impl FnOnce(Arc<dyn System>) -> Arc<dyn System>,
-    report: &mut Report,
+    wrap: impl FnOnce(Arc<dyn SystemUnderTest>) -> Arc<dyn SystemUnderTest>,
+    report: &mut BenchmarkReport,
 ) -> Result<()> {
     let script = options.scenario.script()?;
     let (system, cores) = start(options, script.shape(options), report)?;
@@ -122,17 +129,21 @@ fn run_script(
         let hold = options.hold();
         let fixed_rate = options.rate;
         let parts = options.parts.clone();
-        play(script, Run { traffic, cores, hold, fixed_rate, parts }, report).await
+        play(script, ScenarioContext { traffic, cores, hold, fixed_rate, parts }, report).await
     })
 }
 
 /// Shares the cores out, and starts the system that the options name.
-fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dyn System>, Cores)> {
+fn start(
+    options: &Options,
+    shape: ClusterTopology,
+    report: &mut BenchmarkReport,
+) -> Result<(Arc<dyn SystemUnderTest>, CoreAssignment)> {
     let stores = if options.postgres { 1 } else { shape.stores };
-    let shape = Shape { shards: options.shards.unwrap_or(shape.shards), stores, ..shape };
+    let shape = ClusterTopology { shards: options.shards.unwrap_or(shape.shards), stores, ..shape };
     let cores = match options.scenario {
-        Scenario::Wide => Cores::in_common(&cores::allowed()?, shape.nodes),
-        _ => Cores::share_out(&cores::allowed()?, shape.nodes),
+        Scenario::Wide => CoreAssignment::in_common(&core_assignment::allowed()?, shape.nodes),
+        _ => CoreAssignment::share_out(&core_assignment::allowed()?, shape.nodes),
     };
     let began = Instant::now();
     println!("{shape}\n{cores}");
@@ -143,12 +154,12 @@ fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dy
         "node_cores": cores.of_nodes(),
         "pinned": cores.are_separate(),
     }));
-    let system: Arc<dyn System> = match options.system {
+    let system: Arc<dyn SystemUnderTest> = match options.system {
         SystemName::Snapdex if matches!(options.scenario, Scenario::Failover) => {
-            Arc::new(Fallible::start(options, shape, &cores)?)
+            Arc::new(FaultInjectingCluster::start(options, shape, &cores)?)
         }
         SystemName::Snapdex if matches!(options.scenario, Scenario::Wide) => {
-            Arc::new(Fallible::start_small(options, shape, &cores)?)
+            Arc::new(FaultInjectingCluster::start_small(options, shape, &cores)?)
         }
         SystemName::Snapdex => Arc::new(Snapdex::start(options, shape, &cores)?),
         SystemName::Opensearch => Arc::new(OpenSearch::start(options, shape, &cores)?),
@@ -161,12 +172,12 @@ fn start(options: &Options, shape: Shape, report: &mut Report) -> Result<(Arc<dy
 /// Loads the table unless the system began with it, and says whether the run goes on from there.
 async fn load(
     options: &Options,
-    system: &dyn System,
+    system: &dyn SystemUnderTest,
     table: &Table,
-    report: &mut Report,
+    report: &mut BenchmarkReport,
 ) -> Result<bool> {
     if let Some(folder) = &options.start_from {
-        let saved = Host::saved_figures(folder)?;
+        let saved = ProcessSandbox::saved_figures(folder)?;
         let asked = report.figures();
         for name in ["scenario", "system", "rows", "seed", "shards", "source"] {
             ensure!(saved[name] == asked[name], "the folder was saved with {name} {}", saved[name]);
@@ -191,7 +202,7 @@ fn drive(
     logs: impl FnOnce() -> String,
     playing: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    cores::pin_this_thread(cores)?;
+    core_assignment::pin_this_thread(cores)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -202,7 +213,11 @@ fn drive(
     })
 }
 
-async fn play(script: &dyn Script, run: Run, report: &mut Report) -> Result<()> {
+async fn play(
+    script: &dyn ScenarioScript,
+    run: ScenarioContext,
+    report: &mut BenchmarkReport,
+) -> Result<()> {
     script.play(&run, report).await?;
     report.add(run.traffic.stop().await);
     // Scans take the database's memory and cores, so they come after everything is measured.

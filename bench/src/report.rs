@@ -8,9 +8,9 @@ const MAX_LISTED: usize = 12;
 
 /// The figures of a run.
 #[derive(Debug, Default)]
-pub struct Report(Map<String, Value>);
+pub struct BenchmarkReport(Map<String, Value>);
 
-impl Report {
+impl BenchmarkReport {
     /// Adds the members of a JSON object.
     pub(crate) fn add(&mut self, mut figures: Value) {
         round(&mut figures);
@@ -28,7 +28,7 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for BenchmarkReport {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f)?;
         list(f, &self.0, 0)?;

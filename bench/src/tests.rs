@@ -8,7 +8,7 @@ use tokio::sync::OnceCell;
 use tokio_postgres::Client;
 
 use super::*;
-use crate::system::{Counters, Pin, Processes};
+use crate::system::{NodeCounters, PinnedSnapshot, ProcessIds};
 
 const CHECKS: [&str; 7] = [
     "fresh_searches",
@@ -24,7 +24,7 @@ fn options(arguments: &str) -> Options {
     Options::parse_from(format!("run --rows 20000 --hold-seconds 3 {arguments}").split(' '))
 }
 
-fn last_line(report: &Report) -> Value {
+fn last_line(report: &BenchmarkReport) -> Value {
     serde_json::from_str(report.to_string().lines().last().unwrap()).unwrap()
 }
 
@@ -149,7 +149,10 @@ fn full_runs_and_its_judge_notices_a_commit_that_was_not_recorded() {
 
 #[test]
 fn every_check_catches_a_system_that_ignores_snapshots() {
-    let wrap = |inner| Arc::new(Careless { inner, first: OnceCell::new() }) as Arc<dyn System>;
+    let wrap = |inner| {
+        Arc::new(SnapshotIgnoringSystem { inner, first: OnceCell::new() })
+            as Arc<dyn SystemUnderTest>
+    };
     let report = run_through(&options("slice"), wrap).unwrap();
     let failed = &last_line(&report)["checks_failed"];
     assert_eq!(report.exit_code(), 1);
@@ -157,14 +160,14 @@ fn every_check_catches_a_system_that_ignores_snapshots() {
 }
 
 /// Answers the report at a fresh snapshot, and everything else at the first that it saw.
-struct Careless {
-    inner: Arc<dyn System>,
-    first: OnceCell<Pin>,
+struct SnapshotIgnoringSystem {
+    inner: Arc<dyn SystemUnderTest>,
+    first: OnceCell<PinnedSnapshot>,
 }
 
 #[async_trait]
-impl System for Careless {
-    async fn search(&self, body: &str, _: Option<&Pin>) -> Result<Bytes> {
+impl SystemUnderTest for SnapshotIgnoringSystem {
+    async fn search(&self, body: &str, _: Option<&PinnedSnapshot>) -> Result<Bytes> {
         let first = self.first.get_or_try_init(|| self.inner.pin()).await?;
         self.inner.search(body, (body != snapdex_larkspur::FINANCE_REPORT).then_some(first)).await
     }
@@ -186,19 +189,19 @@ impl System for Careless {
         self.inner.session().await
     }
 
-    async fn pin(&self) -> Result<Pin> {
+    async fn pin(&self) -> Result<PinnedSnapshot> {
         self.inner.pin().await
     }
 
-    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes> {
+    async fn scan(&self, pin: &PinnedSnapshot, body: &str) -> Result<Bytes> {
         self.inner.scan(pin, body).await
     }
 
-    async fn counters(&self) -> Result<Counters> {
+    async fn counters(&self) -> Result<NodeCounters> {
         self.inner.counters().await
     }
 
-    fn processes(&self) -> Result<Processes> {
+    fn processes(&self) -> Result<ProcessIds> {
         self.inner.processes()
     }
 

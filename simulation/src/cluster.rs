@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use snapdex_protocol::{Cluster, Member};
 
-use crate::host::{self, Host, Image, MachineId, ProcessId};
-use crate::story::{fail, tell};
+use crate::event_log::{fail, tell};
+use crate::host::{self, DiskImage, MachineId, ProcessId, SimulatedOs};
 
 const PEER_PORT: u16 = 9400;
 const CLIENT_PORT: u16 = 9200;
@@ -29,12 +29,12 @@ pub struct Server {
     pub machine: MachineId,
     pub process: Option<ProcessId>,
     /// What its disk has held at earlier times.
-    pub backups: Vec<Image>,
-    program: Program,
+    pub backups: Vec<DiskImage>,
+    program: ServerConfig,
 }
 
 #[derive(Clone)]
-enum Program {
+enum ServerConfig {
     Store(snapdex_store::Config),
     Node(snapdex_node::Config),
 }
@@ -58,7 +58,7 @@ pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
     (1..=STORES + founders + joiners).map(server).collect()
 }
 
-impl Program {
+impl ServerConfig {
     /// As the binary does, it starts again when its disk has failed and recovered.
     fn run(self) -> ! {
         loop {
@@ -69,8 +69,8 @@ impl Program {
             )
             .expect("it has threads");
             let outcome = match self.clone() {
-                Program::Store(config) => runtime.block_on(snapdex_store::run(config)),
-                Program::Node(config) => runtime.block_on(snapdex_node::run(config)),
+                ServerConfig::Store(config) => runtime.block_on(snapdex_store::run(config)),
+                ServerConfig::Node(config) => runtime.block_on(snapdex_node::run(config)),
             };
             match outcome.map_err(|error| format!("{error:#}")) {
                 Ok(()) => {}
@@ -80,7 +80,7 @@ impl Program {
                 }
                 Err(error) => fail(format!("a process gave up: {error}")),
             }
-            host::with(Host::start_afresh);
+            host::with(SimulatedOs::start_afresh);
             std::mem::forget(runtime);
         }
     }
@@ -101,7 +101,7 @@ impl Server {
             Role::Store => {
                 let sql = clients;
                 let max_changes_bytes = Some(1 << 30);
-                Program::Store(snapdex_store::Config {
+                ServerConfig::Store(snapdex_store::Config {
                     cluster,
                     name,
                     dir,
@@ -114,7 +114,7 @@ impl Server {
             Role::Node => {
                 let http = clients;
                 let zone = None;
-                Program::Node(snapdex_node::Config {
+                ServerConfig::Node(snapdex_node::Config {
                     cluster,
                     join,
                     name,
@@ -129,9 +129,9 @@ impl Server {
                 })
             }
         };
-        let backups = vec![Image::empty()];
+        let backups = vec![DiskImage::empty()];
         let server = Server { name: me.name, role, machine, process: None, backups, program };
-        server.replace_disk(&Image::empty());
+        server.replace_disk(&DiskImage::empty());
         server
     }
 
@@ -166,11 +166,11 @@ impl Server {
     }
 
     /// What a snapshot of its disk would hold.
-    pub fn image(&self) -> Image {
+    pub fn image(&self) -> DiskImage {
         host::with(|host| host.image(self.folder()))
     }
 
-    pub fn replace_disk(&self, image: &Image) {
+    pub fn replace_disk(&self, image: &DiskImage) {
         host::with(|host| host.restore(self.folder(), image));
     }
 

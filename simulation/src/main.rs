@@ -15,6 +15,8 @@ mod clients;
 #[cfg(has_host)]
 mod cluster;
 #[cfg(has_host)]
+mod event_log;
+#[cfg(has_host)]
 mod faults;
 #[cfg(has_host)]
 mod host;
@@ -23,9 +25,7 @@ mod model;
 #[cfg(has_host)]
 mod run;
 #[cfg(has_host)]
-mod story;
-#[cfg(has_host)]
-mod sweep;
+mod seed_sweep;
 
 use std::process::ExitCode;
 
@@ -35,7 +35,7 @@ static ALLOCATOR: host::Allocator = host::Allocator;
 
 #[cfg(has_host)]
 fn main() -> ExitCode {
-    sweep::main()
+    seed_sweep::main()
 }
 
 #[cfg(not(has_host))]

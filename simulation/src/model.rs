@@ -12,39 +12,39 @@
 
 use std::collections::BTreeMap;
 
-use crate::story::fail;
+use crate::event_log::fail;
 
 pub const ACCOUNTS: usize = 3;
 /// An account has the keys from a multiple of this, and the first is its head.
-pub const KEYS_AN_ACCOUNT: i64 = 10;
+pub const KEYS_PER_ACCOUNT: i64 = 10;
 
 /// Rows, by key.
-pub type Rows = BTreeMap<i64, Item>;
+pub type Rows = BTreeMap<i64, RowValue>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Item {
+pub struct RowValue {
     /// It picks the shard.
     pub shelf: i64,
     /// Who wrote it.
-    pub turn: TurnId,
+    pub turn: TransactionId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TurnId(pub usize);
+pub struct TransactionId(pub usize);
 
 /// How many turns of each account there have been.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Moment([usize; ACCOUNTS]);
+pub struct CommitCounts([usize; ACCOUNTS]);
 
-pub struct Model {
-    turns: Vec<Turn>,
+pub struct ReferenceModel {
+    turns: Vec<ModelTransaction>,
     /// For each account, the turns that are known to have committed.
-    chains: [Vec<TurnId>; ACCOUNTS],
+    chains: [Vec<TransactionId>; ACCOUNTS],
     /// Every moment that an answer has shown, by the sum of its turns.
-    shown: BTreeMap<usize, Moment>,
+    shown: BTreeMap<usize, CommitCounts>,
 }
 
-struct Turn {
+struct ModelTransaction {
     account: usize,
     /// How many came before it in its account.
     depth: usize,
@@ -53,7 +53,7 @@ struct Turn {
 }
 
 pub fn head(account: usize) -> i64 {
-    account as i64 * KEYS_AN_ACCOUNT
+    account as i64 * KEYS_PER_ACCOUNT
 }
 
 /// The rows of one account.
@@ -61,41 +61,46 @@ pub fn of_account(rows: &Rows, account: usize) -> Rows {
     rows.range(head(account)..head(account + 1)).map(|(key, item)| (*key, *item)).collect()
 }
 
-impl Model {
+impl ReferenceModel {
     /// A model, and the rows that the table must start with.
-    pub fn new() -> (Model, Rows) {
-        let item = |key| Item { shelf: key, turn: TurnId((key / KEYS_AN_ACCOUNT) as usize) };
+    pub fn new() -> (ReferenceModel, Rows) {
+        let item =
+            |key| RowValue { shelf: key, turn: TransactionId((key / KEYS_PER_ACCOUNT) as usize) };
         let rows: Rows = (0..head(ACCOUNTS)).step_by(2).map(|key| (key, item(key))).collect();
-        let first = |account| Turn { account, depth: 0, rows: Some(of_account(&rows, account)) };
+        let first = |account| ModelTransaction {
+            account,
+            depth: 0,
+            rows: Some(of_account(&rows, account)),
+        };
         let turns = (0..ACCOUNTS).map(first).collect();
-        let chains = std::array::from_fn(|account| vec![TurnId(account)]);
-        (Model { turns, chains, shown: BTreeMap::new() }, rows)
+        let chains = std::array::from_fn(|account| vec![TransactionId(account)]);
+        (ReferenceModel { turns, chains, shown: BTreeMap::new() }, rows)
     }
 
     /// All that has been acknowledged or seen. A fresh snapshot taken from now on must have it.
-    pub fn known(&self) -> Moment {
-        Moment(self.chains.each_ref().map(|chain| chain.len() - 1))
+    pub fn known(&self) -> CommitCounts {
+        CommitCounts(self.chains.each_ref().map(|chain| chain.len() - 1))
     }
 
     /// Begins a turn, whose transaction started at `since` and found `parent` in the head.
-    pub fn begin(&mut self, parent: TurnId, since: Moment) -> (TurnId, Rows) {
+    pub fn begin(&mut self, parent: TransactionId, since: CommitCounts) -> (TransactionId, Rows) {
         let rows = self.committed(parent, since).clone();
-        let Turn { account, depth, .. } = self.turns[parent.0];
-        self.turns.push(Turn { account, depth: depth + 1, rows: None });
-        (TurnId(self.turns.len() - 1), rows)
+        let ModelTransaction { account, depth, .. } = self.turns[parent.0];
+        self.turns.push(ModelTransaction { account, depth: depth + 1, rows: None });
+        (TransactionId(self.turns.len() - 1), rows)
     }
 
     /// Notes that a `COMMIT` is about to be sent.
-    pub fn may_commit(&mut self, turn: TurnId, rows: Rows) {
+    pub fn may_commit(&mut self, turn: TransactionId, rows: Rows) {
         self.turns[turn.0].rows = Some(rows);
     }
 
-    pub fn acknowledged(&mut self, turn: TurnId) {
-        self.committed(turn, Moment::default());
+    pub fn acknowledged(&mut self, turn: TransactionId) {
+        self.committed(turn, CommitCounts::default());
     }
 
     /// Notes that the `COMMIT` failed, in a way that says that it had no effect.
-    pub fn refused(&mut self, turn: TurnId) {
+    pub fn refused(&mut self, turn: TransactionId) {
         if self.chains.iter().any(|chain| chain.contains(&turn)) {
             fail(format!("promise 3: turn {} was seen, but its commit was refused", turn.0));
         }
@@ -103,11 +108,11 @@ impl Model {
     }
 
     /// Judges an answer at a snapshot that was taken after `since`.
-    pub fn judge(&mut self, rows: &Rows, since: Moment) {
-        let mut moment = Moment::default();
+    pub fn judge(&mut self, rows: &Rows, since: CommitCounts) {
+        let mut moment = CommitCounts::default();
         for account in 0..ACCOUNTS {
             let found = of_account(rows, account);
-            let Some(&Item { turn, .. }) = found.get(&head(account)) else {
+            let Some(&RowValue { turn, .. }) = found.get(&head(account)) else {
                 fail(format!("promise 1: an answer lacks row {}: {found:?}", head(account)));
             };
             expect_same(&found, self.committed(turn, since), "the rows of a committed turn");
@@ -117,7 +122,13 @@ impl Model {
     }
 
     /// Judges what a transaction that follows `parent`, and has made `own` so far, sees.
-    pub fn judge_own(&mut self, rows: &Rows, since: Moment, parent: TurnId, own: &Rows) {
+    pub fn judge_own(
+        &mut self,
+        rows: &Rows,
+        since: CommitCounts,
+        parent: TransactionId,
+        own: &Rows,
+    ) {
         let account = self.turns[parent.0].account;
         expect_same(&of_account(rows, account), own, "the caller's own rows");
         let mut without_own = rows.clone();
@@ -127,16 +138,18 @@ impl Model {
     }
 
     /// Notes that `turn` has been shown to be committed, and returns its rows.
-    fn committed(&mut self, turn: TurnId, since: Moment) -> &Rows {
-        let TurnId(number) = turn;
-        let Some(Turn { account, depth, rows: Some(rows) }) = self.turns.get(number) else {
+    fn committed(&mut self, turn: TransactionId, since: CommitCounts) -> &Rows {
+        let TransactionId(number) = turn;
+        let Some(ModelTransaction { account, depth, rows: Some(rows) }) = self.turns.get(number)
+        else {
             fail(format!("promise 3: turn {number} is visible, but it never committed"));
         };
         let chain = &mut self.chains[*account];
         if chain.len() == *depth {
             chain.push(turn);
         }
-        let (TurnId(rival), TurnId(newer)) = (chain[*depth], chain[since.0[*account]]);
+        let (TransactionId(rival), TransactionId(newer)) =
+            (chain[*depth], chain[since.0[*account]]);
         if rival != number {
             fail(format!("promise 2: turn {number} has taken the place of committed turn {rival}"));
         }
@@ -146,9 +159,10 @@ impl Model {
         rows
     }
 
-    fn place(&mut self, moment: Moment) {
+    fn place(&mut self, moment: CommitCounts) {
         let sum = moment.0.iter().sum();
-        let precedes = |a: &Moment, b: &Moment| a.0.iter().zip(b.0).all(|(a, b)| *a <= b);
+        let precedes =
+            |a: &CommitCounts, b: &CommitCounts| a.0.iter().zip(b.0).all(|(a, b)| *a <= b);
         let before = self.shown.range(..=sum).next_back().filter(|(_, it)| !precedes(it, &moment));
         let after = self.shown.range(sum..).next().filter(|(_, it)| !precedes(&moment, it));
         if let Some((_, other)) = before.or(after) {

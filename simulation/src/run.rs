@@ -17,9 +17,9 @@ use serde_json::json;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::timeout;
 
-use crate::clients::Shop;
-use crate::faults::{Fault, Storm};
-use crate::story::{self, fail, tell};
+use crate::clients::SharedClientState;
+use crate::event_log::{self, fail, tell};
+use crate::faults::{Fault, FaultInjector};
 use crate::{cluster, host};
 
 const MAX_FAULT_KINDS: usize = 6;
@@ -29,7 +29,7 @@ const STORM: Duration = Duration::from_secs(14);
 const RECOVERY: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
-struct Plan {
+struct SeedPlan {
     nodes: u8,
     /// How long a node may be silent before its replicas are made again elsewhere.
     replace_after_seconds: u64,
@@ -45,21 +45,21 @@ struct Plan {
 pub fn run(seed: u64, only: Vec<Fault>) -> ! {
     // Every file that was ever synced is held open.
     let _ = rlimit::increase_nofile_limit(u64::MAX);
-    story::begin();
+    event_log::begin();
     host::start(seed, move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let plan = Plan::draw(&only);
+        let plan = SeedPlan::draw(&only);
         tell!("seed {seed}: {plan:?}");
         LocalSet::new().block_on(&runtime.expect("it needs nothing real"), plan.carry_out());
-        story::pass()
+        event_log::pass()
     })
 }
 
-impl Plan {
-    fn draw(only: &[Fault]) -> Plan {
+impl SeedPlan {
+    fn draw(only: &[Fault]) -> SeedPlan {
         let allowed = if only.is_empty() { Fault::value_variants() } else { only };
         let kinds = random_range(1..=MAX_FAULT_KINDS);
-        Plan {
+        SeedPlan {
             nodes: random_range(3..=4),
             replace_after_seconds: if random_bool(0.3) { 1 } else { 300 },
             shards: random_range(1..=4),
@@ -74,8 +74,8 @@ impl Plan {
         host::with(|host| host.drag_micros = self.drag_micros);
         let mut servers = cluster::servers(self.nodes, JOINERS);
         let joiners = servers.split_off(servers.len() - usize::from(JOINERS));
-        let shop = Shop::new(&servers, self.shards, self.rest);
-        let storm = Storm::new(shop.clone(), servers, joiners);
+        let shop = SharedClientState::new(&servers, self.shards, self.rest);
+        let storm = FaultInjector::new(shop.clone(), servers, joiners);
         storm.calm();
         in_time("the table could not be made", shop.make_table()).await;
         if random_bool(0.7) {

@@ -7,27 +7,28 @@ use std::process::Command;
 use snapdex_planted_bugs::Bug;
 
 /// A planted bug must show within this many.
-const SEEDS_FOR_A_BUG: u64 = 200;
+const SEEDS_PER_BUG: u64 = 200;
 /// How a verdict begins if an answer was wrong, and if the cluster never worked again.
 const WRONG: &str = "failed: promise";
 const STUCK: &str = "failed: recovery";
 
-struct Report {
+struct SimulationOutput {
     has_passed: bool,
-    story: String,
+    event_log: String,
     summary: String,
 }
 
-fn simulate(arguments: &[&str]) -> Report {
+fn simulate(arguments: &[&str]) -> SimulationOutput {
     let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
-    let [story, summary] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-    Report { has_passed: output.status.success(), story, summary }
+    let [event_log, summary] =
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    SimulationOutput { has_passed: output.status.success(), event_log, summary }
 }
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let Report { has_passed, story, summary } = simulate(&["0..40"]);
-    assert!(has_passed, "{story}{summary}");
+    let SimulationOutput { has_passed, event_log, summary } = simulate(&["0..40"]);
+    assert!(has_passed, "{event_log}{summary}");
     let searches = ["searches of own writes", "searches at old snapshots"];
     for done in ["commits", "large transactions", "faults"].into_iter().chain(searches) {
         assert!(summary.contains(done), "there were no {done}:\n{summary}");
@@ -37,31 +38,34 @@ fn the_first_seeds_keep_every_promise() {
 /// The log's engine panics when an fsync fails, even as it is opened or dropped.
 #[test]
 fn no_process_dies_of_a_failing_disk() {
-    let Report { has_passed, story, .. } = simulate(&["0..16", "--faults", "failing-disk,kill"]);
-    assert!(has_passed, "{story}");
+    let SimulationOutput { has_passed, event_log, .. } =
+        simulate(&["0..16", "--faults", "failing-disk,kill"]);
+    assert!(has_passed, "{event_log}");
 }
 
 #[test]
 fn commits_resume_while_a_link_is_broken_or_a_member_is_slow() {
     let faults = "partial-cut,slow-link,slow-disk";
-    let Report { has_passed, story, summary } = simulate(&["0..16", "--faults", faults]);
-    assert!(has_passed && summary.contains("lasting faults"), "{story}{summary}");
+    let SimulationOutput { has_passed, event_log, summary } =
+        simulate(&["0..16", "--faults", faults]);
+    assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
 #[test]
 fn commits_resume_when_two_of_three_members_fail() {
     let faults = "restart-while-down,two-lost-disks";
-    let Report { has_passed, story, summary } = simulate(&["0..16", "--faults", faults]);
-    assert!(has_passed && summary.contains("lasting faults"), "{story}{summary}");
+    let SimulationOutput { has_passed, event_log, summary } =
+        simulate(&["0..16", "--faults", faults]);
+    assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
 /// A story ends with a hash of every turn that a thread had and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, again, other] = ["1", "1", "2"].map(|seed| simulate(&[seed]).story);
+    let [first, again, other] = ["1", "1", "2"].map(|seed| simulate(&[seed]).event_log);
     assert!(first.contains("fingerprint") && first == again && first != other, "{first}\n{again}");
-    let Report { has_passed, story, .. } = simulate(&["40..50", "--twice"]);
-    assert!(has_passed, "{story}");
+    let SimulationOutput { has_passed, event_log, .. } = simulate(&["40..50", "--twice"]);
+    assert!(has_passed, "{event_log}");
 }
 
 /// Some seed must fail as the bug would make it, fail so again, and pass without the bug. Naming the
@@ -72,14 +76,14 @@ fn assert_caught(bug: Bug, faults: &str, symptoms: &[&str]) {
     }
     let planted = |seeds: &str| simulate(&[seeds, "--faults", faults, "--plant", &bug.to_string()]);
     let telling = |seed: String| {
-        let story = planted(&seed).story;
-        let why = story.lines().last()?.strip_prefix(&format!("seed {seed} "))?;
+        let event_log = planted(&seed).event_log;
+        let why = event_log.lines().last()?.strip_prefix(&format!("seed {seed} "))?;
         symptoms.iter().any(|symptom| why.starts_with(symptom)).then(|| (seed, why.to_string()))
     };
-    let caught = (0..SEEDS_FOR_A_BUG).map(|seed| seed.to_string()).find_map(telling);
+    let caught = (0..SEEDS_PER_BUG).map(|seed| seed.to_string()).find_map(telling);
     let (seed, why) = &caught.expect("no seed caught it");
     println!("{bug}: seed {seed} {why}");
-    assert!(planted(seed).story.contains(why));
+    assert!(planted(seed).event_log.contains(why));
     assert!(
         simulate(&[seed, "--faults", faults]).has_passed,
         "seed {seed} fails without the bug too"

@@ -12,8 +12,8 @@ use std::fs;
 
 use anyhow::{Result, bail, ensure};
 
-use crate::servers::Servers;
-use crate::wire::Wire;
+use crate::raw_pg_client::RawPgClient;
+use crate::servers::ComparedServers;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Protocol {
@@ -24,8 +24,8 @@ pub enum Protocol {
 
 #[test]
 fn the_corpus_gets_the_same_replies() -> Result<()> {
-    let servers = Servers::start()?;
-    let mut comparison = Comparison::default();
+    let servers = ComparedServers::start()?;
+    let mut comparison = ReplyDifferences::default();
     for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/parity/corpus"))? {
         let script = fs::read_to_string(entry?.path())?.replace("\n  ", " ");
         for protocol in [Protocol::Simple, Protocol::Text, Protocol::Binary] {
@@ -40,21 +40,26 @@ fn the_corpus_gets_the_same_replies() -> Result<()> {
 
 /// Gathers differences, so that one run shows them all.
 #[derive(Default)]
-pub struct Comparison {
+pub struct ReplyDifferences {
     differences: Vec<(String, String)>,
     compared: usize,
     failed_alike: usize,
 }
 
-impl Comparison {
-    pub fn run(&mut self, wires: &mut [Wire; 2], line: &str, protocol: Protocol) -> Result<()> {
+impl ReplyDifferences {
+    pub fn run(
+        &mut self,
+        wires: &mut [RawPgClient; 2],
+        line: &str,
+        protocol: Protocol,
+    ) -> Result<()> {
         let expected = exchange(&mut wires[0], line, protocol)?;
         let found = exchange(&mut wires[1], line, protocol)?;
         self.compared += 1;
         self.failed_alike += usize::from(expected.iter().any(|reply| reply.starts_with("ERROR")));
         if expected != found && self.differences.iter().all(|(earlier, _)| earlier != line) {
             let same = expected.iter().zip(&found).take_while(|(a, b)| a == b).count();
-            let show = |replies: &[String], wire: &Wire| match replies.get(same) {
+            let show = |replies: &[String], wire: &RawPgClient| match replies.get(same) {
                 Some(reply) if reply.starts_with("ERROR") => format!("{reply} {}", wire.last_error),
                 reply => reply.cloned().unwrap_or_default(),
             };
@@ -68,7 +73,7 @@ impl Comparison {
     }
 
     pub fn finish(self) -> Result<()> {
-        let Comparison { differences, compared, failed_alike } = self;
+        let ReplyDifferences { differences, compared, failed_alike } = self;
         let reports: String = differences.into_iter().map(|(_, report)| report).collect();
         ensure!(reports.is_empty(), "the replies differ:\n{reports}");
         ensure!(failed_alike * 2 < compared, "{failed_alike} of {compared} statements failed");
@@ -77,7 +82,7 @@ impl Comparison {
     }
 }
 
-fn exchange(wire: &mut Wire, line: &str, protocol: Protocol) -> Result<Vec<String>> {
+fn exchange(wire: &mut RawPgClient, line: &str, protocol: Protocol) -> Result<Vec<String>> {
     match (line.strip_prefix('\\'), protocol) {
         (Some(messages), _) => messages.split(" \\").try_for_each(|message| send(wire, message))?,
         (None, Protocol::Simple) => wire.send_query(line)?,
@@ -95,7 +100,7 @@ fn exchange(wire: &mut Wire, line: &str, protocol: Protocol) -> Result<Vec<Strin
     Ok(replies)
 }
 
-fn send(wire: &mut Wire, message: &str) -> Result<()> {
+fn send(wire: &mut RawPgClient, message: &str) -> Result<()> {
     let (verb, rest) = message.split_once(' ').unwrap_or((message, ""));
     match (verb, &rest.split('|').collect::<Vec<_>>()[..]) {
         ("query", _) => wire.send_query(rest),

@@ -7,11 +7,11 @@
 use anyhow::Result;
 use snapdex_tests::random::Random;
 
-use crate::corpus::{Comparison, Protocol};
-use crate::servers::Servers;
+use crate::corpus::{Protocol, ReplyDifferences};
+use crate::servers::ComparedServers;
 
 const ROWS: usize = 60;
-const QUERIES_A_SEED: usize = 150;
+const QUERIES_PER_SEED: usize = 150;
 
 /// Each column, with the values that it and its literals take.
 const COLUMNS: [(&str, &[&str]); 7] = [
@@ -26,13 +26,13 @@ const COLUMNS: [(&str, &[&str]); 7] = [
 
 #[test]
 fn random_queries_get_the_same_rows() -> Result<()> {
-    let servers = Servers::start()?;
+    let servers = ComparedServers::start()?;
     let mut wires = servers.connect()?;
-    let mut comparison = Comparison::default();
+    let mut comparison = ReplyDifferences::default();
     for seed in crate::seeds(0..20) {
         let random = &mut Random::new(seed);
         let mut lines = set_up(random);
-        lines.extend((0..QUERIES_A_SEED).map(|_| query(random)));
+        lines.extend((0..QUERIES_PER_SEED).map(|_| query(random)));
         lines.extend(["ROLLBACK", "DROP TABLE awkward"].map(String::from));
         for line in lines {
             // Some doubles have two short spellings, and the servers need not pick the same.

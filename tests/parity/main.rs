@@ -9,9 +9,9 @@
 
 mod corpus;
 mod expressions;
+mod raw_pg_client;
 mod servers;
 mod transactions;
-mod wire;
 
 use std::ops::Range;
 

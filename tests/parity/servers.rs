@@ -10,7 +10,7 @@ use nix::unistd::{Uid, User};
 use snapdex_tests::{Cluster, Ports, ProcessGroup, wait_for};
 use tempfile::TempDir;
 
-use crate::wire::Wire;
+use crate::raw_pg_client::RawPgClient;
 
 const PROGRAMS: &str = "/usr/lib/postgresql/15/bin";
 
@@ -25,14 +25,14 @@ const SETTINGS: [&str; 7] = [
     "shared_buffers=16MB",
 ];
 
-pub struct Servers {
+pub struct ComparedServers {
     /// PostgreSQL's address, and then the stand-in's.
     pub addresses: [String; 2],
     _running: (ProcessGroup, Option<Cluster>, TempDir, Ports),
 }
 
-impl Servers {
-    pub fn start() -> Result<Servers> {
+impl ComparedServers {
+    pub fn start() -> Result<ComparedServers> {
         let group = ProcessGroup::new()?;
         let dir = TempDir::new()?;
         let ports = Ports::reserve()?;
@@ -44,12 +44,15 @@ impl Servers {
                 (cluster.process(&cluster.store_leader()?)?.address.clone(), Some(cluster))
             }
         };
-        Ok(Servers { addresses: [postgres, stand_in], _running: (group, cluster, dir, ports) })
+        Ok(ComparedServers {
+            addresses: [postgres, stand_in],
+            _running: (group, cluster, dir, ports),
+        })
     }
 
     /// A session on each.
-    pub fn connect(&self) -> Result<[Wire; 2]> {
-        Ok([Wire::connect(&self.addresses[0])?, Wire::connect(&self.addresses[1])?])
+    pub fn connect(&self) -> Result<[RawPgClient; 2]> {
+        Ok([RawPgClient::connect(&self.addresses[0])?, RawPgClient::connect(&self.addresses[1])?])
     }
 }
 
@@ -79,7 +82,7 @@ fn start_postgres(group: &ProcessGroup, dir: &TempDir, port: u16) -> Result<Stri
     let log = dir.path().join("log");
     group.spawn(server.stderr(File::create(&log)?))?;
     let address = format!("127.0.0.1:{port}");
-    wait_for("PostgreSQL to start", || Wire::connect(&address))
+    wait_for("PostgreSQL to start", || RawPgClient::connect(&address))
         .with_context(|| fs::read_to_string(&log).unwrap_or_default())?;
     Ok(address)
 }

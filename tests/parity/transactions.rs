@@ -13,15 +13,15 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use snapdex_tests::PATIENCE;
+use snapdex_tests::TIMEOUT;
 use snapdex_tests::random::Random;
 
-use crate::servers::Servers;
-use crate::wire::Wire;
+use crate::raw_pg_client::RawPgClient;
+use crate::servers::ComparedServers;
 
 const SESSIONS: usize = 4;
 const KEYS: usize = 5;
-const STEPS_A_SEED: usize = 120;
+const STEPS_PER_SEED: usize = 120;
 
 const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off; \
     SET deadlock_timeout = '1ms'; SET log_lock_waits = on; SET client_min_messages = log; \
@@ -31,16 +31,16 @@ const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET enable_bitmapscan
 const OUTCOMES: [&str; 7] = ["blocked", "40001", "40P01", "23505", "25P02", "57014", "3B001"];
 
 #[derive(Clone, Debug, PartialEq)]
-enum State {
+enum SessionState {
     Idle { status: String },
     Running,
 }
 
 /// One server's sessions.
-struct Side {
+struct ServerSessions {
     is_postgres: bool,
-    observer: Wire,
-    sessions: Vec<(Wire, State)>,
+    observer: RawPgClient,
+    sessions: Vec<(RawPgClient, SessionState)>,
 }
 
 /// What the sessions that finished were told.
@@ -48,7 +48,7 @@ type Replies = BTreeMap<usize, Vec<String>>;
 
 #[test]
 fn random_transactions_end_the_same_way() -> Result<()> {
-    let servers = Servers::start()?;
+    let servers = ComparedServers::start()?;
     let seeds = crate::seeds(0..60);
     let mut all = String::new();
     for seed in seeds.clone() {
@@ -64,24 +64,26 @@ fn random_transactions_end_the_same_way() -> Result<()> {
     Ok(())
 }
 
-fn play(servers: &Servers, random: &mut Random, log: &mut String) -> Result<()> {
-    let mut sides =
-        [Side::new(&servers.addresses[0], true)?, Side::new(&servers.addresses[1], false)?];
-    for step in 0..STEPS_A_SEED {
+fn play(servers: &ComparedServers, random: &mut Random, log: &mut String) -> Result<()> {
+    let mut sides = [
+        ServerSessions::new(&servers.addresses[0], true)?,
+        ServerSessions::new(&servers.addresses[1], false)?,
+    ];
+    for step in 0..STEPS_PER_SEED {
         let idle =
             sides[0].sessions.iter().enumerate().filter_map(|(at, (_, state))| match state {
-                State::Idle { status } => Some((at, status.as_str())),
-                State::Running => None,
+                SessionState::Idle { status } => Some((at, status.as_str())),
+                SessionState::Running => None,
             });
         let (session, status) = random.pick(&idle.collect::<Vec<_>>());
         let sql = statement(random, status, step);
         *log += &format!("{session}: {sql}\n");
         for side in &mut sides {
             side.sessions[session].0.send_query(&sql)?;
-            side.sessions[session].1 = State::Running;
+            side.sessions[session].1 = SessionState::Running;
         }
         settle(&mut sides, log)?;
-        if sides[0].sessions[session].1 == State::Running {
+        if sides[0].sessions[session].1 == SessionState::Running {
             *log += &format!("  {session} is blocked\n");
         }
         while let Some(rival) = sides[1].second_waiter()? {
@@ -96,7 +98,7 @@ fn play(servers: &Servers, random: &mut Random, log: &mut String) -> Result<()> 
     Ok(())
 }
 
-fn settle(sides: &mut [Side; 2], log: &mut String) -> Result<()> {
+fn settle(sides: &mut [ServerSessions; 2], log: &mut String) -> Result<()> {
     let expected = sides[0].settle()?;
     let found = sides[1].settle()?;
     ensure!(expected == found, "PostgreSQL: {expected:?}\n       stand-in: {found:?}");
@@ -106,19 +108,19 @@ fn settle(sides: &mut [Side; 2], log: &mut String) -> Result<()> {
     Ok(())
 }
 
-impl Side {
-    fn new(address: &str, is_postgres: bool) -> Result<Side> {
-        let mut observer = Wire::connect(address)?;
+impl ServerSessions {
+    fn new(address: &str, is_postgres: bool) -> Result<ServerSessions> {
+        let mut observer = RawPgClient::connect(address)?;
         observer.query(
             "DROP TABLE IF EXISTS kv; CREATE TABLE kv (k bigint PRIMARY KEY, v integer); \
              INSERT INTO kv VALUES (0, 0), (1, 10), (3, 30)",
         )?;
         let session = |_| {
-            let mut wire = Wire::connect(address)?;
+            let mut wire = RawPgClient::connect(address)?;
             wire.query(if is_postgres { POSTGRES_SETTINGS } else { "" })?;
-            Ok((wire, State::Idle { status: "Z I".into() }))
+            Ok((wire, SessionState::Idle { status: "Z I".into() }))
         };
-        Ok(Side {
+        Ok(ServerSessions {
             is_postgres,
             observer,
             sessions: (0..SESSIONS).map(session).collect::<Result<_>>()?,
@@ -130,23 +132,23 @@ impl Side {
     fn settle(&mut self) -> Result<Replies> {
         let mut finished = Replies::new();
         let mut last_pass = None;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             ensure!(Instant::now() < deadline, "a session neither finishes nor blocks");
             let mut pass = Some(Vec::new());
             for at in 0..SESSIONS {
-                if self.sessions[at].1 != State::Running {
+                if self.sessions[at].1 != SessionState::Running {
                     continue;
                 }
                 let blockers = self.blockers(at)?;
                 let (wire, state) = &mut self.sessions[at];
                 if let Some(replies) = wire.try_ready()? {
-                    *state = State::Idle { status: replies[replies.len() - 1].clone() };
+                    *state = SessionState::Idle { status: replies[replies.len() - 1].clone() };
                     finished.insert(at, without_rows_before_error(replies));
                 }
                 let is_blocked =
                     blockers.is_some() && (wire.is_past_deadlock_check || !self.is_postgres);
-                pass = pass.filter(|_| is_blocked && *state == State::Running);
+                pass = pass.filter(|_| is_blocked && *state == SessionState::Running);
                 pass.iter_mut().for_each(|pass| pass.push(blockers.clone()));
             }
             if pass.is_some() && pass == last_pass {
@@ -166,7 +168,7 @@ impl Side {
     fn second_waiter(&mut self) -> Result<Option<usize>> {
         let mut awaited = Vec::new();
         for at in 0..SESSIONS {
-            if self.sessions[at].1 == State::Running {
+            if self.sessions[at].1 == SessionState::Running {
                 let blockers = self.blockers(at)?;
                 if awaited.contains(&blockers) {
                     return Ok(Some(at));

@@ -1,23 +1,23 @@
 //! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
-//! but `Lull`, which is slow. Those with PostgreSQL as the database are in [`postgres`].
+//! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`].
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
-mod doctored;
+mod falsified_histories;
 mod postgres;
 
 use std::path::Path;
 
 use snapdex_tests::promises::Fault::{self, *};
-use snapdex_tests::promises::{self, Plan, Record, Schedule, Tally};
+use snapdex_tests::promises::{self, FaultSchedule, RunHistory, RunPlan, RunStatistics};
 
-fn check(seed: u64, faults: &[Fault]) -> Record {
-    run(Plan { seed, schedule: Schedule::Listed(faults.to_vec()), postgres: false })
+fn check(seed: u64, faults: &[Fault]) -> RunHistory {
+    run(RunPlan { seed, schedule: FaultSchedule::Listed(faults.to_vec()), postgres: false })
 }
 
-fn run(plan: Plan) -> Record {
+fn run(plan: RunPlan) -> RunHistory {
     let keep = Path::new(env!("CARGO_TARGET_TMPDIR")).join("promises");
     let record = promises::check(&plan, &keep).unwrap_or_else(|error| panic!("{error:#}"));
-    println!("{plan}: {}", Tally::of(&record));
+    println!("{plan}: {}", RunStatistics::of(&record));
     record
 }
 
@@ -31,8 +31,15 @@ fn they_hold_when_disks_come_back_empty_or_old() {
     check(
         3,
         &[
-            EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, EmptyDisk, OlderDisk, KillAll, Relapse,
-            Relapse,
+            EmptyDisk,
+            OlderDisk,
+            EmptyDisk,
+            OlderDisk,
+            EmptyDisk,
+            OlderDisk,
+            KillAll,
+            FaultDuringCatchUp,
+            FaultDuringCatchUp,
         ],
     );
 }
@@ -48,7 +55,7 @@ fn they_hold_when_processes_pause_and_majorities_go() {
 
 #[test]
 fn they_hold_when_the_network_is_cut() {
-    check(2, &[IsolateLeader, OneWay, Isolate, Tangle, OneWay]);
+    check(2, &[IsolateLeader, OneWay, Isolate, RandomCuts, OneWay]);
 }
 
 #[test]
@@ -58,12 +65,12 @@ fn they_hold_with_sixty_shards() {
 
 #[test]
 fn they_hold_when_links_are_bad_and_leaders_and_clocks_mislead() {
-    check(10_005, &[Delay, Usurp, Loss, MapLeader, ClockJumps, HangUps, Usurp]);
+    check(10_005, &[Delay, DeposedLeader, Loss, MapLeader, ClockJumps, HangUps, DeposedLeader]);
 }
 
 #[test]
 fn they_hold_when_power_fails_and_members_forget() {
-    check(10_009, &[Blackout, Amnesia, PowerCut, Amnesia, Weather]);
+    check(10_009, &[Blackout, StaleDiskElection, PowerCut, StaleDiskElection, OnBadNetwork]);
 }
 
 #[test]
@@ -73,7 +80,7 @@ fn they_hold_when_disks_are_damaged_full_or_failing() {
 
 #[test]
 fn they_hold_when_nodes_come_and_go() {
-    check(10_014, &[Drain, Reshard, Remove, Desert, LoseNodes]);
+    check(10_014, &[Drain, Reshard, Remove, AbandonNode, LoseNodes]);
 }
 
 #[test]

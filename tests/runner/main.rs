@@ -4,8 +4,8 @@
 mod command;
 mod requests;
 mod scenario;
+mod scenario_cluster;
 mod session;
-mod stage;
 mod summary;
 
 use std::path::{Path, PathBuf};

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use snapdex_tests::{Response, expect_same_answer, wait_for};
 
 use crate::command::TABLE;
-use crate::stage::Stage;
+use crate::scenario_cluster::ScenarioCluster;
 use crate::summary;
 
 pub struct Token {
@@ -34,7 +34,7 @@ impl Token {
     }
 }
 
-impl Stage {
+impl ScenarioCluster {
     pub fn search(
         &self,
         table: &str,

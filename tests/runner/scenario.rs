@@ -13,8 +13,8 @@ use snapdex_tests::{Database, Sql, sqlstate, wait_for};
 
 use crate::command::{Command, Fault, TABLE, index_body};
 use crate::requests::Token;
+use crate::scenario_cluster::ScenarioCluster;
 use crate::session::Session;
-use crate::stage::Stage;
 use crate::summary;
 
 /// The session of the commands that have no prefix.
@@ -24,7 +24,7 @@ pub struct Scenario {
     sessions: BTreeMap<String, Session>,
     tokens: BTreeMap<String, Token>,
     indexed_tables: BTreeSet<String>,
-    stage: Stage,
+    stage: ScenarioCluster,
     /// All that the database said with its last error.
     last_error: String,
 }
@@ -50,7 +50,7 @@ impl Scenario {
             sessions,
             tokens,
             indexed_tables,
-            stage: Stage::start(database)?,
+            stage: ScenarioCluster::start(database)?,
             last_error: String::new(),
         })
     }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::wait::POLL_INTERVAL;
-use crate::{Http, PATIENCE, Ports, ProcessGroup, Sql, binary, extension, oracle, wait_for};
+use crate::{Http, Ports, ProcessGroup, Sql, TIMEOUT, binary, extension, oracle, wait_for};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -58,13 +58,13 @@ pub enum Role {
 pub struct Cluster {
     pub(crate) options: Options,
     pub(crate) processes: Vec<Process>,
-    running: Mutex<Running>,
+    running: Mutex<SpawnedProcesses>,
     dir: TempDir,
     ports: Ports,
 }
 
 /// The processes that the harness itself started, by name: `dev`, and any that it restarted.
-pub(crate) struct Running {
+pub(crate) struct SpawnedProcesses {
     pub(crate) group: ProcessGroup,
     pub(crate) children: HashMap<String, Child>,
 }
@@ -111,7 +111,8 @@ impl Options {
     pub fn start(self) -> Result<Cluster> {
         let mut dir = TempDir::with_prefix_in("snapdex-test-", &self.parent)?;
         dir.disable_cleanup(std::env::var_os("SNAPDEX_KEEP").is_some());
-        let running = Mutex::new(Running { group: ProcessGroup::new()?, children: HashMap::new() });
+        let running =
+            Mutex::new(SpawnedProcesses { group: ProcessGroup::new()?, children: HashMap::new() });
         let ports = Ports::reserve()?;
         let mut cluster = Cluster { options: self, processes: Vec::new(), running, dir, ports };
         cluster.processes = cluster.run_dev()?;
@@ -248,7 +249,7 @@ impl Cluster {
         struct Manifest {
             processes: Vec<Process>,
         }
-        let deadline = Instant::now() + PATIENCE + Duration::from_millis(demo_rows.unwrap_or(0));
+        let deadline = Instant::now() + TIMEOUT + Duration::from_millis(demo_rows.unwrap_or(0));
         while Instant::now() < deadline && !self.has_exited("dev")? {
             if let Some(text) = self.manifest().filter(|text| Some(text) != stale.as_ref()) {
                 return Ok(serde_json::from_str::<Manifest>(&text)?.processes);
@@ -278,7 +279,7 @@ impl Cluster {
         Ok(child.map(Child::try_wait).transpose()?.flatten().is_some())
     }
 
-    pub(crate) fn running(&self) -> MutexGuard<'_, Running> {
+    pub(crate) fn running(&self) -> MutexGuard<'_, SpawnedProcesses> {
         self.running.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -309,7 +310,7 @@ impl Cluster {
     }
 }
 
-impl Running {
+impl SpawnedProcesses {
     pub(crate) fn kill(&mut self) {
         self.group.kill();
         self.children.drain().for_each(|(_, mut child)| _ = child.wait());

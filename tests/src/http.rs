@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use ureq::Agent;
 
-use crate::PATIENCE;
+use crate::TIMEOUT;
 
 /// A client of one node, which keeps its connections open.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub struct Response {
 impl Http {
     /// A client of the node at `address`, which is `host:port`.
     pub fn new(address: &str) -> Self {
-        Self::with_timeout(address, PATIENCE)
+        Self::with_timeout(address, TIMEOUT)
     }
 
     /// The same, but it gives up on a request after `timeout`.

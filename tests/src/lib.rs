@@ -19,18 +19,18 @@
 //! `SNAPDEX_BINARY` names a binary to test in place of this workspace's, `SNAPDEX_EXTENSION` a build
 //! of the extension, and `SNAPDEX_KEEP=1` keeps each cluster's folder.
 
+mod add_nodes;
 mod binary;
 mod cluster;
 mod database;
+mod fault_shim;
 mod faults;
-mod group;
-mod growth;
 pub mod hosts;
 mod http;
-mod machines;
 mod oracle;
 mod ports;
 mod postgres;
+mod process_group;
 pub mod promises;
 pub mod random;
 mod sql;
@@ -39,11 +39,11 @@ mod wait;
 pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use database::Database;
-pub use group::ProcessGroup;
+pub use fault_shim::{Disk, FaultShim};
 pub use http::{Http, Response};
-pub use machines::{Disk, Machines};
 pub use nix::sys::signal::Signal;
 pub use oracle::{finish_scan, scan_rows};
 pub use ports::Ports;
+pub use process_group::ProcessGroup;
 pub use sql::{Rows, Sql, expect_same_answer, sqlstate};
-pub use wait::{PATIENCE, wait_for};
+pub use wait::{TIMEOUT, wait_for};

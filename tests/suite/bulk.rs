@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 use snapdex_tests::Cluster;
 
-use crate::shop::{self, total};
+use crate::sample_table::{self, total};
 
 const ROWS: u64 = 1_000_000;
 const FIGURES: &str = r#"{"query": {"match": {"title": "hat"}}, "size": 3, "aggs": {
@@ -15,7 +15,7 @@ const FIGURES: &str = r#"{"query": {"match": {"title": "hat"}}, "size": 3, "aggs
 #[test]
 fn a_million_rows_commit_together() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let keys = 1001..1001 + ROWS;
     let hats = |node| cluster.http(node).post("/shop/_search?timeout=2m", FIGURES)?.ok();
     let expect_all = |found: &Value| {

@@ -2,17 +2,17 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, Machines, wait_for};
+use snapdex_tests::{Cluster, FaultShim, wait_for};
 
-use crate::shop::{self, ROWS, expect_error, expect_prices, total};
+use crate::sample_table::{self, ROWS, expect_error, expect_prices, total};
 
 const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 
 #[test]
 fn no_answer_pin_token_or_leader_is_moved_by_a_clock() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options()).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let mut reader = cluster.sql()?;
     let pin = |keep_alive: &str| -> Result<String> {
         let path = format!("/shop/_search/point_in_time?keep_alive={keep_alive}");

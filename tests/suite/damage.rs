@@ -9,32 +9,32 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, wait_for};
 
-use crate::shop::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
+use crate::sample_table::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+enum FileDamage {
     Flip,
     Cut,
     Delete,
 }
 
-const HARMS: [Harm; 3] = [Harm::Flip, Harm::Cut, Harm::Delete];
+const HARMS: [FileDamage; 3] = [FileDamage::Flip, FileDamage::Cut, FileDamage::Delete];
 const NODE_FILES: [&str; 6] = [".segment", ".origin", ".manifest", "map", "identity.json", "log"];
 const STORE_FILES: [&str; 4] = ["checkpoint", "known-map", "identity.json", "log"];
 
-impl Harm {
+impl FileDamage {
     fn strike(self, path: &Path) -> Result<()> {
         let bytes = fs::read(path)?;
         // A log's newest file ends with room that is yet to be used.
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let file = File::options().write(true).open(path)?;
         match self {
-            Harm::Flip => {
+            FileDamage::Flip => {
                 let flipped: Vec<_> = bytes[used / 4..used / 2].iter().map(|b| b ^ 1).collect();
                 file.write_all_at(&flipped, used as u64 / 4)?;
             }
-            Harm::Cut => file.set_len(used as u64 / 2)?,
-            Harm::Delete => fs::remove_file(path)?,
+            FileDamage::Cut => file.set_len(used as u64 / 2)?,
+            FileDamage::Delete => fs::remove_file(path)?,
         }
         Ok(())
     }
@@ -58,7 +58,7 @@ fn a_store_starts_whichever_of_its_files_are_damaged() -> Result<()> {
 }
 
 fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> Result<()> {
-    shop::create(&cluster, 2)?;
+    sample_table::create(&cluster, 2)?;
     let mut cases: Vec<Vec<_>> = Vec::new();
     // Each kind alone, since one file's damage could hide another's, and then all together.
     cases.extend(kinds.iter().zip(HARMS.iter().cycle()).map(|(kind, harm)| vec![(*kind, *harm)]));
@@ -78,8 +78,12 @@ fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> R
 #[test]
 fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;
-    shop::create(&cluster, 2)?;
-    let cases = [(Harm::Flip, ".segment"), (Harm::Cut, ".segment"), (Harm::Delete, ".origin")];
+    sample_table::create(&cluster, 2)?;
+    let cases = [
+        (FileDamage::Flip, ".segment"),
+        (FileDamage::Cut, ".segment"),
+        (FileDamage::Delete, ".origin"),
+    ];
     for ((harm, kind), raised) in cases.into_iter().zip(1..) {
         reprice(&cluster, raised)?;
         settle(&cluster)?;
@@ -102,7 +106,7 @@ fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> R
 #[test]
 fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
     let cluster = Cluster::options().nodes(2).stores(1).start()?;
-    shop::create(&cluster, 1)?;
+    sample_table::create(&cluster, 1)?;
     settle(&cluster)?;
     let names = ["node-1", "node-2"];
     let segments = || -> Result<Vec<_>> {
@@ -111,11 +115,11 @@ fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
         contents.sort();
         Ok(contents)
     };
-    names.iter().try_for_each(|name| Harm::Flip.strike_all(&cluster, name, ".segment"))?;
+    names.iter().try_for_each(|name| FileDamage::Flip.strike_all(&cluster, name, ".segment"))?;
     let damaged = segments()?;
     for _ in 0..2 {
         expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
-        shop::expect_broken(&cluster, &["shop"])?;
+        sample_table::expect_broken(&cluster, &["shop"])?;
         assert_eq!(segments()?, damaged);
         cluster.kill("node-1").and_then(|()| cluster.restart("node-1"))?;
     }
@@ -126,9 +130,9 @@ fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
 #[test]
 fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     for (name, kind) in [("store-1", "checkpoint"), ("node-1", "map")] {
-        Harm::Flip.strike_all(&cluster, name, kind)?;
+        FileDamage::Flip.strike_all(&cluster, name, kind)?;
         let path = cluster.process(name)?.dir.join(kind);
         let damaged = fs::read(&path)?;
         wait_for("a new file", || {
@@ -158,7 +162,7 @@ fn outlives_damage_to_the_leaders_log(
     damage: fn(File, &[u8]) -> std::io::Result<()>,
 ) -> Result<()> {
     let cluster = Cluster::options().nodes(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     let leader = cluster.store_leader()?;
     let stores = cluster.stores();
     let laggard = &stores.iter().find(|store| store.name != leader).context("no follower")?.name;
@@ -185,7 +189,7 @@ fn outlives_damage_to_the_leaders_log(
 #[test]
 fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     let pid = cluster.process("node-1")?.pid()?;
     for lives in 2..=3 {
         kill(Pid::from_raw(pid), Signal::SIGBUS)?;
@@ -203,7 +207,7 @@ fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
 #[test]
 fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
     let cluster = Cluster::options().nodes(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     cluster.kill("store-3")?;
     reprice(&cluster, 1)?;
     for name in ["store-1", "store-2"] {

@@ -1,17 +1,17 @@
 //! A disk that is full or failing stops acknowledgements, and nothing else.
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, Disk, Machines, wait_for};
+use snapdex_tests::{Cluster, Disk, FaultShim, wait_for};
 
-use crate::shop::{self, expect_prices, expect_state, reprice, wait_for_disk};
+use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
 const UPDATE: &str = "UPDATE shop SET price = 0";
 
 #[test]
 fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().stores(1)).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let pids = || cluster.nodes().iter().map(|node| node.pid()).collect::<Result<Vec<_>>>();
     let pids_before = pids()?;
 
@@ -38,9 +38,9 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
 
 #[test]
 fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().nodes(1)).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
 
     let first = cluster.store_leader()?;
     machines.set_disk(&first, Disk::SyncFails)?;
@@ -68,9 +68,9 @@ fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
 
 #[test]
 fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options()).start()?;
-    shop::create(&cluster, 2)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
+    sample_table::create(&cluster, 2)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
     cluster.sql()?.run("INSERT INTO other VALUES (1), (2)")?;
 
     // The others go on without one store that is short of room.
@@ -104,7 +104,7 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
 /// The reserve is 50 MiB, of which a checkpoint may not touch the last 25.
 #[test]
 fn a_store_keeps_room_for_the_checkpoint_that_frees_its_space() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().nodes(1).stores(1)).start()?;
     let checkpoint = cluster.process("store-1")?.dir.join("checkpoint");
     let wait_for_size = |mebibytes: std::ops::Range<u64>| {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Http, sqlstate, wait_for};
 
-use crate::shop;
+use crate::sample_table;
 
 /// Half of it is for requests and responses.
 const REQUEST_MEMORY_MIB: u64 = 128;
@@ -21,7 +21,7 @@ const LARGE_SEARCH: &str = r#"{"size": 10000}"#;
 fn start() -> Result<Cluster> {
     let options = Cluster::options().nodes(1).stores(1).demo(10_000);
     let cluster = options.env("SNAPDEX_REQUEST_MEMORY", &REQUEST_MEMORY_MIB.to_string()).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     Ok(cluster)
 }
 
@@ -36,7 +36,7 @@ fn request_head(path: &str, body_bytes: usize) -> String {
 /// Commits once and searches once. Neither may fail.
 fn expect_service(cluster: &Cluster, raised: u64) -> Result<()> {
     cluster.sql()?.run(&format!("UPDATE shop SET price = id + {raised}"))?;
-    shop::expect_prices(&cluster.http(0), raised)
+    sample_table::expect_prices(&cluster.http(0), raised)
 }
 
 fn peak_memory_mib(cluster: &Cluster) -> Result<u64> {
@@ -134,7 +134,7 @@ fn idle_connections_take_neither_the_nodes_files_nor_other_clients_places() -> R
     expect_service(&cluster, 1)?;
     // A new index needs new files.
     cluster.sql()?.run("DROP TABLE shop")?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     expect_service(&cluster, 2)?;
     ensure!(cluster.http(0).metric("snapdex_disk_failed")? == 0);
     Ok(())

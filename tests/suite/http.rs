@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::{Cluster, Http, wait_for};
 
-use crate::shop::{self, ROWS, at, expect_error, expect_state, total};
+use crate::sample_table::{self, ROWS, at, expect_error, expect_state, total};
 use crate::status;
 
 const RED: &str = r#"{"query": {"match": {"title": "red"}}}"#;
@@ -12,7 +12,7 @@ const RED: &str = r#"{"query": {"match": {"title": "red"}}}"#;
 #[test]
 fn every_node_serves_every_endpoint() -> Result<()> {
     let cluster = Cluster::options().nodes(4).start()?;
-    let scan = shop::create(&cluster, 0)?.scan("shop", RED)?;
+    let scan = sample_table::create(&cluster, 0)?.scan("shop", RED)?;
     cluster.wait_for_green()?;
     let stage = |name| format!(r#"snapdex_commit_stage_seconds_bucket{{le="+Inf",stage="{name}""#);
     let mut all_metrics = String::new();
@@ -35,7 +35,7 @@ fn every_node_serves_every_endpoint() -> Result<()> {
         assert_eq!(http.request("HEAD", "/shop", "")?.status, 200);
         assert_eq!(http.request("HEAD", "/no", "")?.status, 404);
         let mapping = http.get("/shop/_mapping")?.ok()?;
-        assert_eq!(mapping["shop"]["mappings"]["properties"], shop::fields());
+        assert_eq!(mapping["shop"]["mappings"]["properties"], sample_table::fields());
         assert_eq!(http.get("/_cluster/health")?.ok()?["active_shards"], 3);
         assert!(http.get("/_console")?.text.contains("<title>"));
         assert!(http.get("/metrics")?.text.contains(r#"snapdex_searches_total{outcome="ok"} 7"#));
@@ -53,7 +53,7 @@ fn every_node_serves_every_endpoint() -> Result<()> {
 #[test]
 fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let http = cluster.http(0);
     for (body, words) in [
         (r#"{"query": "#, "JSON"),
@@ -82,7 +82,7 @@ fn a_missing_index_is_404_or_42p01() -> Result<()> {
     let mut early = cluster.sql()?;
     let http = cluster.http(0);
     let before = early.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT snapdex.snapshot()")?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     expect_error(http.post("/shop/_search", &at(&before))?, 404, "shop")?;
     expect_state(early.search("shop", "{}"), "42P01")?;
 
@@ -101,7 +101,7 @@ fn a_missing_index_is_404_or_42p01() -> Result<()> {
 #[test]
 fn a_token_that_is_not_open_is_404_or_72000() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let http = cluster.http(0);
     let open = http.pin("shop")?;
     let released = http.pin("shop")?;
@@ -129,7 +129,7 @@ fn a_token_that_is_not_open_is_404_or_72000() -> Result<()> {
 #[test]
 fn a_token_has_no_index_that_its_transaction_has_dropped() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let http = cluster.http(0);
     let before = sql.value("BEGIN; SELECT snapdex.snapshot()")?;
     sql.run("DROP TABLE shop; CREATE TABLE shop (id bigint PRIMARY KEY)")?;
@@ -142,7 +142,7 @@ fn a_token_has_no_index_that_its_transaction_has_dropped() -> Result<()> {
 #[test]
 fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 0)?;
+    let mut sql = sample_table::create(&cluster, 0)?;
     let http = cluster.http(0);
     let pin = http.pin("shop")?;
     cluster.kill("node-3")?;
@@ -177,7 +177,8 @@ fn a_shard_with_no_replica_up_is_503_or_57014() -> Result<()> {
 #[test]
 fn without_the_database_there_is_no_snapshot() -> Result<()> {
     let cluster = Cluster::start()?;
-    let (_, http, leader) = (shop::create(&cluster, 2)?, cluster.http(0), cluster.store_leader()?);
+    let (_, http, leader) =
+        (sample_table::create(&cluster, 2)?, cluster.http(0), cluster.store_leader()?);
     let pin = http.pin("shop")?;
     for follower in cluster.stores().iter().filter(|store| store.name != leader) {
         cluster.kill(&follower.name)?;
@@ -191,7 +192,7 @@ fn without_the_database_there_is_no_snapshot() -> Result<()> {
 #[test]
 fn a_pin_outlives_a_minority_and_a_restart_of_all() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let pin = cluster.http(0).pin("shop")?;
     let released = cluster.http(0).pin("shop")?;
     let release = json!({"pit_id": [released]}).to_string();
@@ -228,7 +229,7 @@ fn a_pin_outlives_a_minority_and_a_restart_of_all() -> Result<()> {
 #[test]
 fn status_and_health_follow_the_cluster() -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let http = cluster.http(0);
     let pin = http.pin("shop")?;
     sql.run("UPDATE shop SET price = 0 WHERE id <= 10")?;

@@ -8,14 +8,14 @@ use serde_json::json;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use crate::shop::{self, ROWS, expect_broken, expect_error, expect_state, total};
+use crate::sample_table::{self, ROWS, expect_broken, expect_error, expect_state, total};
 
 const REBUILD: &str = "snapdex rebuild";
 
 #[test]
 fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    shop::create(&cluster, 0)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
+    sample_table::create(&cluster, 0)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
     let backup = back_up(&cluster, "store-1")?;
     cluster.sql()?.run("DELETE FROM shop WHERE id <= 10")?;
     assert_eq!(total(&cluster.http(0).search("shop", "{}")?), ROWS - 10);
@@ -40,7 +40,7 @@ fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
 #[test]
 fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     let backup = back_up(&cluster, "store-1")?;
     cluster.sql()?.run("UPDATE shop SET price = 1000 WHERE id = 1")?;
     restore(&cluster, "store-1", backup)?;
@@ -51,7 +51,7 @@ fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Res
 #[test]
 fn a_lone_copy_with_an_older_disk_never_answers() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let mut sql = shop::create(&cluster, 0)?;
+    let mut sql = sample_table::create(&cluster, 0)?;
     let backup = back_up(&cluster, "node-1")?;
     sql.run("DELETE FROM shop WHERE id <= 50")?;
     restore(&cluster, "node-1", backup)?;
@@ -63,7 +63,7 @@ fn a_lone_copy_with_an_older_disk_never_answers() -> Result<()> {
 #[test]
 fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     // The map that is lost is at a higher version than its successor will reach.
     for _ in 0..30 {
         sql.run("SELECT snapdex.drop_index('shop')")?;
@@ -104,7 +104,7 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
 #[test]
 fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let is_green = || {
         for node in 1..4 {
             let health = cluster.http(node).get("/_cluster/health")?.ok()?;
@@ -142,7 +142,7 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
 #[test]
 fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
     let cluster = Cluster::options().nodes(4).stores(1).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     remove_first_of_four(&cluster)?;
 
     // The second time, the store has only the map that was made the first time.
@@ -195,6 +195,6 @@ fn rebuild(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
 }
 
 fn create_index(sql: &mut Sql, table: &str) -> Result<()> {
-    let body = json!({"mappings": {"properties": shop::fields()}});
+    let body = json!({"mappings": {"properties": sample_table::fields()}});
     sql.run(&format!("SELECT snapdex.create_index('{table}', '{body}')")).map(drop)
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod bulk;
 mod cache;
+mod checkpoint_transfer;
 mod cleanup;
 mod clients;
 mod clocks;
@@ -21,7 +22,6 @@ mod overload;
 mod postgres;
 mod pruning;
 mod rebuild;
-mod shop;
+mod sample_table;
 mod slow_searches;
 mod status;
-mod transfer;

@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, ProcessGroup, expect_same_answer, sqlstate, wait_for};
 
-use crate::shop;
+use crate::sample_table;
 
 /// Each has eight searches in the node at a time, and a node with one core queues 512.
 const CLIENTS: usize = 100;
@@ -64,7 +64,7 @@ fn restart_on_one_core(cluster: &Cluster, name: &str) -> Result<ProcessGroup> {
 #[test]
 fn a_store_refuses_bulk_changes_beyond_its_allowance_and_goes_on_with_small_ones() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    shop::create(&cluster, 0)?;
+    sample_table::create(&cluster, 0)?;
     cluster.kill("store-1")?;
     let command = &cluster.process("store-1")?.command;
     let mut store = std::process::Command::new(&command[0]);
@@ -78,9 +78,9 @@ fn a_store_refuses_bulk_changes_beyond_its_allowance_and_goes_on_with_small_ones
 
     let mut first = cluster.sql()?;
     let mut second = cluster.sql()?;
-    shop::expect_state(first.run(&insert(1000, 1_000_000_000)), "53000")?;
+    sample_table::expect_state(first.run(&insert(1000, 1_000_000_000)), "53000")?;
     first.run(&format!("BEGIN; SAVEPOINT empty; {}", insert(1000, 12_000)))?;
-    shop::expect_state(second.run(&insert(100_000, 12_000)), "53000")?;
+    sample_table::expect_state(second.run(&insert(100_000, 12_000)), "53000")?;
     second.run("UPDATE shop SET price = price + 1")?;
     first.run("ROLLBACK TO empty")?;
     second.run(&insert(100_000, 12_000))?;

@@ -7,14 +7,14 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, wait_for};
 
-use crate::shop::{self, ROWS, expect_error, expect_prices, expect_state, total};
+use crate::sample_table::{self, ROWS, expect_error, expect_prices, expect_state, total};
 
 const REBUILD: &str = "SELECT snapdex.rebuild_index('shop')";
 
 #[test]
-fn one_command_mends_a_shard_whose_node_is_gone_for_good() -> Result<()> {
+fn one_command_repairs_a_shard_whose_node_is_gone_for_good() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;
-    let mut sql = shop::create(&cluster, 0)?;
+    let mut sql = sample_table::create(&cluster, 0)?;
     cluster.kill("node-3").and_then(|()| cluster.wipe("node-3"))?;
     expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
 
@@ -34,7 +34,7 @@ fn one_command_mends_a_shard_whose_node_is_gone_for_good() -> Result<()> {
 #[test]
 fn no_search_or_commit_fails_while_a_sound_index_is_rebuilt() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?;
-    let mut sql = shop::create(&cluster, 2)?;
+    let mut sql = sample_table::create(&cluster, 2)?;
     let is_over = AtomicBool::new(false);
     let repeat = |step: &mut dyn FnMut() -> Result<()>| {
         std::iter::from_fn(|| (!is_over.load(SeqCst)).then(&mut *step)).collect::<Result<()>>()
@@ -64,7 +64,7 @@ fn no_search_or_commit_fails_while_a_sound_index_is_rebuilt() -> Result<()> {
 #[test]
 fn the_new_index_answers_from_its_base_unless_its_mapping_is_another() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let mut builder = shop::create(&cluster, 0)?;
+    let mut builder = sample_table::create(&cluster, 0)?;
     let mut reader = cluster.sql()?;
     let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM shop WHERE id = 1";
 
@@ -72,14 +72,18 @@ fn the_new_index_answers_from_its_base_unless_its_mapping_is_another() -> Result
     reader.run(begin)?;
     let token = reader.value("SELECT snapdex.snapshot()")?;
     builder.run(REBUILD)?;
-    expect_error(cluster.http(0).post("/shop/_search", &shop::at(&token))?, 404, "snapshot")?;
+    expect_error(
+        cluster.http(0).post("/shop/_search", &sample_table::at(&token))?,
+        404,
+        "snapshot",
+    )?;
     reader.run("ROLLBACK")?;
 
     builder.run(&format!("BEGIN; {REBUILD}"))?;
     reader.run(begin)?;
     let token = reader.value("SELECT snapdex.snapshot()")?;
     builder.run("COMMIT")?;
-    assert_eq!(total(&cluster.http(0).search("shop", &shop::at(&token))?), ROWS - 1);
+    assert_eq!(total(&cluster.http(0).search("shop", &sample_table::at(&token))?), ROWS - 1);
     assert_eq!(total(&reader.checked_search("shop", "{}")?), ROWS - 1);
     reader.run("ROLLBACK")?;
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use crate::shop;
+use crate::sample_table;
 
 /// Linux reports CPU time in hundredths of a second.
 const TICKS_PER_SECOND: u64 = 100;
@@ -17,7 +17,7 @@ const COMMITS: u64 = 100;
 /// A node with some very long texts in the tail of every shard.
 fn start() -> Result<(Cluster, Sql)> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
-    let mut sql = shop::create(&cluster, 0)?;
+    let mut sql = sample_table::create(&cluster, 0)?;
     // A new index seals its tails at once. The long texts must come after that, and not fill them.
     wait_for("the build to be sealed", || {
         let metrics = cluster.http(0).get("/metrics")?.text;
@@ -29,7 +29,7 @@ fn start() -> Result<(Cluster, Sql)> {
     sql.run(&format!(
         "INSERT INTO shop SELECT n, '{title}', 0 FROM generate_series(1001, 1072) n"
     ))?;
-    ensure!(shop::total(&sql.search("shop", r#"{"size": 0}"#)?) == shop::ROWS + 72);
+    ensure!(sample_table::total(&sql.search("shop", r#"{"size": 0}"#)?) == sample_table::ROWS + 72);
     Ok((cluster, sql))
 }
 
@@ -58,9 +58,12 @@ fn commits_go_on_while_a_very_slow_search_runs() -> Result<()> {
         Ok(())
     })?;
     for raised in 1..=COMMITS {
-        sql.run(&format!("UPDATE shop SET price = id + {raised} WHERE id <= {}", shop::ROWS))?;
-        let top = json!({"query": {"term": {"price": shop::ROWS + raised}}}).to_string();
-        ensure!(shop::total(&sql.search("shop", &top)?) == 1);
+        sql.run(&format!(
+            "UPDATE shop SET price = id + {raised} WHERE id <= {}",
+            sample_table::ROWS
+        ))?;
+        let top = json!({"query": {"term": {"price": sample_table::ROWS + raised}}}).to_string();
+        ensure!(sample_table::total(&sql.search("shop", &top)?) == 1);
     }
     ensure!(!search.is_finished(), "the commits waited for the search: {:?}", search.join());
     Ok(())

@@ -3,10 +3,10 @@
 //! They hunt for no peak, and they reach for levers that only Snapdex has, so they are not scripts.
 //! They share the traffic, the checks and the figures of those that are.
 
-mod accounts;
-mod contest;
-pub mod dead;
-mod levels;
+mod cpu_comparison;
+pub mod dead_versions;
+mod finance_sql;
+mod growth_check;
 pub mod report;
 
 use std::time::{Duration, Instant};
@@ -14,20 +14,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
-use crate::system::{Holdings, Snapdex};
+use crate::system::{ReplicaTotals, Snapdex};
 
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Waits until what the index holds passes a test.
-async fn wait_until(system: &Snapdex, is_done: impl Fn(&Holdings) -> bool) -> Result<()> {
+async fn wait_until(system: &Snapdex, is_done: impl Fn(&ReplicaTotals) -> bool) -> Result<()> {
     let began = Instant::now();
     loop {
         let index = system.read().await?.index;
         if is_done(&index) {
             return Ok(());
         }
-        ensure!(began.elapsed() < PATIENCE, "after {PATIENCE:?} the index still holds {index:?}");
+        ensure!(began.elapsed() < TIMEOUT, "after {TIMEOUT:?} the index still holds {index:?}");
         sleep(POLL_INTERVAL).await;
     }
 }

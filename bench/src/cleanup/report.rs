@@ -17,44 +17,46 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::accounts::Accounts;
-use super::{levels, wait_until};
+use super::finance_sql::FinanceTotals;
+use super::{growth_check, wait_until};
 use crate::check::{self, Kind};
-use crate::cores::{self, Cores};
+use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
-use crate::report::Report;
-use crate::series::{Series, millis};
-use crate::system::{Pin, Reading, Shape, Snapdex, System, Table};
-use crate::traffic::{Goal, Rates, Traffic};
+use crate::percentiles::{SortedMeasurements, millis};
+use crate::report::BenchmarkReport;
+use crate::system::{
+    ClusterTopology, PinnedSnapshot, ResourceReading, Snapdex, SystemUnderTest, Table,
+};
+use crate::traffic::{ArrivalRates, LatencyGoal, Traffic};
 
-const SHAPE: Shape = Shape { nodes: 3, stores: 3, shards: 2, copies: 3 };
+const SHAPE: ClusterTopology = ClusterTopology { nodes: 3, stores: 3, shards: 2, copies: 3 };
 /// The writes are those of `slice`.
-const RATES: Rates = Rates { searches: 50.0, writes: 1_875.0 };
-const ROUNDS_A_MINUTE: u32 = 6;
-const READINGS_A_MINUTE: u32 = 30;
+const RATES: ArrivalRates = ArrivalRates { searches: 50.0, writes: 1_875.0 };
+const ROUNDS_PER_MINUTE: u32 = 6;
+const READINGS_PER_MINUTE: u32 = 30;
 /// Not the first, which is asked for the status.
 const RESTARTED_NODE: usize = 1;
 
-struct Watch<'a> {
+struct LongReportRun<'a> {
     system: &'a Snapdex,
     traffic: Traffic,
-    cores: &'a Cores,
-    pin: Pin,
+    cores: &'a CoreAssignment,
+    pin: PinnedSnapshot,
     minute: Duration,
     is_node_away: Cell<bool>,
     writes_ended: CancellationToken,
 }
 
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
-    let shape = Shape { shards: options.shards.unwrap_or(SHAPE.shards), ..SHAPE };
-    let cores = Cores::share_out(&cores::allowed()?, shape.nodes);
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
+    let shape = ClusterTopology { shards: options.shards.unwrap_or(SHAPE.shards), ..SHAPE };
+    let cores = CoreAssignment::share_out(&core_assignment::allowed()?, shape.nodes);
     println!("{shape}\n{cores}");
     let system = Arc::new(Snapdex::start(options, shape, &cores)?);
     let catalogue = Catalogue::new(seed, options.rows);
     let minute = options.hold();
     crate::drive(&cores.driver, || system.logs(), async {
         report.add(system.load(&Table::listings(&catalogue)).await?);
-        let watch = Watch {
+        let watch = LongReportRun {
             traffic: Traffic::start(system.clone(), catalogue, seed, minute).await?,
             pin: system.pin().await?,
             system: &system,
@@ -67,18 +69,18 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     })
 }
 
-impl Watch<'_> {
-    async fn play(&self, minutes: u32, report: &mut Report) -> Result<()> {
-        let Watch { system, traffic, pin, .. } = self;
+impl LongReportRun<'_> {
+    async fn play(&self, minutes: u32, report: &mut BenchmarkReport) -> Result<()> {
+        let LongReportRun { system, traffic, pin, .. } = self;
         let before = system.read().await?;
-        let accounts = Accounts::by_sql(*system, pin).await?;
+        let accounts = FinanceTotals::by_sql(*system, pin).await?;
         let first = system.search_on(0, FINANCE_REPORT, Some(pin)).await?;
         traffic.evidence().record(Kind::ReportBySql, accounts.check(&first));
 
         let (writes, reports, readings) =
             tokio::try_join!(self.write(minutes), self.keep_asking(&first), self.keep_reading())?;
         report.add(json!({"minutes": minutes, "writes": writes, "reports": reports}));
-        report.add(levels::figures(&readings));
+        report.add(growth_check::figures(&readings));
         let stopped = traffic.stop().await;
         report.add(json!({"failed_requests": stopped["whole_run"]["failed_requests"]}));
         let orphans = readings.iter().map(|it| it.index.orphaned_side_records).max();
@@ -107,7 +109,7 @@ impl Watch<'_> {
             if minute == minutes * 2 / 5 {
                 restart = self.traffic.during(RATES, self.restart()).await?;
             }
-            let step = self.traffic.step(RATES, self.minute, Goal::None).await?;
+            let step = self.traffic.step(RATES, self.minute, LatencyGoal::None).await?;
             commits += step.commit_millis.len();
             seconds += step.seconds;
         }
@@ -133,7 +135,7 @@ impl Watch<'_> {
 
     /// Asks every node for the report. Only the one that is away may fail, and none may differ.
     async fn keep_asking(&self, first: &Bytes) -> Result<Value> {
-        let mut rounds = interval(self.minute / ROUNDS_A_MINUTE);
+        let mut rounds = interval(self.minute / ROUNDS_PER_MINUTE);
         let mut took = Vec::new();
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.writes_ended.run_until_cancelled(rounds.tick()).await.is_some() {
@@ -150,20 +152,20 @@ impl Watch<'_> {
                 }
             }
         }
-        let took = Series::from_iter(took);
+        let took = SortedMeasurements::from_iter(took);
         let median = took.percentile(50);
         let worst = took.percentile(100);
         Ok(json!({"count": took.len(), "p50_ms": median, "worst_ms": worst}))
     }
 
-    async fn keep_reading(&self) -> Result<Vec<Reading>> {
-        let mut ticks = interval(self.minute / READINGS_A_MINUTE);
+    async fn keep_reading(&self) -> Result<Vec<ResourceReading>> {
+        let mut ticks = interval(self.minute / READINGS_PER_MINUTE);
         let mut readings = Vec::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.writes_ended.run_until_cancelled(ticks.tick()).await.is_some() {
             let reading = self.system.read().await?;
-            if readings.len() % READINGS_A_MINUTE as usize == 0 {
-                println!("{}", levels::line(&reading));
+            if readings.len() % READINGS_PER_MINUTE as usize == 0 {
+                println!("{}", growth_check::line(&reading));
             }
             readings.push(reading);
         }
@@ -172,9 +174,9 @@ impl Watch<'_> {
 
     /// Has all removed that can be, and holds every node's answer to SQL once more.
     async fn check_after_cleanup(&self, first: &Bytes) -> Result<()> {
-        let Watch { system, traffic, pin, .. } = self;
+        let LongReportRun { system, traffic, pin, .. } = self;
         system.clean_up().await?;
-        let accounts = Accounts::by_sql(*system, pin).await?;
+        let accounts = FinanceTotals::by_sql(*system, pin).await?;
         for node in 0..SHAPE.nodes {
             let answer = system.search_on(node, FINANCE_REPORT, Some(pin)).await?;
             traffic.evidence().record(Kind::ReportBySql, accounts.check(&answer));

@@ -7,30 +7,34 @@ use serde_json::{Value, json};
 use snapdex_larkspur::Catalogue;
 use tokio::time::sleep;
 
-use super::record::{Built, Records};
+use super::record::{BuildRecord, RecordFolder};
 use crate::options::Options;
 use crate::scenarios::shards_for;
-use crate::system::{Hosts, Indexing, Shape, System, Table};
+use crate::system::{ClusterTopology, IndexOptions, RemoteCluster, SystemUnderTest, Table};
 
 const COPIES: u16 = 3;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn run(
     options: &Options,
-    hosts: &Hosts,
+    hosts: &RemoteCluster,
     nodes: usize,
     catalogue: &Catalogue,
-    records: &Records,
+    records: &RecordFolder,
 ) -> Result<Value> {
     let table = Table::listings(catalogue);
     let shards = shards_for(catalogue.rows());
-    let shape =
-        Shape { nodes, stores: 3, shards: options.shards.unwrap_or(shards), copies: COPIES };
+    let shape = ClusterTopology {
+        nodes,
+        stores: 3,
+        shards: options.shards.unwrap_or(shards),
+        copies: COPIES,
+    };
     hosts.wait_for_green().await?;
     create_table(hosts, &table, catalogue).await?;
 
     let began = Instant::now();
-    let body = Indexing::new(options, shape).apply_to(table.index);
+    let body = IndexOptions::new(options, shape).apply_to(table.index);
     tokio::select! {
         created = hosts.create_index(&body) => created?,
         () = show_progress(hosts, began) => {}
@@ -40,7 +44,7 @@ pub async fn run(
     println!("built the index in {build_seconds:.1} s");
 
     let (merged, index_bytes) = wait_for_merges(hosts, options.hold() / 4).await?;
-    let built = Built {
+    let built = BuildRecord {
         nodes,
         shards: shape.shards,
         has_source: !options.no_source,
@@ -56,7 +60,7 @@ pub async fn run(
 }
 
 /// It would be hours before the judge found that the stores had been given another catalogue.
-async fn create_table(hosts: &Hosts, table: &Table, catalogue: &Catalogue) -> Result<()> {
+async fn create_table(hosts: &RemoteCluster, table: &Table, catalogue: &Catalogue) -> Result<()> {
     const LAST: &str = "SELECT id, title FROM listings ORDER BY id DESC LIMIT 1";
     let session = hosts.session().await?;
     session.batch_execute(&format!("DROP TABLE IF EXISTS {}", table.name)).await?;
@@ -70,7 +74,7 @@ async fn create_table(hosts: &Hosts, table: &Table, catalogue: &Catalogue) -> Re
     Ok(())
 }
 
-async fn show_progress(hosts: &Hosts, began: Instant) {
+async fn show_progress(hosts: &RemoteCluster, began: Instant) {
     loop {
         sleep(PROGRESS_INTERVAL).await;
         if let Ok(counters) = hosts.read_counters().await {
@@ -81,7 +85,7 @@ async fn show_progress(hosts: &Hosts, began: Instant) {
 }
 
 /// When the index was last being merged before it stayed the same for `quiet`, and its size.
-async fn wait_for_merges(hosts: &Hosts, quiet: Duration) -> Result<(Instant, f64)> {
+async fn wait_for_merges(hosts: &RemoteCluster, quiet: Duration) -> Result<(Instant, f64)> {
     let mut changed = Instant::now();
     let mut index_bytes = 0.0;
     while changed.elapsed() < quiet {

@@ -13,12 +13,12 @@ use snapdex_tests::{Cluster, Process, Role, built_binary};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
-use super::record::{Records, now};
-use super::{build, drive, watch};
-use crate::options::{Options, Order, Round};
-use crate::report::Report;
-use crate::system::Hosts;
-use crate::traffic::Seat;
+use super::record::{RecordFolder, now};
+use super::{build, load_driver, resource_monitor};
+use crate::options::{DriverRound, Options, StepSpec};
+use crate::report::BenchmarkReport;
+use crate::system::RemoteCluster;
+use crate::traffic::DriverIndex;
 
 const NODES: usize = 4;
 const DRIVERS: u64 = 2;
@@ -27,16 +27,16 @@ const LEAD_SECONDS: u64 = 2;
 /// Long enough for health to show it.
 const OUTAGE: Duration = Duration::from_secs(2);
 
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     let cluster = Arc::new(start(options, seed)?);
     let scratch = TempDir::with_prefix_in("snapdex-records-", &options.dir)?;
-    let records = Records(options.full.records.clone().unwrap_or(scratch.path().into()));
+    let records = RecordFolder(options.full.records.clone().unwrap_or(scratch.path().into()));
     std::fs::create_dir_all(&records.0)?;
     let folders: Vec<_> = cluster.processes().iter().map(|each| each.dir.clone()).collect();
     let catalogue = Catalogue::new(seed, options.rows);
-    crate::drive(&crate::cores::allowed()?, || cluster.logs(), async {
+    crate::drive(&crate::core_assignment::allowed()?, || cluster.logs(), async {
         tokio::select! {
-            watched = watch::run(&folders, &records) => watched,
+            watched = resource_monitor::run(&folders, &records) => watched,
             played = play(options, &cluster, &catalogue, seed, &records) => played,
         }
     })?;
@@ -64,22 +64,22 @@ async fn play(
     cluster: &Arc<Cluster>,
     catalogue: &Catalogue,
     seed: u64,
-    records: &Records,
+    records: &RecordFolder,
 ) -> Result<()> {
     let addresses = |all: Vec<&Process>| Vec::from_iter(all.iter().map(|it| it.address.clone()));
-    let hosts = Hosts::connect(&addresses(cluster.nodes()), &addresses(cluster.stores()));
+    let hosts = RemoteCluster::connect(&addresses(cluster.nodes()), &addresses(cluster.stores()));
     build::run(options, &hosts, NODES, catalogue, records).await?;
 
     let minute = options.hold();
     let searches = Some(options.rate.unwrap_or(200).into());
-    let steady = Order { searches, writes: 1_000.0, length: minute, is_pipelined: false };
-    let round = async |orders: Vec<Order>| {
+    let steady = StepSpec { searches, writes: 1_000.0, length: minute, is_pipelined: false };
+    let round = async |orders: Vec<StepSpec>| {
         let start_seconds = now() as u64 + LEAD_SECONDS;
         let one = async |number| {
-            let seat = Seat { number, of: DRIVERS };
+            let seat = DriverIndex { number, of: DRIVERS };
             let orders = orders.clone();
-            let round = Round { start_seconds, seat, orders, minute };
-            drive::run(hosts.clone(), catalogue, seed, &round, records).await
+            let round = DriverRound { start_seconds, seat, orders, minute };
+            load_driver::run(hosts.clone(), catalogue, seed, &round, records).await
         };
         try_join_all((0..DRIVERS).map(one)).await
     };
@@ -89,7 +89,7 @@ async fn play(
     let cluster = cluster.clone();
     let hurting = async { spawn_blocking(move || hurt(&cluster)).await? };
     let length = minute.max(OUTAGE * 5);
-    tokio::try_join!(round(vec![Order { length, ..steady }]), hurting).map(drop)
+    tokio::try_join!(round(vec![StepSpec { length, ..steady }]), hurting).map(drop)
 }
 
 fn hurt(cluster: &Cluster) -> Result<()> {

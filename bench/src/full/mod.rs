@@ -13,46 +13,49 @@
 //! answers can be judged when the machines have been given back.
 
 mod build;
-mod drive;
+mod load_driver;
 mod local;
 mod oracle;
 mod record;
+mod resource_monitor;
 mod summary;
-mod watch;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_larkspur::Catalogue;
 
-use self::record::Records;
-use crate::options::{Options, Stage};
-use crate::report::Report;
-use crate::system::Hosts;
+use self::record::RecordFolder;
+use crate::options::{FullRunStage, Options};
+use crate::report::BenchmarkReport;
+use crate::system::RemoteCluster;
 
 /// Runs one stage, or else all of them on a small cluster on this machine.
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     let full = &options.full;
     let catalogue = Catalogue::new(seed, options.rows);
     let Some(stage) = full.stage else { return local::run(options, seed, report) };
-    let records = Records(full.records.clone().context("a stage needs --records")?);
+    let records = RecordFolder(full.records.clone().context("a stage needs --records")?);
     std::fs::create_dir_all(&records.0)?;
-    ensure!(stage == Stage::Watch || options.seed.is_some(), "give the stores' --rows and --seed");
-    if stage == Stage::Judge {
+    ensure!(
+        stage == FullRunStage::Watch || options.seed.is_some(),
+        "give the stores' --rows and --seed"
+    );
+    if stage == FullRunStage::Judge {
         return judge(options, &catalogue, &records, report);
     }
-    crate::drive(&crate::cores::allowed()?, String::new, async {
+    crate::drive(&crate::core_assignment::allowed()?, String::new, async {
         let hosts = || {
             ensure!(!full.http.is_empty() && !full.sql.is_empty(), "give --http and --sql");
-            Ok(Hosts::connect(&full.http, &full.sql))
+            Ok(RemoteCluster::connect(&full.http, &full.sql))
         };
         report.add(match stage {
-            Stage::Watch => return watch::run(&full.folders, &records).await,
-            Stage::Build => {
+            FullRunStage::Watch => return resource_monitor::run(&full.folders, &records).await,
+            FullRunStage::Build => {
                 build::run(options, &*hosts()?, full.http.len(), &catalogue, &records).await?
             }
             _ => {
                 let round = full.round(options.hold())?;
-                drive::run(hosts()?, &catalogue, seed, &round, &records).await?
+                load_driver::run(hosts()?, &catalogue, seed, &round, &records).await?
             }
         });
         Ok(())
@@ -63,8 +66,8 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
 fn judge(
     options: &Options,
     catalogue: &Catalogue,
-    records: &Records,
-    report: &mut Report,
+    records: &RecordFolder,
+    report: &mut BenchmarkReport,
 ) -> Result<()> {
     let rounds = records.rounds()?;
     report.add(records.built()?.figures());

@@ -17,17 +17,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::check::Verdicts;
-use crate::traffic::{Edit, Rates, Seat, Still, Timeline};
+use crate::check::CheckResults;
+use crate::traffic::{ArrivalRates, DriverIndex, RowEdit, Timeline, WritePause};
 
 const MAX_LATE_START_SECONDS: u64 = 10;
 
 /// A folder of records.
-pub struct Records(pub PathBuf);
+pub struct RecordFolder(pub PathBuf);
 
 /// What the build leaves.
 #[derive(Serialize, Deserialize)]
-pub struct Built {
+pub struct BuildRecord {
     pub nodes: usize,
     pub shards: u16,
     pub has_source: bool,
@@ -41,14 +41,14 @@ pub struct Built {
 
 /// What one driver saw of one round.
 #[derive(Serialize, Deserialize)]
-pub struct Record {
+pub struct DriverRecord {
     pub start_seconds: u64,
-    pub seat: Seat,
+    pub seat: DriverIndex,
     pub steps: Vec<StepRecord>,
-    pub moments: Vec<Moment>,
-    pub audit: Audit,
+    pub moments: Vec<WritePauseRecord>,
+    pub audit: AuditRecord,
     /// The checks that the driver could make by itself.
-    pub verdicts: Verdicts,
+    pub verdicts: CheckResults,
     pub seller_search_millis: Vec<f64>,
 }
 
@@ -57,7 +57,7 @@ pub struct StepRecord {
     pub began: f64,
     /// For how long requests fell due.
     pub seconds: f64,
-    pub rates: Rates,
+    pub rates: ArrivalRates,
     pub is_pipelined: bool,
     pub timeline: Timeline,
     pub matches: f64,
@@ -67,19 +67,19 @@ pub struct StepRecord {
 
 /// A time in which one driver committed nothing, and all that it had committed since the last.
 #[derive(Serialize, Deserialize)]
-pub struct Moment {
+pub struct WritePauseRecord {
     pub from: f64,
     pub to: f64,
-    pub samples: Vec<Sample>,
+    pub samples: Vec<SearchSample>,
     /// By rising id, each given as its distance from the last, which is far shorter.
-    edits: Vec<(i64, Edit)>,
+    edits: Vec<(i64, RowEdit)>,
     pub sales: Vec<String>,
     pub rows_read_back: usize,
 }
 
 /// A search of the mix, and its answer.
 #[derive(Serialize, Deserialize)]
-pub struct Sample {
+pub struct SearchSample {
     /// The search is the first that this seed gives.
     pub seed: u64,
     pub asked: f64,
@@ -89,12 +89,12 @@ pub struct Sample {
 
 /// What only the first driver records.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Audit {
+pub struct AuditRecord {
     /// The round's first report. The later ones were compared with it.
     pub report: Option<Bytes>,
     pub report_millis: Vec<f64>,
     /// Searches at the report's pin.
-    pub samples: Vec<Sample>,
+    pub samples: Vec<SearchSample>,
     /// When each report or sample that failed was asked for.
     pub failures: Vec<f64>,
     /// The cluster's health, whenever it changed.
@@ -103,7 +103,7 @@ pub struct Audit {
 
 /// What one process and its machine had used by some time.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Usage {
+pub struct ProcessUsage {
     pub at: f64,
     pub process: String,
     pub is_node: bool,
@@ -120,7 +120,7 @@ pub fn now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
-impl Built {
+impl BuildRecord {
     pub fn figures(&self) -> Value {
         json!({
             "nodes": self.nodes,
@@ -133,17 +133,27 @@ impl Built {
     }
 }
 
-impl Moment {
-    pub fn new(Still { from, to, epoch }: Still, samples: Vec<Sample>) -> Moment {
+impl WritePauseRecord {
+    pub fn new(
+        WritePause { from, to, epoch }: WritePause,
+        samples: Vec<SearchSample>,
+    ) -> WritePauseRecord {
         let mut edits: Vec<_> = epoch.pages.into_iter().flatten().collect();
         edits.sort_by_key(|(id, _)| *id);
         let mut last = 0;
         edits.iter_mut().for_each(|(id, _)| *id -= std::mem::replace(&mut last, *id));
-        Moment { from, to, samples, edits, sales: epoch.sales, rows_read_back: epoch.doubts.len() }
+        WritePauseRecord {
+            from,
+            to,
+            samples,
+            edits,
+            sales: epoch.sales,
+            rows_read_back: epoch.doubts.len(),
+        }
     }
 
     /// Each edit with its row's id. Those of one row are in order.
-    pub fn take_edits(&mut self) -> impl Iterator<Item = (i64, Edit)> + use<> {
+    pub fn take_edits(&mut self) -> impl Iterator<Item = (i64, RowEdit)> + use<> {
         std::mem::take(&mut self.edits).into_iter().scan(0, |id, (distance, edit)| {
             *id += distance;
             Some((*id, edit))
@@ -151,7 +161,7 @@ impl Moment {
     }
 }
 
-impl Records {
+impl RecordFolder {
     pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let draft = self.0.join(format!("{name}.draft"));
         let mut file = GzEncoder::new(File::create(&draft)?, Compression::new(3));
@@ -170,20 +180,20 @@ impl Records {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    pub fn built(&self) -> Result<Built> {
+    pub fn built(&self) -> Result<BuildRecord> {
         self.read("built")
     }
 
     /// Every round in order, each with the records of all its drivers.
-    pub fn rounds(&self) -> Result<Vec<Vec<Record>>> {
+    pub fn rounds(&self) -> Result<Vec<Vec<DriverRecord>>> {
         let names = self.names("record")?.into_iter();
-        let mut all = names.map(|name| self.read(name)).collect::<Result<Vec<Record>>>()?;
+        let mut all = names.map(|name| self.read(name)).collect::<Result<Vec<DriverRecord>>>()?;
         all.sort_by_key(|record| record.start_seconds);
-        let mut rounds = Vec::<Vec<Record>>::new();
+        let mut rounds = Vec::<Vec<DriverRecord>>::new();
         for record in all {
             // A driver that was started a little late belongs to the same round. The judge goes by
             // the times that each has recorded, so it only has fewer samples that it can be sure of.
-            let is_same = |round: &&mut Vec<Record>| {
+            let is_same = |round: &&mut Vec<DriverRecord>| {
                 (round.len() as u64) < round[0].seat.of
                     && record.start_seconds <= round[0].start_seconds + MAX_LATE_START_SECONDS
             };
@@ -193,7 +203,7 @@ impl Records {
             }
         }
         for records in &rounds {
-            let Record { start_seconds, seat, .. } = &records[0];
+            let DriverRecord { start_seconds, seat, .. } = &records[0];
             let found = records.len();
             let of = seat.of;
             ensure!(found as u64 == of, "the round of {start_seconds} has {found} records of {of}");
@@ -202,11 +212,13 @@ impl Records {
     }
 
     /// Each process's readings, in order. A line that is still being written is left out.
-    pub fn usage(&self) -> Result<Vec<Vec<Usage>>> {
-        let mut processes = BTreeMap::<String, Vec<Usage>>::new();
+    pub fn usage(&self) -> Result<Vec<Vec<ProcessUsage>>> {
+        let mut processes = BTreeMap::<String, Vec<ProcessUsage>>::new();
         for name in self.names("usage")? {
             let text = fs::read_to_string(self.0.join(name))?;
-            for usage in text.lines().filter_map(|line| serde_json::from_str::<Usage>(line).ok()) {
+            for usage in
+                text.lines().filter_map(|line| serde_json::from_str::<ProcessUsage>(line).ok())
+            {
                 processes.entry(usage.process.clone()).or_default().push(usage);
             }
         }

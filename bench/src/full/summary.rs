@@ -8,29 +8,29 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::record::{Record, Records, StepRecord, Usage};
-use crate::series::Series;
-use crate::traffic::{COMMIT_LIMIT_MILLIS, Histogram, SEARCH_LIMIT_MILLIS, Second, Timeline};
+use super::record::{DriverRecord, ProcessUsage, RecordFolder, StepRecord};
+use crate::percentiles::SortedMeasurements;
+use crate::traffic::{COMMIT_LIMIT_MILLIS, Histogram, SEARCH_LIMIT_MILLIS, SecondStats, Timeline};
 
 /// A fault is looked for from this long before health showed it, and its p99 is over so long after.
 const FAULT_LEAD_SECONDS: u64 = 2;
 const FAULT_SECONDS: u64 = 10;
 
 /// One step, as all drivers saw it.
-struct Merged<'a> {
+struct MergedStep<'a> {
     parts: Vec<&'a StepRecord>,
     timeline: Timeline,
 }
 
 /// The figures. Those of each second go to a file among the records.
 pub fn of(
-    rounds: &[Vec<Record>],
-    usage: &[Vec<Usage>],
+    rounds: &[Vec<DriverRecord>],
+    usage: &[Vec<ProcessUsage>],
     hold: Duration,
-    records: &Records,
+    records: &RecordFolder,
 ) -> Result<Value> {
     let steps: Vec<_> = rounds.iter().flat_map(|round| merge(round)).collect();
-    let seconds: BTreeMap<u64, &Second> = steps.iter().flat_map(Merged::seconds).collect();
+    let seconds: BTreeMap<u64, &SecondStats> = steps.iter().flat_map(MergedStep::seconds).collect();
     std::fs::write(records.0.join("seconds.csv"), table(&seconds)?)?;
     let steps: Vec<_> = steps.iter().map(|step| step.figures(usage)).collect();
     steps.iter().for_each(|step| println!("{}", line(step)));
@@ -42,7 +42,7 @@ pub fn of(
         held.filter_map(|step| step[rate].as_f64()).fold(0.0, f64::max)
     };
     let failed_pinned: usize = all().map(|record| record.audit.failures.len()).sum();
-    let spread = |millis: Series| {
+    let spread = |millis: SortedMeasurements| {
         let [p50, p99, worst] = [50, 99, 100].map(|percent| millis.percentile(percent));
         json!({"count": millis.len(), "p50_ms": p50, "p99_ms": p99, "worst_ms": worst})
     };
@@ -51,7 +51,7 @@ pub fn of(
         "searches_per_second": best("searches_held", "searches_per_second"),
         "searches_per_second_per_core": best("searches_held", "searches_per_second_per_core"),
         "commits_per_second": best("commits_held", "commits_per_second"),
-        "failed_searches": Second::sum(seconds.values().copied()).failed_searches + failed_pinned as u64,
+        "failed_searches": SecondStats::sum(seconds.values().copied()).failed_searches + failed_pinned as u64,
         "reports": spread(all().flat_map(|record| record.audit.report_millis.clone()).collect()),
         "seller_searches": spread(all().flat_map(|record| record.seller_search_millis.clone()).collect()),
         "largest_node": largest(usage, true),
@@ -61,27 +61,27 @@ pub fn of(
     }))
 }
 
-fn merge(round: &[Record]) -> impl Iterator<Item = Merged<'_>> {
+fn merge(round: &[DriverRecord]) -> impl Iterator<Item = MergedStep<'_>> {
     (0..round[0].steps.len()).map(|place| {
         let parts: Vec<_> = round.iter().filter_map(|record| record.steps.get(place)).collect();
         let mut timeline = Timeline::default();
         parts.iter().for_each(|part| timeline.add(&part.timeline));
-        timeline.0.resize_with(parts[0].seconds.ceil() as usize, Second::default);
-        Merged { parts, timeline }
+        timeline.0.resize_with(parts[0].seconds.ceil() as usize, SecondStats::default);
+        MergedStep { parts, timeline }
     })
 }
 
-impl Merged<'_> {
-    fn seconds(&self) -> impl Iterator<Item = (u64, &Second)> {
+impl MergedStep<'_> {
+    fn seconds(&self) -> impl Iterator<Item = (u64, &SecondStats)> {
         (self.parts[0].began as u64..).zip(&self.timeline.0)
     }
 
-    fn figures(&self, usage: &[Vec<Usage>]) -> Value {
+    fn figures(&self, usage: &[Vec<ProcessUsage>]) -> Value {
         let &StepRecord { began, seconds, is_pipelined, .. } = self.parts[0];
         let sum =
             |figure: fn(&StepRecord) -> f64| self.parts.iter().copied().map(figure).sum::<f64>();
-        let Second { searches, commits, lateness, failed_searches, failed_writes, .. } =
-            &Second::sum(&self.timeline.0);
+        let SecondStats { searches, commits, lateness, failed_searches, failed_writes, .. } =
+            &SecondStats::sum(&self.timeline.0);
         let [nodes, stores] =
             [true, false].map(|is_node| busy(usage, is_node, began..began + seconds));
         let count = searches.len() as f64;
@@ -120,16 +120,17 @@ fn percentiles(latencies: &Histogram) -> Value {
 }
 
 /// What the nodes, or else the stores, used in a stretch of time.
-fn busy(usage: &[Vec<Usage>], is_node: bool, time: Range<f64>) -> Value {
-    let ends = |readings: &'_ Vec<Usage>| {
+fn busy(usage: &[Vec<ProcessUsage>], is_node: bool, time: Range<f64>) -> Value {
+    let ends = |readings: &'_ Vec<ProcessUsage>| {
         let mut within =
             readings.iter().filter(|it| it.is_node == is_node && time.contains(&it.at));
         Some((within.next()?.clone(), within.next_back()?.clone()))
     };
     let processes: Vec<_> = usage.iter().filter_map(ends).collect();
-    let rates = |figure: fn(&Usage) -> f64| -> Series {
-        let rate =
-            |(first, last): &(Usage, Usage)| (figure(last) - figure(first)) / (last.at - first.at);
+    let rates = |figure: fn(&ProcessUsage) -> f64| -> SortedMeasurements {
+        let rate = |(first, last): &(ProcessUsage, ProcessUsage)| {
+            (figure(last) - figure(first)) / (last.at - first.at)
+        };
         processes.iter().map(rate).collect()
     };
     let own = rates(|it| it.cpu_seconds);
@@ -146,9 +147,9 @@ fn busy(usage: &[Vec<Usage>], is_node: bool, time: Range<f64>) -> Value {
 }
 
 /// The most that any node, or else any store, ever had, and the most at the end.
-fn largest(usage: &[Vec<Usage>], is_node: bool) -> Value {
-    let mib = |figure: fn(&Usage) -> u64| {
-        let most = |readings: &mut dyn Iterator<Item = &Usage>| {
+fn largest(usage: &[Vec<ProcessUsage>], is_node: bool) -> Value {
+    let mib = |figure: fn(&ProcessUsage) -> u64| {
+        let most = |readings: &mut dyn Iterator<Item = &ProcessUsage>| {
             readings.filter(|it| it.is_node == is_node).map(|it| figure(it) >> 20).max()
         };
         let at_the_end = most(&mut usage.iter().filter_map(|readings| readings.last()));
@@ -162,7 +163,7 @@ fn largest(usage: &[Vec<Usage>], is_node: bool) -> Value {
 }
 
 /// What clients met in each stretch in which health was not green.
-fn faults(record: &Record, seconds: &BTreeMap<u64, &Second>) -> Vec<Value> {
+fn faults(record: &DriverRecord, seconds: &BTreeMap<u64, &SecondStats>) -> Vec<Value> {
     let health = &record.audit.health;
     let is_green = |place: usize| health[place].1 == "green";
     let starts = (0..health.len()).filter(|&at| !is_green(at) && (at == 0 || is_green(at - 1)));
@@ -174,8 +175,8 @@ fn faults(record: &Record, seconds: &BTreeMap<u64, &Second>) -> Vec<Value> {
         let soon = from as u64 + FAULT_SECONDS;
         let last = to.map_or(u64::MAX, |to| soon.max(to as u64));
         let until = |end| seconds.range(first..end).map(|(_, second)| *second);
-        let early = Second::sum(until(soon));
-        let whole = Second::sum(until(last));
+        let early = SecondStats::sum(until(soon));
+        let whole = SecondStats::sum(until(last));
         let failed_pinned =
             record.audit.failures.iter().filter(|&&at| (first..last).contains(&(at as u64)));
         json!({
@@ -184,7 +185,7 @@ fn faults(record: &Record, seconds: &BTreeMap<u64, &Second>) -> Vec<Value> {
             "failed_searches": whole.failed_searches + failed_pinned.count() as u64,
             "search_p99_ms_at_first": early.searches.millis(990),
             "search_ms": percentiles(&whole.searches),
-            "commit_pause_ms": Second::commit_pause_millis(until(last)),
+            "commit_pause_ms": SecondStats::commit_pause_millis(until(last)),
             "commit_ms": percentiles(&whole.commits),
             "failed_writes": whole.failed_writes,
         })
@@ -210,7 +211,7 @@ fn line(step: &Value) -> String {
     )
 }
 
-fn table(seconds: &BTreeMap<u64, &Second>) -> Result<String> {
+fn table(seconds: &BTreeMap<u64, &SecondStats>) -> Result<String> {
     let mut text = String::from(
         "second,searches,failed,p50_ms,p99_ms,worst_ms,commits,failed,p50_ms,p99_ms,worst_ms\n",
     );

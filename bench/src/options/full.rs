@@ -7,14 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 
-use crate::traffic::Seat;
+use crate::traffic::DriverIndex;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "For full")]
 pub struct FullOptions {
     /// The one stage to run here [default: all, with a small cluster on this machine]
     #[arg(long)]
-    pub(crate) stage: Option<Stage>,
+    pub(crate) stage: Option<FullRunStage>,
     /// Where stages leave their files, and find those of earlier ones
     #[arg(long, value_name = "PATH")]
     pub(crate) records: Option<PathBuf>,
@@ -29,21 +29,21 @@ pub struct FullOptions {
     pub(crate) folders: Vec<PathBuf>,
     /// Which driver this is, from 1, and of how many. The first must be where the build was run
     #[arg(long, value_name = "N/N", default_value = "1/1")]
-    driver: Seat,
+    driver: DriverIndex,
     /// When every driver begins this round, in seconds since 1970
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
     /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver.
     /// With /pipelined after a step, a checkout's statements are sent without waiting for each reply
     #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
-    pub(crate) steps: Vec<Order>,
+    pub(crate) steps: Vec<StepSpec>,
     /// The most sampled searches to judge
     #[arg(long, value_name = "N", default_value_t = 600)]
     pub(crate) most_samples: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Stage {
+pub enum FullRunStage {
     /// Record what some processes on this machine use, until stopped
     Watch,
     /// Create the table, build its index, and pin the report's snapshot
@@ -56,7 +56,7 @@ pub enum Stage {
 
 /// One step of a round.
 #[derive(Clone, Copy, Debug)]
-pub struct Order {
+pub struct StepSpec {
     /// Infinite for as many as are answered, and absent for the highest rate that can be held.
     pub searches: Option<f64>,
     pub writes: f64,
@@ -65,29 +65,34 @@ pub struct Order {
 }
 
 /// One driver's part in a round.
-pub struct Round {
+pub struct DriverRound {
     pub start_seconds: u64,
-    pub seat: Seat,
-    pub orders: Vec<Order>,
+    pub seat: DriverIndex,
+    pub orders: Vec<StepSpec>,
     /// How long a seller takes.
     pub minute: Duration,
 }
 
 impl FullOptions {
-    pub(crate) fn round(&self, minute: Duration) -> Result<Round> {
+    pub(crate) fn round(&self, minute: Duration) -> Result<DriverRound> {
         let seat = self.driver;
         let orders = self.steps.clone();
         ensure!(!orders.is_empty(), "give --steps");
         let seeks_peak = orders.iter().any(|order| order.searches.is_none());
         ensure!(seat.of == 1 || !seeks_peak, "drivers cannot agree on a peak; give them rates");
-        Ok(Round { start_seconds: self.start_at.context("give --start-at")?, seat, orders, minute })
+        Ok(DriverRound {
+            start_seconds: self.start_at.context("give --start-at")?,
+            seat,
+            orders,
+            minute,
+        })
     }
 }
 
-impl FromStr for Order {
+impl FromStr for StepSpec {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<Order> {
+    fn from_str(text: &str) -> Result<StepSpec> {
         let plain = text.strip_suffix("/pipelined");
         let [searches, writes, seconds] = plain.unwrap_or(text).split('/').collect::<Vec<_>>()[..]
         else {
@@ -99,7 +104,7 @@ impl FromStr for Order {
             rate => Some(rate.parse::<u32>()?.into()),
         };
         let length = Duration::from_secs(seconds.parse()?);
-        Ok(Order {
+        Ok(StepSpec {
             searches,
             writes: writes.parse::<u32>()?.into(),
             length,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum, value_parser};
 
 use self::full::FullOptions;
-pub use self::full::{Order, Round, Stage};
+pub use self::full::{DriverRound, FullRunStage, StepSpec};
 use self::varied::VariedOptions;
 
 /// Run one scenario of the Larkspur benchmark
@@ -43,7 +43,7 @@ pub struct Options {
     pub(crate) index_setting: Vec<(String, String)>,
     /// What slice measures besides its peak with writes
     #[arg(long, value_delimiter = ',', default_value = "quiet,sellers")]
-    pub(crate) parts: Vec<Part>,
+    pub(crate) parts: Vec<SliceMeasurement>,
     /// The attacks that hostile runs [default: all]
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub(crate) attacks: Vec<String>,
@@ -114,7 +114,7 @@ pub enum Scenario {
 
 /// What `slice` can measure besides the peak with writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Part {
+pub enum SliceMeasurement {
     /// The peak with no writes
     Quiet,
     /// A seller's search after an edit, and what 100 open edits cost shoppers

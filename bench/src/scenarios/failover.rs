@@ -15,18 +15,18 @@ use serde_json::{Map, Value, json};
 use snapdex_tests::Role;
 use tokio::time::sleep;
 
-use super::slice::{Slice, WRITES_PER_SECOND, find_peak};
-use super::{Run, Script, lasting};
+use super::slice::{SliceScenario, WRITES_PER_SECOND, find_peak};
+use super::{ScenarioContext, ScenarioScript, persistent_faults};
 use crate::options::Options;
-use crate::report::Report;
-use crate::system::{Fallible, Fault, Shape};
-use crate::traffic::{Goal, Rates};
+use crate::report::BenchmarkReport;
+use crate::system::{ClusterTopology, Fault, FaultInjectingCluster};
+use crate::traffic::{ArrivalRates, LatencyGoal};
 
 const SHARE_OF_PEAK: f64 = 0.6;
 /// The fault comes once requests are in flight.
 const LEAD_IN: Duration = Duration::from_millis(200);
 /// Long enough for an election, however short the hold.
-const LEAST_OUTAGE: Duration = Duration::from_secs(3);
+const MIN_OUTAGE: Duration = Duration::from_secs(3);
 const COMMIT_PAUSE_LIMIT_MILLIS: f64 = 2_000.0;
 
 pub(super) const VICTIMS: [(Role, &str, f64); 2] =
@@ -34,15 +34,15 @@ pub(super) const VICTIMS: [(Role, &str, f64); 2] =
 pub(super) const FAULTS: [(Fault, &str); 3] =
     [(Fault::Killed, "killed"), (Fault::Paused, "paused"), (Fault::CutOff, "cut_off")];
 
-pub struct Failover;
+pub struct FailoverScenario;
 
 #[async_trait(?Send)]
-impl Script for Failover {
-    fn shape(&self, options: &Options) -> Shape {
-        Slice.shape(options)
+impl ScenarioScript for FailoverScenario {
+    fn shape(&self, options: &Options) -> ClusterTopology {
+        SliceScenario.shape(options)
     }
 
-    async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
+    async fn play(&self, run: &ScenarioContext, report: &mut BenchmarkReport) -> Result<()> {
         let system = run.traffic.system().fallible().context("failover runs only on Snapdex")?;
         system.watch_nodes();
         run.wait_until_idle().await?;
@@ -53,21 +53,21 @@ impl Script for Failover {
                 peak.searches * SHARE_OF_PEAK
             }
         };
-        let rates = Rates { searches, writes: WRITES_PER_SECOND };
+        let rates = ArrivalRates { searches, writes: WRITES_PER_SECOND };
         run.traffic.begin_part("faults");
         // Seeking a peak overloads the cluster on purpose.
         let failed_before = system.failed_searches();
         let mut faults = Map::new();
         for (role, victim, p99_limit_millis) in VICTIMS {
             for (fault, name) in FAULTS {
-                run.traffic.step(rates, run.hold / 12, Goal::None).await?;
+                run.traffic.step(rates, run.hold / 12, LatencyGoal::None).await?;
                 println!("{victim} {name}");
                 let figures = ride_out(run, system, rates, (role, fault), p99_limit_millis).await?;
                 faults.insert(format!("{victim}_{name}"), figures);
             }
         }
         let failed_searches = system.failed_searches() - failed_before;
-        let lasting_faults = lasting::endure_all(run, system, rates).await?;
+        let lasting_faults = persistent_faults::endure_all(run, system, rates).await?;
         let failed_before = system.failed_searches();
         run.sample(rates).await?;
         let failed_searches = failed_searches + system.failed_searches() - failed_before;
@@ -85,20 +85,20 @@ impl Script for Failover {
 }
 
 pub(super) async fn ride_out(
-    run: &Run,
-    system: &Fallible,
-    rates: Rates,
+    run: &ScenarioContext,
+    system: &FaultInjectingCluster,
+    rates: ArrivalRates,
     (role, fault): (Role, Fault),
     p99_limit_millis: f64,
 ) -> Result<Value> {
     let victim = system.victim(role).await?;
     let failed_before = system.failed_searches();
-    let length = (run.hold / 6).max(LEAST_OUTAGE);
+    let length = (run.hold / 6).max(MIN_OUTAGE);
     let hurting = async {
         sleep(LEAD_IN).await;
         system.hurt(&victim, fault).await
     };
-    let (step, ()) = tokio::try_join!(run.traffic.step(rates, length, Goal::None), hurting)?;
+    let (step, ()) = tokio::try_join!(run.traffic.step(rates, length, LatencyGoal::None), hurting)?;
     let healing = async {
         system.expect_missed(&victim).await?;
         let began = Instant::now();

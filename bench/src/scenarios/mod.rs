@@ -3,7 +3,7 @@
 //! Every period is a multiple of the hold, so a short hold makes a quick run of the same script.
 
 mod failover;
-mod lasting;
+mod persistent_faults;
 mod sellers;
 mod slice;
 mod wide;
@@ -16,12 +16,12 @@ use async_trait::async_trait;
 use serde_json::{Value, json};
 
 pub use self::slice::{FIRST_SHARE, shards_for};
-use crate::cores::Cores;
-use crate::options::{Options, Part, Scenario};
-use crate::peak::{self, Attempt, Start};
-use crate::report::Report;
-use crate::system::{Counters, Shape, System};
-use crate::traffic::{Goal, Rates, Step, Traffic};
+use crate::core_assignment::CoreAssignment;
+use crate::options::{Options, Scenario, SliceMeasurement};
+use crate::peak_search::{self, StartingRate, TrialResult};
+use crate::report::BenchmarkReport;
+use crate::system::{ClusterTopology, NodeCounters, SystemUnderTest};
+use crate::traffic::{ArrivalRates, LatencyGoal, StepResult, Traffic};
 use crate::usage;
 
 /// The driver was the limit if it used this much of its cores, or was this late with 1% of requests.
@@ -30,14 +30,14 @@ const DRIVER_LATE_MILLIS: f64 = 10.0;
 
 /// The nodes are idle when they use less than this among them. They get so many glances to be.
 const IDLE_CORES: f64 = 0.5;
-const IDLE_GLANCES: u32 = 4;
-const MOST_GLANCES: u32 = 60;
+const IDLE_POLLS: u32 = 4;
+const MAX_POLLS: u32 = 60;
 
 /// What a scenario does.
 #[async_trait(?Send)]
-pub trait Script {
+pub trait ScenarioScript {
     /// The set-up that it needs.
-    fn shape(&self, options: &Options) -> Shape;
+    fn shape(&self, options: &Options) -> ClusterTopology;
 
     /// Whether the report runs from the start. If not, the script starts it.
     fn begins_with_pins(&self) -> bool {
@@ -45,40 +45,40 @@ pub trait Script {
     }
 
     /// Figures of the loaded system, from before there is any traffic.
-    async fn at_rest(&self, _: &dyn System, _hold: Duration) -> Result<Value> {
+    async fn at_rest(&self, _: &dyn SystemUnderTest, _hold: Duration) -> Result<Value> {
         Ok(json!({}))
     }
 
     /// Runs against a loaded system, and adds its figures to the report.
-    async fn play(&self, run: &Run, report: &mut Report) -> Result<()>;
+    async fn play(&self, run: &ScenarioContext, report: &mut BenchmarkReport) -> Result<()>;
 }
 
 /// What a script has to work with.
-pub struct Run {
+pub struct ScenarioContext {
     pub traffic: Traffic,
-    pub cores: Cores,
+    pub cores: CoreAssignment,
     pub hold: Duration,
     pub fixed_rate: Option<u32>,
-    pub parts: Vec<Part>,
+    pub parts: Vec<SliceMeasurement>,
 }
 
 impl Scenario {
-    pub fn script(self) -> Result<&'static dyn Script> {
+    pub fn script(self) -> Result<&'static dyn ScenarioScript> {
         match self {
-            Scenario::Slice => Ok(&slice::Slice),
-            Scenario::Failover => Ok(&failover::Failover),
-            Scenario::Writes => Ok(&writes::Writes),
-            Scenario::Wide => Ok(&wide::Wide),
+            Scenario::Slice => Ok(&slice::SliceScenario),
+            Scenario::Failover => Ok(&failover::FailoverScenario),
+            Scenario::Writes => Ok(&writes::WritesScenario),
+            Scenario::Wide => Ok(&wide::WideScenario),
             _ => bail!("{self} runs only with --system snapdex"),
         }
     }
 }
 
-impl Run {
-    async fn warm_up(&self, rates: Rates) -> Result<()> {
+impl ScenarioContext {
+    async fn warm_up(&self, rates: ArrivalRates) -> Result<()> {
         self.wait_until_idle().await?;
         self.traffic.begin_part("warm_up");
-        self.traffic.step(rates, self.hold / 12, Goal::None).await.map(drop)
+        self.traffic.step(rates, self.hold / 12, LatencyGoal::None).await.map(drop)
     }
 
     async fn wait_until_idle(&self) -> Result<()> {
@@ -88,22 +88,22 @@ impl Run {
     /// The hold at the highest rate that meets `goal`. It climbs for at most `holds` holds' time.
     async fn peak(
         &self,
-        goal: Goal,
-        start: Start,
+        goal: LatencyGoal,
+        start: StartingRate,
         hold: Duration,
         holds: u32,
-        rates: impl Fn(f64) -> Rates,
-    ) -> Result<Step> {
+        rates: impl Fn(f64) -> ArrivalRates,
+    ) -> Result<StepResult> {
         if let Some(rate) = self.fixed_rate {
-            let step = self.traffic.step(rates(rate.into()), hold, Goal::None).await?;
+            let step = self.traffic.step(rates(rate.into()), hold, LatencyGoal::None).await?;
             return Ok(step.judged_by(goal));
         }
         let attempt = |rate, length| self.traffic.step(rates(rate), length, goal);
-        peak::find(start, hold, hold * holds, attempt).await
+        peak_search::find(start, hold, hold * holds, attempt).await
     }
 
     /// Takes the samples that would have disturbed a measurement, under the same load.
-    async fn sample(&self, rates: Rates) -> Result<()> {
+    async fn sample(&self, rates: ArrivalRates) -> Result<()> {
         self.traffic.begin_part("samples");
         if self.traffic.system().is_peer() {
             return self.traffic.during(rates, self.traffic.compare_with_database()).await;
@@ -116,8 +116,8 @@ impl Run {
     }
 
     /// What every scenario reports of a hold.
-    fn figures(&self, step: &Step) -> Value {
-        let Step { seconds, search_millis, commit_millis, matches, used, .. } = step;
+    fn figures(&self, step: &StepResult) -> Value {
+        let StepResult { seconds, search_millis, commit_millis, matches, used, .. } = step;
         let driver_busy_share = used.driver_cpu_seconds / seconds / self.cores.driver.len() as f64;
         let driver_lateness = step.lateness_millis.percentile(99);
         json!({
@@ -165,8 +165,8 @@ impl Run {
 }
 
 /// What the index takes now. A peer's heap is whatever it was given, and so is left out.
-pub async fn sizes(system: &dyn System) -> Result<Value> {
-    let Counters { index_bytes, live_versions, dead_versions, .. } = system.counters().await?;
+pub async fn sizes(system: &dyn SystemUnderTest) -> Result<Value> {
+    let NodeCounters { index_bytes, live_versions, dead_versions, .. } = system.counters().await?;
     let heaps = system.processes()?.nodes.into_iter().map(|pid| Ok(usage::resident_bytes(pid)?[1]));
     let heap_bytes = heaps.sum::<Result<u64>>()? as f64;
     Ok(json!({
@@ -179,16 +179,16 @@ pub async fn sizes(system: &dyn System) -> Result<Value> {
 
 /// A build leaves merges behind it, which are no part of any scenario. The nodes must be idle for
 /// some seconds running, in which they also give back the memory that the build used.
-pub async fn wait_until_idle(system: &dyn System, hold: Duration) -> Result<()> {
+pub async fn wait_until_idle(system: &dyn SystemUnderTest, hold: Duration) -> Result<()> {
     let nodes = system.processes()?.nodes;
     let glance = hold / 60;
     let mut idle = 0;
-    for _ in 0..MOST_GLANCES {
+    for _ in 0..MAX_POLLS {
         let before = usage::family_cpu_seconds(&nodes)?;
         tokio::time::sleep(glance).await;
         let used = usage::family_cpu_seconds(&nodes)? - before;
         idle = if used < IDLE_CORES * glance.as_secs_f64() { idle + 1 } else { 0 };
-        if idle == IDLE_GLANCES {
+        if idle == IDLE_POLLS {
             break;
         }
     }
@@ -196,6 +196,6 @@ pub async fn wait_until_idle(system: &dyn System, hold: Duration) -> Result<()> 
 }
 
 /// Requests a second over a hold. A rate that was not held counts for nothing.
-fn held_rate(step: &Step, requests: usize) -> f64 {
+fn held_rate(step: &StepResult, requests: usize) -> f64 {
     if step.passed() { requests as f64 / step.seconds } else { 0.0 }
 }

@@ -16,31 +16,31 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::Run;
-use crate::series::{Series, millis};
-use crate::traffic::{Goal, Rates, Step};
+use super::ScenarioContext;
+use crate::percentiles::{SortedMeasurements, millis};
+use crate::traffic::{ArrivalRates, LatencyGoal, StepResult};
 
-const EDITS_A_SECOND: u32 = 10;
+const EDITS_PER_SECOND: u32 = 10;
 const OPEN_EDITS: u64 = 100;
 /// What a seller of the mix has edited halfway through.
-const ROWS_AN_OPEN_EDIT: u64 = 1_500;
+const ROWS_PER_OPEN_EDIT: u64 = 1_500;
 const TURNS: usize = 3;
-const STEPS_A_HOLD: u32 = 60;
+const STEPS_PER_HOLD: u32 = 60;
 const STEPS_TO_SETTLE: u32 = 2;
 /// Each turn has this many steps before the edits and after them, and twice as many beside them.
 const STEPS_AROUND: usize = 2;
 
-pub async fn time_sellers(run: &Run, rates: Rates) -> Result<Value> {
-    let Run { traffic, hold, .. } = run;
+pub async fn time_sellers(run: &ScenarioContext, rates: ArrivalRates) -> Result<Value> {
+    let ScenarioContext { traffic, hold, .. } = run;
     traffic.begin_part("sellers");
     let length = *hold / 2;
-    let count = (length * EDITS_A_SECOND).as_secs() as u32;
+    let count = (length * EDITS_PER_SECOND).as_secs() as u32;
     let (shoppers, timings) = tokio::try_join!(
-        traffic.step(rates, length, Goal::None),
+        traffic.step(rates, length, LatencyGoal::None),
         traffic.time_edits(1_000, count, length)
     )?;
-    let searches: Series = timings.iter().map(|timing| millis(timing.search)).collect();
-    let edits: Series = timings.iter().map(|timing| millis(timing.edit)).collect();
+    let searches: SortedMeasurements = timings.iter().map(|timing| millis(timing.search)).collect();
+    let edits: SortedMeasurements = timings.iter().map(|timing| millis(timing.edit)).collect();
     Ok(json!({
         "seller_search_p99_ms": searches.percentile(99),
         "seller_search_p50_ms": searches.percentile(50),
@@ -56,19 +56,19 @@ pub async fn time_sellers(run: &Run, rates: Rates) -> Result<Value> {
     }))
 }
 
-pub async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
-    let Run { traffic, hold, .. } = run;
+pub async fn measure_open_edits(run: &ScenarioContext, rates: ArrivalRates) -> Result<Value> {
+    let ScenarioContext { traffic, hold, .. } = run;
     traffic.begin_part("open_edits");
-    let length = *hold / STEPS_A_HOLD;
-    let settle = async || traffic.step(rates, length * STEPS_TO_SETTLE, Goal::None).await;
-    let measure = async |count, steps: &mut Vec<Step>| {
+    let length = *hold / STEPS_PER_HOLD;
+    let settle = async || traffic.step(rates, length * STEPS_TO_SETTLE, LatencyGoal::None).await;
+    let measure = async |count, steps: &mut Vec<StepResult>| {
         for _ in 0..count {
-            steps.push(traffic.step(rates, length, Goal::None).await?);
+            steps.push(traffic.step(rates, length, LatencyGoal::None).await?);
         }
         anyhow::Ok(())
     };
     // A small table must keep most of its rows for the other writers.
-    let rows = ROWS_AN_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
+    let rows = ROWS_PER_OPEN_EDIT.min(traffic.rows() / OPEN_EDITS / 4);
     let mut beside = Vec::new();
     let mut alone = Vec::new();
     for _ in 0..TURNS {
@@ -88,17 +88,19 @@ pub async fn measure_open_edits(run: &Run, rates: Rates) -> Result<Value> {
     }))
 }
 
-fn slowdown(steps: &[&Step], against: &[&Step]) -> Value {
-    let ratio = |figure: fn(&Step) -> f64| {
-        let median =
-            |steps: &[&Step]| Series::from_iter(steps.iter().copied().map(figure)).percentile(50);
+fn slowdown(steps: &[&StepResult], against: &[&StepResult]) -> Value {
+    let ratio = |figure: fn(&StepResult) -> f64| {
+        let median = |steps: &[&StepResult]| {
+            SortedMeasurements::from_iter(steps.iter().copied().map(figure)).percentile(50)
+        };
         median(steps) / median(against)
     };
-    let p99_of_all = |steps: &[&Step]| {
-        Series::from_iter(steps.iter().flat_map(|step| step.search_millis.iter())).percentile(99)
+    let p99_of_all = |steps: &[&StepResult]| {
+        SortedMeasurements::from_iter(steps.iter().flat_map(|step| step.search_millis.iter()))
+            .percentile(99)
     };
     json!({
-        "node_cpu_per_search": ratio(Step::node_cpu_millis_a_search),
+        "node_cpu_per_search": ratio(StepResult::node_cpu_millis_a_search),
         "search_p50": ratio(|step| step.search_millis.percentile(50)),
         "search_p99": ratio(|step| step.search_millis.percentile(99)),
         "search_p99_of_all_steps": p99_of_all(steps) / p99_of_all(against),

@@ -13,15 +13,15 @@ use async_trait::async_trait;
 use serde_json::{Value, json};
 
 use super::sellers::{measure_open_edits, time_sellers};
-use super::{Run, Script, held_rate};
-use crate::options::{Options, Part};
-use crate::peak::Start;
-use crate::report::Report;
-use crate::system::Shape;
-use crate::traffic::{Goal, Rates};
+use super::{ScenarioContext, ScenarioScript, held_rate};
+use crate::options::{Options, SliceMeasurement};
+use crate::peak_search::StartingRate;
+use crate::report::BenchmarkReport;
+use crate::system::ClusterTopology;
+use crate::traffic::{ArrivalRates, LatencyGoal};
 
 /// The target has 2 billion rows in 60 shards.
-const ROWS_A_SHARD: u64 = 2_000_000_000_u64.div_ceil(60);
+const ROWS_PER_SHARD: u64 = 2_000_000_000_u64.div_ceil(60);
 pub const WRITES_PER_SECOND: f64 = 1_875.0;
 /// Trials begin at this share of the rate flat out.
 pub const FIRST_SHARE: f64 = 0.8;
@@ -29,24 +29,24 @@ pub const FIRST_SHARE: f64 = 0.8;
 const LIGHT_SHARES: [f64; 2] = [0.2, 0.5];
 /// A peer's ways are tried at this share of its rate flat out, which is near where it peaks.
 const SHARE_FOR_WAYS: f64 = 0.6;
-const HOLDS_A_PEAK: u32 = 2;
-const QUIET_HOLDS_A_HOLD: u32 = 3;
+const HOLDS_PER_PEAK: u32 = 2;
+const QUIET_HOLDS_PER_HOLD: u32 = 3;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
 
-pub struct Slice;
+pub struct SliceScenario;
 
 #[async_trait(?Send)]
-impl Script for Slice {
-    fn shape(&self, &Options { rows, .. }: &Options) -> Shape {
-        Shape { nodes: 3, stores: 3, shards: shards_for(rows), copies: 3 }
+impl ScenarioScript for SliceScenario {
+    fn shape(&self, &Options { rows, .. }: &Options) -> ClusterTopology {
+        ClusterTopology { nodes: 3, stores: 3, shards: shards_for(rows), copies: 3 }
     }
 
-    async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
+    async fn play(&self, run: &ScenarioContext, report: &mut BenchmarkReport) -> Result<()> {
         let system = run.traffic.system();
         run.wait_until_idle().await?;
         report.add(json!({"after_build": run.sizes().await?}));
-        let is_quiet_first = run.parts.contains(&Part::Quiet);
+        let is_quiet_first = run.parts.contains(&SliceMeasurement::Quiet);
         if system.is_peer() {
             let writes = if is_quiet_first { 0.0 } else { WRITES_PER_SECOND };
             report.add(warm_up_peer(run, writes).await?);
@@ -59,12 +59,12 @@ impl Script for Slice {
         if is_quiet_first {
             report.add(cost_of_writes(&report.figures()));
         }
-        if run.parts.contains(&Part::Sellers) {
-            let rates = Rates { searches: last.searches * SHARE_BESIDE_SELLERS, ..last };
+        if run.parts.contains(&SliceMeasurement::Sellers) {
+            let rates = ArrivalRates { searches: last.searches * SHARE_BESIDE_SELLERS, ..last };
             report.add(measure_open_edits(run, rates).await?);
             report.add(time_sellers(run, rates).await?);
         }
-        if run.parts.contains(&Part::Uncached) {
+        if run.parts.contains(&SliceMeasurement::Uncached) {
             system.use_result_cache(false);
             last = find_peak(run, "without_cache", WRITES_PER_SECOND, report).await?;
             // A cache is the likelier to be wrong, so it is what the samples are taken with.
@@ -76,25 +76,25 @@ impl Script for Slice {
 
 /// As many shards as make none larger than the target's.
 pub fn shards_for(rows: u64) -> u16 {
-    rows.div_ceil(ROWS_A_SHARD) as u16
+    rows.div_ceil(ROWS_PER_SHARD) as u16
 }
 
 /// Searches flat out in each of a peer's ways, since a JVM is slow to compile its searches. Then
 /// tries each at one rate, and keeps the way with the lowest p99.
-async fn warm_up_peer(run: &Run, writes: f64) -> Result<Value> {
+async fn warm_up_peer(run: &ScenarioContext, writes: f64) -> Result<Value> {
     let traffic = &run.traffic;
     let ways = run.traffic.system().ways();
     let step = async |place, rates| {
         traffic.system().use_way(place).await?;
-        traffic.step(rates, run.hold / 6, Goal::None).await
+        traffic.step(rates, run.hold / 6, LatencyGoal::None).await
     };
     traffic.begin_part("warm_up");
     let mut most: f64 = 0.0;
     // The cheapest way comes last, when the rate is nearest to what it will be.
     for place in (0..ways.len()).rev() {
-        most = most.max(step(place, Rates::flat_out(writes)).await?.searches_per_second());
+        most = most.max(step(place, ArrivalRates::flat_out(writes)).await?.searches_per_second());
     }
-    let rates = Rates { searches: most * SHARE_FOR_WAYS, writes };
+    let rates = ArrivalRates { searches: most * SHARE_FOR_WAYS, writes };
     let mut p99s = Vec::new();
     for place in 0..ways.len() {
         p99s.push(step(place, rates).await?.search_millis.percentile(99));
@@ -119,21 +119,28 @@ fn cost_of_writes(figures: &Value) -> Value {
 
 /// Reports a peak under the name `part`, and returns its rates.
 pub async fn find_peak(
-    run: &Run,
+    run: &ScenarioContext,
     part: &'static str,
     writes: f64,
-    to: &mut Report,
-) -> Result<Rates> {
+    to: &mut BenchmarkReport,
+) -> Result<ArrivalRates> {
     run.traffic.begin_part(part);
-    let flat_out = run.traffic.step(Rates::flat_out(writes), run.hold / 12, Goal::None).await?;
+    let flat_out =
+        run.traffic.step(ArrivalRates::flat_out(writes), run.hold / 12, LatencyGoal::None).await?;
     let most = flat_out.searches_per_second();
-    let rates = |searches| Rates { searches, writes };
+    let rates = |searches| ArrivalRates { searches, writes };
     for share in LIGHT_SHARES.into_iter().filter(|_| run.fixed_rate.is_none()) {
-        run.traffic.step(rates(most * share), run.hold / 30, Goal::None).await?;
+        run.traffic.step(rates(most * share), run.hold / 30, LatencyGoal::None).await?;
     }
-    let hold = if writes > 0.0 { run.hold } else { run.hold / QUIET_HOLDS_A_HOLD };
+    let hold = if writes > 0.0 { run.hold } else { run.hold / QUIET_HOLDS_PER_HOLD };
     let held = run
-        .peak(Goal::Searches, Start::Guess(most * FIRST_SHARE), hold, HOLDS_A_PEAK, rates)
+        .peak(
+            LatencyGoal::Searches,
+            StartingRate::Guess(most * FIRST_SHARE),
+            hold,
+            HOLDS_PER_PEAK,
+            rates,
+        )
         .await?;
 
     let headline = match part {

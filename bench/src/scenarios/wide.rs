@@ -18,44 +18,49 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::failover::{FAULTS, VICTIMS, ride_out};
-use super::{Run, Script};
-use crate::cores::{pin_process, pin_this_thread};
+use super::{ScenarioContext, ScenarioScript};
+use crate::core_assignment::{pin_process, pin_this_thread};
 use crate::options::Options;
-use crate::report::Report;
-use crate::series::{Series, millis};
-use crate::system::{Counters, Fallible, Fault, Shape, System};
-use crate::traffic::{Goal, Rates, Step};
+use crate::percentiles::{SortedMeasurements, millis};
+use crate::report::BenchmarkReport;
+use crate::system::{ClusterTopology, Fault, FaultInjectingCluster, NodeCounters, SystemUnderTest};
+use crate::traffic::{ArrivalRates, LatencyGoal, StepResult};
 use crate::usage;
 
 const SEARCHES_PER_SECOND: u32 = 200;
 const WRITES_PER_SECOND: f64 = 500.0;
 const SPINNERS: usize = 16;
 
-pub struct Wide;
+pub struct WideScenario;
 
 /// The cluster's running totals.
-struct Reading {
+struct CounterReading {
     at: Instant,
-    counters: Counters,
+    counters: NodeCounters,
     node_cpu_seconds: f64,
     cpu_seconds_by_node: Vec<f64>,
     store_cpu_seconds: f64,
 }
 
 /// The readings at either end of some time.
-struct Period([Reading; 2]);
+struct MeasuredInterval([CounterReading; 2]);
 
 #[async_trait(?Send)]
-impl Script for Wide {
-    fn shape(&self, &Options { nodes, .. }: &Options) -> Shape {
-        Shape { nodes: nodes.into(), stores: 3, shards: shards_for(nodes.into()), copies: 3 }
+impl ScenarioScript for WideScenario {
+    fn shape(&self, &Options { nodes, .. }: &Options) -> ClusterTopology {
+        ClusterTopology {
+            nodes: nodes.into(),
+            stores: 3,
+            shards: shards_for(nodes.into()),
+            copies: 3,
+        }
     }
 
     fn begins_with_pins(&self) -> bool {
         false
     }
 
-    async fn at_rest(&self, system: &dyn System, hold: Duration) -> Result<Value> {
+    async fn at_rest(&self, system: &dyn SystemUnderTest, hold: Duration) -> Result<Value> {
         let fallible = system.fallible().context("wide runs only on Snapdex")?;
         let idle = quietest(system, hold).await?;
         let nodes = system.processes()?.nodes.len() as f64;
@@ -67,22 +72,23 @@ impl Script for Wide {
         }}))
     }
 
-    async fn play(&self, run: &Run, report: &mut Report) -> Result<()> {
+    async fn play(&self, run: &ScenarioContext, report: &mut BenchmarkReport) -> Result<()> {
         let system = run.traffic.system().fallible().context("wide runs only on Snapdex")?;
         let searches = run.fixed_rate.unwrap_or(SEARCHES_PER_SECOND).into();
-        let both = Rates { searches, writes: WRITES_PER_SECOND };
-        let searches_alone = Rates { writes: 0.0, ..both };
+        let both = ArrivalRates { searches, writes: WRITES_PER_SECOND };
+        let searches_alone = ArrivalRates { writes: 0.0, ..both };
         run.traffic.begin_part("warm_up");
-        run.traffic.step(searches_alone, run.hold / 6, Goal::None).await?;
+        run.traffic.step(searches_alone, run.hold / 6, LatencyGoal::None).await?;
 
         let (searching, step) = measure(run, "searches", searches_alone).await?;
-        let (quiet, ()) = Period::of(system, sleep(run.hold / 6)).await?;
+        let (quiet, ()) = MeasuredInterval::of(system, sleep(run.hold / 6)).await?;
         report.add(json!({"searches": searching.of_a_search(&step, &quiet)}));
         let slowed = beside_a_slow_node(run, searches_alone).await?;
         report.add(json!({"searches_beside_a_slow_node": slowed}));
         let reporting = beside_reports(run, searches_alone).await?;
         report.add(json!({"searches_beside_reports": reporting}));
-        let (writing, step) = measure(run, "writes", Rates { searches: 0.0, ..both }).await?;
+        let (writing, step) =
+            measure(run, "writes", ArrivalRates { searches: 0.0, ..both }).await?;
         report.add(json!({
             "writes": writing.costs(&step.commit_millis, &quiet),
             "feed_messages_per_second_at_each_node": step.used.feed_messages / step.seconds,
@@ -99,10 +105,10 @@ fn shards_for(nodes: usize) -> u16 {
 }
 
 /// Waits out the merges that follow a build, until the nodes' use of the cores stops falling.
-async fn quietest(system: &dyn System, hold: Duration) -> Result<Period> {
+async fn quietest(system: &dyn SystemUnderTest, hold: Duration) -> Result<MeasuredInterval> {
     let mut before = f64::INFINITY;
     loop {
-        let (period, ()) = Period::of(system, sleep(hold / 6)).await?;
+        let (period, ()) = MeasuredInterval::of(system, sleep(hold / 6)).await?;
         let cores = period.rate(|it| it.node_cpu_seconds);
         if cores >= 0.8 * std::mem::replace(&mut before, cores) {
             return Ok(period);
@@ -111,7 +117,7 @@ async fn quietest(system: &dyn System, hold: Duration) -> Result<Period> {
 }
 
 /// Searches while the finance report is asked for again and again.
-async fn beside_reports(run: &Run, rates: Rates) -> Result<Value> {
+async fn beside_reports(run: &ScenarioContext, rates: ArrivalRates) -> Result<Value> {
     let mut report_millis = Vec::new();
     let reporting = async {
         loop {
@@ -120,19 +126,19 @@ async fn beside_reports(run: &Run, rates: Rates) -> Result<Value> {
             report_millis.push(millis(began.elapsed()));
         }
     };
-    let (_, Step { search_millis, .. }) = tokio::select! {
+    let (_, StepResult { search_millis, .. }) = tokio::select! {
         measured = measure(run, "reports", rates) => measured?,
         failed = reporting => return failed,
     };
     Ok(json!({
         "p50_ms": search_millis.percentile(50),
         "p99_ms": search_millis.percentile(99),
-        "report_p50_ms": Series::from_iter(report_millis).percentile(50),
+        "report_p50_ms": SortedMeasurements::from_iter(report_millis).percentile(50),
     }))
 }
 
 /// Searches while one node has a single core, and shares that with threads that only spin.
-async fn beside_a_slow_node(run: &Run, rates: Rates) -> Result<Value> {
+async fn beside_a_slow_node(run: &ScenarioContext, rates: ArrivalRates) -> Result<Value> {
     let victim = *run.traffic.system().processes()?.nodes.last().context("there are no nodes")?;
     let all = &run.cores.driver;
     let spinning = CancellationToken::new();
@@ -145,7 +151,7 @@ async fn beside_a_slow_node(run: &Run, rates: Rates) -> Result<Value> {
         );
     }
     pin_process(victim, &core)?;
-    let (period, Step { search_millis, .. }) = measure(run, "slow_node", rates).await?;
+    let (period, StepResult { search_millis, .. }) = measure(run, "slow_node", rates).await?;
     pin_process(victim, all)?;
     Ok(json!({
         "p50_ms": search_millis.percentile(50),
@@ -154,20 +160,24 @@ async fn beside_a_slow_node(run: &Run, rates: Rates) -> Result<Value> {
     }))
 }
 
-async fn measure(run: &Run, part: &'static str, rates: Rates) -> Result<(Period, Step)> {
+async fn measure(
+    run: &ScenarioContext,
+    part: &'static str,
+    rates: ArrivalRates,
+) -> Result<(MeasuredInterval, StepResult)> {
     run.traffic.begin_part(part);
-    let step = run.traffic.step(rates, run.hold / 3, Goal::None);
-    let (period, step) = Period::of(run.traffic.system(), step).await?;
+    let step = run.traffic.step(rates, run.hold / 3, LatencyGoal::None);
+    let (period, step) = MeasuredInterval::of(run.traffic.system(), step).await?;
     Ok((period, step?))
 }
 
-impl Reading {
-    async fn of(system: &dyn System) -> Result<Reading> {
+impl CounterReading {
+    async fn of(system: &dyn SystemUnderTest) -> Result<CounterReading> {
         let counters = system.counters().await?;
         let processes = system.processes()?;
         let cpu = |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds);
         let cpu_seconds_by_node = cpu(processes.nodes).collect::<Result<Vec<_>>>()?;
-        Ok(Reading {
+        Ok(CounterReading {
             at: Instant::now(),
             counters,
             node_cpu_seconds: cpu_seconds_by_node.iter().sum(),
@@ -177,11 +187,14 @@ impl Reading {
     }
 }
 
-impl Period {
-    async fn of<T>(system: &dyn System, work: impl Future<Output = T>) -> Result<(Period, T)> {
-        let before = Reading::of(system).await?;
+impl MeasuredInterval {
+    async fn of<T>(
+        system: &dyn SystemUnderTest,
+        work: impl Future<Output = T>,
+    ) -> Result<(MeasuredInterval, T)> {
+        let before = CounterReading::of(system).await?;
         let done = work.await;
-        Ok((Period([before, Reading::of(system).await?]), done))
+        Ok((MeasuredInterval([before, CounterReading::of(system).await?]), done))
     }
 
     fn seconds(&self) -> f64 {
@@ -189,12 +202,17 @@ impl Period {
     }
 
     /// How fast a total rose.
-    fn rate(&self, total: fn(&Reading) -> f64) -> f64 {
+    fn rate(&self, total: fn(&CounterReading) -> f64) -> f64 {
         (total(&self.0[1]) - total(&self.0[0])) / self.seconds()
     }
 
     /// How much further it rose than it does when all is `quiet`, for each of some requests.
-    fn each(&self, total: fn(&Reading) -> f64, millis: &Series, quiet: &Period) -> f64 {
+    fn each(
+        &self,
+        total: fn(&CounterReading) -> f64,
+        millis: &SortedMeasurements,
+        quiet: &MeasuredInterval,
+    ) -> f64 {
         (self.rate(total) - quiet.rate(total)) * self.seconds() / millis.len() as f64
     }
 
@@ -206,7 +224,7 @@ impl Period {
     }
 
     /// What the whole cluster spent on each request.
-    fn costs(&self, millis: &Series, quiet: &Period) -> Value {
+    fn costs(&self, millis: &SortedMeasurements, quiet: &MeasuredInterval) -> Value {
         let each = |total| self.each(total, millis, quiet);
         json!({
             "node_cpu_ms": 1000.0 * each(|it| it.node_cpu_seconds),
@@ -219,7 +237,7 @@ impl Period {
         })
     }
 
-    fn of_a_search(&self, step: &Step, quiet: &Period) -> Value {
+    fn of_a_search(&self, step: &StepResult, quiet: &MeasuredInterval) -> Value {
         let each = |total| self.each(total, &step.search_millis, quiet);
         let mut figures = self.costs(&step.search_millis, quiet);
         figures["rounds"] = each(|it| it.counters.rounds).into();
@@ -231,7 +249,7 @@ impl Period {
     }
 }
 
-fn what_each_node_holds(system: &Fallible) -> Result<Value> {
+fn what_each_node_holds(system: &FaultInjectingCluster) -> Result<Value> {
     let pids = system.processes()?.nodes;
     let mean = |figure: fn(u32) -> Result<usize>| {
         anyhow::Ok(pids.iter().copied().map(figure).sum::<Result<usize>>()? / pids.len())
@@ -244,7 +262,7 @@ fn what_each_node_holds(system: &Fallible) -> Result<Value> {
 }
 
 /// What an operator's questions cost, and making an index that has nothing to build.
-async fn upkeep(system: &Fallible) -> Result<Value> {
+async fn upkeep(system: &FaultInjectingCluster) -> Result<Value> {
     let mut figures = json!({"map_bytes": system.map_bytes()?});
     for (name, path) in [("health", "/_cluster/health"), ("status", "/_status")] {
         let began = Instant::now();
@@ -263,7 +281,11 @@ async fn upkeep(system: &Fallible) -> Result<Value> {
     Ok(figures)
 }
 
-async fn fail_over(run: &Run, system: &Fallible, rates: Rates) -> Result<Value> {
+async fn fail_over(
+    run: &ScenarioContext,
+    system: &FaultInjectingCluster,
+    rates: ArrivalRates,
+) -> Result<Value> {
     run.traffic.begin_part("faults");
     system.greet_nodes();
     let failed_before = system.failed_searches();

@@ -14,9 +14,9 @@ use serde_json::Value;
 use tokio::sync::Semaphore;
 
 /// Far more than it takes to keep a node busy. A request that waits for one is late all the same.
-const CONNECTIONS_A_NODE: usize = 256;
+const CONNECTIONS_PER_NODE: usize = 256;
 
-pub struct Http {
+pub struct HttpClient {
     client: Client<HttpConnector, Full<Bytes>>,
     nodes: Vec<Node>,
     turn: AtomicUsize,
@@ -27,12 +27,12 @@ struct Node {
     connections: Semaphore,
 }
 
-impl Http {
+impl HttpClient {
     pub fn new(addresses: impl Iterator<Item = String>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        let node = |address| Node { address, connections: Semaphore::new(CONNECTIONS_A_NODE) };
-        Http {
+        let node = |address| Node { address, connections: Semaphore::new(CONNECTIONS_PER_NODE) };
+        HttpClient {
             client: Client::builder(TokioExecutor::new()).build(connector),
             nodes: addresses.map(node).collect(),
             turn: AtomicUsize::new(0),

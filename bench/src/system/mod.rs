@@ -1,18 +1,18 @@
 //! What the driver needs of a system: a database that speaks PostgreSQL's protocol and takes the
 //! writes, and something that answers searches in OpenSearch's JSON.
 
-mod balancer;
-mod beside_postgres;
-mod fallible;
-mod host;
-mod hosts;
+mod fault_injection;
+mod fault_proxies;
 mod http;
+mod load_balancer;
+mod maintenance;
 mod opensearch;
 mod postgres;
-mod relays;
+mod process_sandbox;
+mod remote_cluster;
 mod snapdex;
 mod table;
-mod upkeep;
+mod with_postgres;
 
 use std::fmt;
 use std::path::Path;
@@ -23,19 +23,19 @@ use bytes::Bytes;
 use serde_json::Value;
 use tokio_postgres::Client;
 
-pub use self::fallible::{Fallible, Fault};
-pub use self::host::Host;
-pub use self::hosts::Hosts;
-pub use self::http::Http;
+pub use self::fault_injection::{Fault, FaultInjectingCluster};
+pub use self::http::HttpClient;
+pub use self::maintenance::{ReplicaTotals, ResourceReading};
 pub use self::opensearch::OpenSearch;
 pub use self::postgres::{Postgres, search as search_by_sql};
+pub use self::process_sandbox::ProcessSandbox;
+pub use self::remote_cluster::RemoteCluster;
 pub use self::snapdex::Snapdex;
-pub use self::table::{Indexing, Table};
-pub use self::upkeep::{Holdings, Reading};
+pub use self::table::{IndexOptions, Table};
 
 /// The set-up that a scenario asks for.
 #[derive(Clone, Copy, Debug)]
-pub struct Shape {
+pub struct ClusterTopology {
     pub nodes: usize,
     pub stores: usize,
     pub shards: u16,
@@ -44,17 +44,17 @@ pub struct Shape {
 
 /// A snapshot that stays open until the run ends.
 #[derive(Clone, Debug)]
-pub struct Pin(pub String);
+pub struct PinnedSnapshot(pub String);
 
 /// The pids of a system's processes.
-pub struct Processes {
+pub struct ProcessIds {
     pub nodes: Vec<u32>,
     pub stores: Vec<u32>,
 }
 
 /// What the nodes say of themselves, added up.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Counters {
+pub struct NodeCounters {
     pub feed_messages: f64,
     pub feed_bytes: f64,
     /// How often a replica was woken for it.
@@ -75,7 +75,7 @@ pub struct Counters {
 
 /// A running system. Dropping it ends its processes and deletes its data.
 #[async_trait]
-pub trait System: Send + Sync {
+pub trait SystemUnderTest: Send + Sync {
     /// Fills and indexes the table, and returns figures for the report.
     async fn load(&self, table: &Table) -> Result<Value>;
 
@@ -93,16 +93,16 @@ pub trait System: Send + Sync {
     async fn session(&self) -> Result<Client>;
 
     /// Searches at `pin`, or else at a fresh snapshot. The nodes take turns.
-    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes>;
+    async fn search(&self, body: &str, pin: Option<&PinnedSnapshot>) -> Result<Bytes>;
 
     /// Searches inside the transaction that `session` has open.
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes>;
 
     /// Pins a fresh snapshot.
-    async fn pin(&self) -> Result<Pin>;
+    async fn pin(&self) -> Result<PinnedSnapshot>;
 
     /// What the database itself makes of a search at `pin`.
-    async fn scan(&self, _pin: &Pin, _body: &str) -> Result<Bytes> {
+    async fn scan(&self, _pin: &PinnedSnapshot, _body: &str) -> Result<Bytes> {
         bail!("a peer has no scan")
     }
 
@@ -141,26 +141,28 @@ pub trait System: Send + Sync {
     }
 
     /// The means to make its processes fail, if it was started with them.
-    fn fallible(&self) -> Option<&Fallible> {
+    fn fallible(&self) -> Option<&FaultInjectingCluster> {
         None
     }
 
-    async fn counters(&self) -> Result<Counters>;
+    async fn counters(&self) -> Result<NodeCounters>;
 
-    fn processes(&self) -> Result<Processes>;
+    fn processes(&self) -> Result<ProcessIds>;
 
     /// The last things that its processes said.
     fn logs(&self) -> String;
 }
 
-impl Pin {
+impl PinnedSnapshot {
     /// Pins a fresh snapshot of an index.
-    pub async fn take(http: &Http, index: &str) -> Result<Pin> {
-        Pin::from_response(&http.post(&Pin::path(index), String::new()).await?)
+    pub async fn take(http: &HttpClient, index: &str) -> Result<PinnedSnapshot> {
+        PinnedSnapshot::from_response(
+            &http.post(&PinnedSnapshot::path(index), String::new()).await?,
+        )
     }
 
     /// A session whose open transaction has this snapshot.
-    async fn import(&self, system: &dyn System) -> Result<Client> {
+    async fn import(&self, system: &dyn SystemUnderTest) -> Result<Client> {
         let session = system.session().await?;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         session.batch_execute(&format!("SET TRANSACTION SNAPSHOT '{}'", self.0)).await?;
@@ -171,23 +173,25 @@ impl Pin {
         format!("/{index}/_search/point_in_time?keep_alive=24h")
     }
 
-    fn from_response(response: &[u8]) -> Result<Pin> {
+    fn from_response(response: &[u8]) -> Result<PinnedSnapshot> {
         let pinned: Value = serde_json::from_slice(response)?;
-        Ok(Pin(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
+        Ok(PinnedSnapshot(pinned["pit_id"].as_str().context("the response has no pit_id")?.into()))
     }
 
     /// A search's body, with the pin in it if there is one.
-    fn put(pin: Option<&Pin>, body: &str) -> String {
+    fn put(pin: Option<&PinnedSnapshot>, body: &str) -> String {
         match pin {
-            Some(Pin(token)) => body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1),
+            Some(PinnedSnapshot(token)) => {
+                body.replacen('{', &format!(r#"{{"pit":{{"id":"{token}"}},"#), 1)
+            }
             None => body.into(),
         }
     }
 }
 
-impl fmt::Display for Shape {
+impl fmt::Display for ClusterTopology {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Shape { nodes, stores, shards, copies } = self;
+        let ClusterTopology { nodes, stores, shards, copies } = self;
         write!(f, "shards: {shards} × {copies} copies, on {nodes} nodes beside {stores} stores")
     }
 }

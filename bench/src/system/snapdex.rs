@@ -12,30 +12,36 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use hyper::Method;
 use serde_json::{Value, json};
-use snapdex_tests::Machines;
+use snapdex_tests::FaultShim;
 use snapdex_tests::{Cluster, Process, Role};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use super::http::Http;
-use super::table::{Indexing, Table, connect, first_row};
-use super::{Counters, Pin, Processes, Shape, System, beside_postgres};
-use crate::cores::{Cores, pin_process, pin_this_thread};
+use super::http::HttpClient;
+use super::table::{IndexOptions, Table, connect, first_row};
+use super::{
+    ClusterTopology, NodeCounters, PinnedSnapshot, ProcessIds, SystemUnderTest, with_postgres,
+};
+use crate::core_assignment::{CoreAssignment, pin_process, pin_this_thread};
 use crate::options::Options;
 
 pub struct Snapdex {
     pub(super) cluster: Arc<Cluster>,
     index: &'static str,
-    indexing: Indexing,
+    indexing: IndexOptions,
     passes_cache_by: AtomicBool,
-    pub(super) http: Http,
+    pub(super) http: HttpClient,
     /// Declared after the cluster, so that it goes when the stores have.
     _store_dir: Option<TempDir>,
 }
 
 impl Snapdex {
     /// Starts a cluster on the stores' cores, and then starts each node again on its own.
-    pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<Self> {
+    pub fn start(
+        options: &Options,
+        shape: ClusterTopology,
+        cores: &CoreAssignment,
+    ) -> Result<Self> {
         Snapdex::start_with(options, shape, cores, None, |_| Ok(()))
     }
 
@@ -43,8 +49,8 @@ impl Snapdex {
     /// for the stand-in's sessions.
     pub fn start_limited(
         options: &Options,
-        shape: Shape,
-        cores: &Cores,
+        shape: ClusterTopology,
+        cores: &CoreAssignment,
         open_files: usize,
         memory_mib: u32,
     ) -> Result<Self> {
@@ -72,9 +78,9 @@ impl Snapdex {
     /// The same, with a chance to `prepare` the cluster before its nodes are moved.
     pub(super) fn start_with(
         options: &Options,
-        shape: Shape,
-        cores: &Cores,
-        machines: Option<&Machines>,
+        shape: ClusterTopology,
+        cores: &CoreAssignment,
+        machines: Option<&FaultShim>,
         prepare: impl FnOnce(&mut Cluster) -> Result<()>,
     ) -> Result<Self> {
         pin_this_thread(&cores.stores)?;
@@ -83,7 +89,7 @@ impl Snapdex {
         let cluster = machines.into_iter().fold(cluster, |cluster, it| it.host(cluster));
         let mut cluster = cluster.under(&options.dir).start()?;
         if options.postgres {
-            beside_postgres::tune(&cluster)?;
+            with_postgres::tune(&cluster)?;
         }
         prepare(&mut cluster)?;
         let store_dir =
@@ -98,18 +104,18 @@ impl Snapdex {
     }
 
     /// Starts a cluster whose nodes each make threads for only a few cores, and may run on any.
-    pub(super) fn start_small(options: &Options, shape: Shape) -> Result<Self> {
+    pub(super) fn start_small(options: &Options, shape: ClusterTopology) -> Result<Self> {
         let cluster = Cluster::options().nodes(shape.nodes).stores(shape.stores);
         let cluster = cluster.env("SNAPDEX_CORES", "2").under(&options.dir).start()?;
         Ok(Snapdex::around(cluster, options, shape))
     }
 
-    fn around(cluster: Cluster, options: &Options, shape: Shape) -> Self {
-        let http = Http::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
+    fn around(cluster: Cluster, options: &Options, shape: ClusterTopology) -> Self {
+        let http = HttpClient::new(cluster.nodes().into_iter().map(|node| node.address.clone()));
         Snapdex {
             cluster: cluster.into(),
             index: options.scenario.table_name(),
-            indexing: Indexing::new(options, shape),
+            indexing: IndexOptions::new(options, shape),
             passes_cache_by: AtomicBool::new(false),
             http,
             _store_dir: None,
@@ -128,7 +134,7 @@ impl Snapdex {
         self.processes()?.nodes.into_iter().try_for_each(|pid| pin_process(pid, cores))
     }
 
-    pub(super) fn search_path(&self, pin: Option<&Pin>) -> String {
+    pub(super) fn search_path(&self, pin: Option<&PinnedSnapshot>) -> String {
         // The report of a large table may need more than the default time.
         let options = match (pin, self.passes_cache_by.load(Ordering::Relaxed)) {
             (None, false) => "",
@@ -149,7 +155,7 @@ impl Snapdex {
     }
 
     /// The stand-in's own answer to a search of any table.
-    pub async fn scan_table(&self, table: &str, pin: &Pin, body: &str) -> Result<Bytes> {
+    pub async fn scan_table(&self, table: &str, pin: &PinnedSnapshot, body: &str) -> Result<Bytes> {
         let [answer] = call(&pin.import(self).await?, table, ["scan"], body).await?;
         Ok(answer)
     }
@@ -159,13 +165,13 @@ impl Snapdex {
         Ok(self.cluster.process(&self.cluster.store_leader()?)?.address.clone())
     }
 
-    pub fn http(&self) -> &Http {
+    pub fn http(&self) -> &HttpClient {
         &self.http
     }
 }
 
 #[async_trait]
-impl System for Snapdex {
+impl SystemUnderTest for Snapdex {
     async fn load(&self, table: &Table) -> Result<Value> {
         let began = Instant::now();
         self.session().await?.batch_execute(table.create).await?;
@@ -192,8 +198,8 @@ impl System for Snapdex {
         connect(&self.cluster.connection_string()).await
     }
 
-    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
-        self.http.post(&self.search_path(pin), Pin::put(pin, body)).await
+    async fn search(&self, body: &str, pin: Option<&PinnedSnapshot>) -> Result<Bytes> {
+        self.http.post(&self.search_path(pin), PinnedSnapshot::put(pin, body)).await
     }
 
     async fn search_within(&self, session: &Client, body: &str) -> Result<Bytes> {
@@ -201,20 +207,20 @@ impl System for Snapdex {
         Ok(answer)
     }
 
-    async fn pin(&self) -> Result<Pin> {
-        Pin::take(&self.http, self.index).await
+    async fn pin(&self) -> Result<PinnedSnapshot> {
+        PinnedSnapshot::take(&self.http, self.index).await
     }
 
-    async fn scan(&self, pin: &Pin, body: &str) -> Result<Bytes> {
+    async fn scan(&self, pin: &PinnedSnapshot, body: &str) -> Result<Bytes> {
         if self.cluster.is_postgres() {
-            return beside_postgres::scan(self, pin, body).await;
+            return with_postgres::scan(self, pin, body).await;
         }
         self.scan_table(self.index, pin, body).await
     }
 
     async fn search_and_scan_within(&self, session: &Client, body: &str) -> Result<[Bytes; 2]> {
         if self.cluster.is_postgres() {
-            return beside_postgres::search_and_scan(session, body).await;
+            return with_postgres::search_and_scan(session, body).await;
         }
         call(session, self.index, ["search", "scan"], body).await
     }
@@ -227,15 +233,15 @@ impl System for Snapdex {
         self.passes_cache_by.store(!is_on, Ordering::Relaxed);
     }
 
-    async fn counters(&self) -> Result<Counters> {
+    async fn counters(&self) -> Result<NodeCounters> {
         read_counters(&self.http).await
     }
 
-    fn processes(&self) -> Result<Processes> {
+    fn processes(&self) -> Result<ProcessIds> {
         let pids = |processes: Vec<&Process>| -> Result<Vec<u32>> {
             processes.into_iter().map(|process| Ok(process.pid()? as u32)).collect()
         };
-        Ok(Processes { nodes: pids(self.cluster.nodes())?, stores: pids(self.cluster.stores())? })
+        Ok(ProcessIds { nodes: pids(self.cluster.nodes())?, stores: pids(self.cluster.stores())? })
     }
 
     fn logs(&self) -> String {
@@ -256,20 +262,20 @@ pub async fn call<const N: usize>(
     Ok(functions.map(|_| row.next().unwrap_or_default().into()))
 }
 
-pub async fn wait_for_green(http: &Http) -> Result<()> {
+pub async fn wait_for_green(http: &HttpClient) -> Result<()> {
     let path = "/_cluster/health?wait_for_status=green&timeout=10m";
     http.send_to(0, Method::GET, path, String::new()).await.map(drop)
 }
 
 /// What all the nodes say of themselves.
-pub async fn read_counters(http: &Http) -> Result<Counters> {
+pub async fn read_counters(http: &HttpClient) -> Result<NodeCounters> {
     let text = String::from_utf8(http.get_from_all("/metrics").await?.concat())?;
     let sum = |name: &str| {
         let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         let values = lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
         values.reduce(|a, b| a + b).with_context(|| format!("/metrics has no {name}"))
     };
-    Ok(Counters {
+    Ok(NodeCounters {
         feed_messages: sum("snapdex_feed_batches_total")?,
         feed_seconds: sum("snapdex_feed_seconds_total")?,
         feed_bytes: sum("snapdex_feed_bytes_total")?,

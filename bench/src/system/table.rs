@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use snapdex_larkspur::{Catalogue, CopyRowSource, table};
 use tokio_postgres::{Client, NoTls};
 
-use super::Shape;
+use super::ClusterTopology;
 use crate::options::Options;
 
 const SESSIONS: usize = 12;
@@ -22,7 +22,7 @@ pub struct Table {
 }
 
 /// What a run's options change in any create-index body.
-pub struct Indexing {
+pub struct IndexOptions {
     settings: Vec<(String, Value)>,
     has_source: bool,
 }
@@ -45,8 +45,8 @@ impl Table {
     }
 }
 
-impl Indexing {
-    pub fn new(options: &Options, shape: Shape) -> Indexing {
+impl IndexOptions {
+    pub fn new(options: &Options, shape: ClusterTopology) -> IndexOptions {
         let fixed = [
             ("number_of_shards", json!(shape.shards)),
             ("number_of_replicas", json!(shape.copies - 1)),
@@ -54,7 +54,7 @@ impl Indexing {
         ];
         let fixed = fixed.into_iter().map(|(name, value)| (name.to_owned(), value));
         let given = options.index_setting.iter().map(|(name, value)| (name.clone(), json!(value)));
-        Indexing { settings: fixed.chain(given).collect(), has_source: !options.no_source }
+        IndexOptions { settings: fixed.chain(given).collect(), has_source: !options.no_source }
     }
 
     pub fn apply_to(&self, mut body: Value) -> Value {

@@ -17,25 +17,25 @@ use serde_json::{Map, Value, json};
 use snapdex_larkspur::Random;
 
 use self::corpus::Corpus;
-use self::queries::{KIND_COUNT, KINDS, Kind};
-use crate::check::{self, Evidence, Sample};
+use self::queries::{KIND_COUNT, KINDS, QueryKind};
+use crate::check::{self, AnswerChecker, SampledAnswers};
 use crate::options::{Options, SystemName};
-use crate::report::Report;
+use crate::percentiles::SortedMeasurements;
+use crate::report::BenchmarkReport;
 use crate::scenarios::{sizes, wait_until_idle};
-use crate::series::Series;
-use crate::system::{Shape, System};
+use crate::system::{ClusterTopology, SystemUnderTest};
 use crate::{drive, load, start, usage};
 
-const SHAPE: Shape = Shape { nodes: 1, stores: 1, shards: 1, copies: 1 };
+const SHAPE: ClusterTopology = ClusterTopology { nodes: 1, stores: 1, shards: 1, copies: 1 };
 const SEARCHES_AT_ONCE: u64 = 16;
 /// Each kind is measured this many times, so that a slow spell of the machine is shared by all.
 const ROUNDS: usize = 2;
 /// A JVM needs this many rounds to compile its searches.
 const PEERS_ROUNDS_OF_WARMING: usize = 2;
-const CHECKS_A_KIND: usize = 2;
+const CHECKS_PER_KIND: usize = 2;
 
-struct Reader {
-    system: Arc<dyn System>,
+struct TextSearchClient {
+    system: Arc<dyn SystemUnderTest>,
     corpus: Arc<Corpus>,
     random: Random,
     hold: Duration,
@@ -43,12 +43,12 @@ struct Reader {
 
 /// What the searches of one kind have come to.
 #[derive(Default)]
-struct Cost {
+struct QueryKindCost {
     cpu_seconds: f64,
     totals: Vec<f64>,
 }
 
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     ensure!(!matches!(options.system, SystemName::Postgres), "text has no SQL for PostgreSQL");
     let corpus = Arc::new(Corpus::read(seed, options.rows)?);
     let (system, cores) = start(options, SHAPE, report)?;
@@ -61,7 +61,7 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
         wait_until_idle(&*system, hold).await?;
         report.add(sizes(&*system).await?);
         system.use_result_cache(false);
-        let mut reader = Reader { system: system.clone(), corpus, random, hold };
+        let mut reader = TextSearchClient { system: system.clone(), corpus, random, hold };
         report.add(reader.count_openings().await?);
         report.add(reader.measure().await?);
         report.add(reader.check().await?);
@@ -69,7 +69,7 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     })
 }
 
-impl Reader {
+impl TextSearchClient {
     async fn count_openings(&self) -> Result<Value> {
         let body = r#"{"size":0,"aggs":{"openings":{"cardinality":{"field":"opening"}}}}"#;
         let answer: Value = serde_json::from_slice(&self.system.search(body, None).await?)?;
@@ -84,28 +84,32 @@ impl Reader {
             self.round(&mut Default::default(), self.hold / 30).await?;
         }
         self.round(&mut Default::default(), self.hold / 120).await?;
-        let mut costs: [Cost; KIND_COUNT] = Default::default();
+        let mut costs: [QueryKindCost; KIND_COUNT] = Default::default();
         for _ in 0..ROUNDS {
             self.round(&mut costs, self.hold / 30).await?;
         }
 
-        let millis = |cost: &Cost| cost.cpu_seconds * 1000.0 / cost.totals.len() as f64;
-        let figures = |(kind, cost): (&Kind, &Cost)| {
+        let millis = |cost: &QueryKindCost| cost.cpu_seconds * 1000.0 / cost.totals.len() as f64;
+        let figures = |(kind, cost): (&QueryKind, &QueryKindCost)| {
             let figures = json!({
                 "node_cpu_ms_per_search": millis(cost),
                 "searches": cost.totals.len(),
-                "matches_mean": Series::from_iter(cost.totals.iter().copied()).mean(),
+                "matches_mean": SortedMeasurements::from_iter(cost.totals.iter().copied()).mean(),
             });
             (kind.name.to_owned(), figures)
         };
         Ok(json!({
-            "node_cpu_ms_per_search": costs.iter().map(millis).collect::<Series>().mean(),
+            "node_cpu_ms_per_search": costs.iter().map(millis).collect::<SortedMeasurements>().mean(),
             "kinds": KINDS.iter().zip(&costs).map(figures).collect::<Map<_, _>>(),
         }))
     }
 
     /// Sends each kind flat out for `length`, and adds to its cost.
-    async fn round(&mut self, costs: &mut [Cost; KIND_COUNT], length: Duration) -> Result<()> {
+    async fn round(
+        &mut self,
+        costs: &mut [QueryKindCost; KIND_COUNT],
+        length: Duration,
+    ) -> Result<()> {
         println!("searching in every way, for {length:?} each");
         let nodes = self.system.processes()?.nodes;
         for (kind, cost) in KINDS.iter().zip(costs) {
@@ -134,13 +138,18 @@ impl Reader {
 
     /// Checks some answers of every kind against a scan, if the system has one.
     async fn check(&mut self) -> Result<Value> {
-        let evidence = Evidence::new(self.system.is_peer());
+        let evidence = AnswerChecker::new(self.system.is_peer());
         let pin = self.system.pin().await?;
         // They are judged last first, and all kinds have had a turn before any has a second.
-        for kind in KINDS.iter().cycle().take(CHECKS_A_KIND * KINDS.len()) {
+        for kind in KINDS.iter().cycle().take(CHECKS_PER_KIND * KINDS.len()) {
             let body = kind.draw(&self.corpus, &mut self.random);
             let answers = vec![self.system.search(&body, None).await?];
-            evidence.keep(Sample { kind: check::Kind::Fresh, pin: pin.clone(), body, answers });
+            evidence.keep(SampledAnswers {
+                kind: check::Kind::Fresh,
+                pin: pin.clone(),
+                body,
+                answers,
+            });
         }
         evidence.judge(&*self.system, self.hold).await
     }

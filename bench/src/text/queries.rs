@@ -12,55 +12,55 @@ use super::corpus::Corpus;
 const TELLING_LETTERS: usize = 6;
 
 /// A kind of search: its name in the report, and how to make one.
-pub struct Kind {
+pub struct QueryKind {
     pub name: &'static str,
-    make: fn(&mut Maker) -> Value,
+    make: fn(&mut QueryGenerator) -> Value,
 }
 
-struct Maker<'a> {
+struct QueryGenerator<'a> {
     corpus: &'a Corpus,
     random: &'a mut Random,
 }
 
 pub const KIND_COUNT: usize = 10;
 
-pub static KINDS: [Kind; KIND_COUNT] = [
-    Kind { name: "any_of_10_to_50_words", make: |maker| json!({"query": maker.wide()}) },
-    Kind {
+pub static KINDS: [QueryKind; KIND_COUNT] = [
+    QueryKind { name: "any_of_10_to_50_words", make: |maker| json!({"query": maker.wide()}) },
+    QueryKind {
         name: "any_of_10_to_50_words_with_facets",
         make: |maker| json!({"query": maker.wide(), "aggs": facets()}),
     },
-    Kind {
+    QueryKind {
         name: "any_word_of_a_sentence",
         make: |maker| json!({"query": {"match": {"body": maker.excerpt(7)}}}),
     },
-    Kind {
+    QueryKind {
         name: "any_of_3_words_with_facets",
         make: |maker| json!({"query": {"match": {"body": maker.words(3)}}, "aggs": facets()}),
     },
-    Kind {
+    QueryKind {
         name: "all_of_3_words_with_facets",
         make: |maker| {
             let text = json!({"query": maker.excerpt(3), "operator": "and"});
             json!({"query": {"match": {"body": text}}, "aggs": facets()})
         },
     },
-    Kind {
+    QueryKind {
         name: "phrase_of_3_words",
         make: |maker| json!({"query": {"match_phrase": {"body": maker.excerpt(3)}}}),
     },
-    Kind {
+    QueryKind {
         name: "any_of_3_words_by_keyword",
         make: |maker| json!({"query": {"match": {"body": maker.words(3)}}, "sort": [{"opening": "asc"}]}),
     },
-    Kind {
+    QueryKind {
         name: "any_of_100_keywords_with_facets",
         make: |maker| {
             let openings = maker.several(100, |maker| maker.corpus.draw(maker.random).opening());
             json!({"query": {"terms": {"opening": openings}}, "aggs": facets()})
         },
     },
-    Kind {
+    QueryKind {
         name: "prefix_and_range_with_facets",
         make: |maker| {
             let prefix: String = maker.words(1).chars().take(4).collect();
@@ -69,7 +69,7 @@ pub static KINDS: [Kind; KIND_COUNT] = [
             json!({"query": {"bool": {"filter": [prefix, range]}}, "aggs": facets()})
         },
     },
-    Kind {
+    QueryKind {
         name: "10_keys",
         make: |maker| {
             let keys = maker.several(10, |maker| maker.corpus.draw(maker.random).key());
@@ -78,14 +78,14 @@ pub static KINDS: [Kind; KIND_COUNT] = [
     },
 ];
 
-impl Kind {
+impl QueryKind {
     /// The body of a new search.
     pub fn draw(&self, corpus: &Corpus, random: &mut Random) -> String {
-        (self.make)(&mut Maker { corpus, random }).to_string()
+        (self.make)(&mut QueryGenerator { corpus, random }).to_string()
     }
 }
 
-impl Maker<'_> {
+impl QueryGenerator<'_> {
     fn wide(&mut self) -> Value {
         let count = self.random.within(10..=50) as usize;
         json!({"match": {"body": self.words(count)}})

@@ -5,12 +5,12 @@
 //! there are follows the rate of writes.
 
 mod arrivals;
-mod auditors;
-mod ledger;
-mod market;
-mod ranks;
-mod referee;
+mod commit_ledger;
+mod correctness_probes;
+mod row_chooser;
 mod sellers;
+mod shared_state;
+mod staleness_check;
 mod step;
 mod timeline;
 mod writes;
@@ -23,15 +23,17 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use snapdex_larkspur::Catalogue;
 
-pub use self::ledger::{Edit, Epoch, Found};
-use self::market::Market;
-pub use self::ranks::{Ranks, Seat, Turnover};
-pub use self::sellers::Timing;
-pub use self::step::{COMMIT_LIMIT_MILLIS, Goal, Rates, SEARCH_LIMIT_MILLIS, Step};
-pub use self::timeline::{Histogram, Second, Timeline};
-use crate::check::{Evidence, Kind};
-use crate::series::Series;
-use crate::system::System;
+pub use self::commit_ledger::{CommitsBetweenPauses, MutableColumns, RowEdit};
+pub use self::row_chooser::{DriverIndex, RankReassignments, RowChooser};
+pub use self::sellers::SellerLatencies;
+use self::shared_state::SharedTrafficState;
+pub use self::step::{
+    ArrivalRates, COMMIT_LIMIT_MILLIS, LatencyGoal, SEARCH_LIMIT_MILLIS, StepResult,
+};
+pub use self::timeline::{Histogram, SecondStats, Timeline};
+use crate::check::{AnswerChecker, Kind};
+use crate::percentiles::SortedMeasurements;
+use crate::system::SystemUnderTest;
 
 /// The still moments in which a peer is compared with its database.
 const MOMENTS_UNDER_LOAD: u32 = 8;
@@ -39,43 +41,43 @@ const MOMENTS_AT_REST: u32 = 4;
 
 /// The traffic of one run.
 #[derive(Clone)]
-pub struct Traffic(Arc<Market>);
+pub struct Traffic(Arc<SharedTrafficState>);
 
 /// A time in which the traffic committed nothing, and what it had committed since the last.
-pub struct Still {
+pub struct WritePause {
     pub from: f64,
     pub to: f64,
-    pub epoch: Epoch,
+    pub epoch: CommitsBetweenPauses,
 }
 
 impl Traffic {
     /// Opens the sessions. `minute` is how long a seller takes.
     pub async fn start(
-        system: Arc<dyn System>,
+        system: Arc<dyn SystemUnderTest>,
         catalogue: Catalogue,
         seed: u64,
         minute: Duration,
     ) -> Result<Traffic> {
-        let ranks = Ranks::new(catalogue.clone());
-        Traffic::open(Market::open(system, catalogue, seed, minute, ranks).await?).await
+        let ranks = RowChooser::new(catalogue.clone());
+        Traffic::open(SharedTrafficState::open(system, catalogue, seed, minute, ranks).await?).await
     }
 
     /// The same for one driver of several, who writes to its own `ranks` and keeps a ledger.
     pub async fn start_recorded(
-        system: Arc<dyn System>,
+        system: Arc<dyn SystemUnderTest>,
         catalogue: Catalogue,
         seed: u64,
         minute: Duration,
-        ranks: Ranks,
+        ranks: RowChooser,
     ) -> Result<Traffic> {
-        let mut market = Market::open(system, catalogue, seed, minute, ranks).await?;
+        let mut market = SharedTrafficState::open(system, catalogue, seed, minute, ranks).await?;
         market.ledger = Some(Default::default());
         Traffic::open(market).await
     }
 
-    async fn open(market: Market) -> Result<Traffic> {
+    async fn open(market: SharedTrafficState) -> Result<Traffic> {
         let market = Arc::new(market);
-        auditors::start_probing(&market).await?;
+        correctness_probes::start_probing(&market).await?;
         market.tasks.spawn(sellers::follow_the_write_rate(market.clone()));
         Ok(Traffic(market))
     }
@@ -91,7 +93,7 @@ impl Traffic {
 
     /// Starts the report and the samples, whose pins hold cleanup back.
     pub async fn start_pinning(&self) -> Result<()> {
-        auditors::start_pinning(&self.0).await
+        correctness_probes::start_pinning(&self.0).await
     }
 
     /// Names the steps that follow.
@@ -101,14 +103,19 @@ impl Traffic {
     }
 
     /// Searches and writes at `rates` for `length`, or until it is sure to miss `goal`.
-    pub async fn step(&self, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
+    pub async fn step(
+        &self,
+        rates: ArrivalRates,
+        length: Duration,
+        goal: LatencyGoal,
+    ) -> Result<StepResult> {
         step::run(&self.0, rates, length, goal).await
     }
 
     /// Goes on at `rates` until `work` is done.
     pub async fn during<T>(
         &self,
-        rates: Rates,
+        rates: ArrivalRates,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         step::run_during(&self.0, rates, work).await
@@ -117,7 +124,7 @@ impl Traffic {
     /// Keeps the answers to some fresh searches. It holds up commits, so it is not for use in a
     /// step that is measured.
     pub async fn sample_fresh_searches(&self) -> Result<()> {
-        auditors::sample_fresh_searches(&self.0).await
+        correctness_probes::sample_fresh_searches(&self.0).await
     }
 
     /// Checks sellers' searches by scan, which is not for use in a step that is measured either.
@@ -126,7 +133,12 @@ impl Traffic {
     }
 
     /// Times `count` transactions, spread over `length`, that each edit `rows` rows and search.
-    pub async fn time_edits(&self, rows: u64, count: u32, length: Duration) -> Result<Vec<Timing>> {
+    pub async fn time_edits(
+        &self,
+        rows: u64,
+        count: u32,
+        length: Duration,
+    ) -> Result<Vec<SellerLatencies>> {
         sellers::time_edits(&self.0, rows, count, length).await
     }
 
@@ -142,7 +154,7 @@ impl Traffic {
 
     /// Counts how often a peer differs from its database. It too holds up commits.
     pub async fn compare_with_database(&self) -> Result<()> {
-        referee::compare(&self.0, Kind::FreshCounts, MOMENTS_UNDER_LOAD).await
+        staleness_check::compare(&self.0, Kind::FreshCounts, MOMENTS_UNDER_LOAD).await
     }
 
     /// Checks that a peer agrees with its database once the traffic has stopped.
@@ -151,7 +163,7 @@ impl Traffic {
             return Ok(());
         }
         self.system().catch_up().await?;
-        referee::compare(&self.0, Kind::AtRest, MOMENTS_AT_REST).await
+        staleness_check::compare(&self.0, Kind::AtRest, MOMENTS_AT_REST).await
     }
 
     /// Holds commits up until `work` is done, and closes the ledger. Times are by `clock`.
@@ -159,7 +171,7 @@ impl Traffic {
         &self,
         clock: fn() -> f64,
         work: impl Future<Output = T>,
-    ) -> (Still, T) {
+    ) -> (WritePause, T) {
         let market = &self.0;
         let (_still, from) = (market.gate.write().await, clock());
         let mut epoch =
@@ -172,7 +184,7 @@ impl Traffic {
             {}
         };
         let ((), done) = tokio::join!(reading, work);
-        (Still { from, to: clock(), epoch }, done)
+        (WritePause { from, to: clock(), epoch }, done)
     }
 
     /// What `request` returns, unless it fails or hangs.
@@ -181,7 +193,7 @@ impl Traffic {
     }
 
     /// What later traffic needs in order to go on from this.
-    pub fn turnover(&self) -> Turnover {
+    pub fn turnover(&self) -> RankReassignments {
         self.0.ranks.lock().turnover.clone()
     }
 
@@ -198,7 +210,7 @@ impl Traffic {
         market.tasks.wait().await;
         let notes = market.notes.lock();
         let summary = |millis: &[f64]| {
-            let series: Series = millis.iter().copied().collect();
+            let series: SortedMeasurements = millis.iter().copied().collect();
             let median = series.percentile(50);
             let worst = series.percentile(100);
             json!({"count": series.len(), "p50_ms": median, "worst_ms": worst})
@@ -215,11 +227,11 @@ impl Traffic {
         self.0.catalogue.rows()
     }
 
-    pub fn system(&self) -> &dyn System {
+    pub fn system(&self) -> &dyn SystemUnderTest {
         &*self.0.system
     }
 
-    pub fn evidence(&self) -> &Evidence {
+    pub fn evidence(&self) -> &AnswerChecker {
         &self.0.evidence
     }
 }

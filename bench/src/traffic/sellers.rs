@@ -15,18 +15,18 @@ use snapdex_larkspur::{Random, sale_search};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::Client;
 
-use super::market::Market;
-use super::ranks::{Claim, Use};
+use super::row_chooser::{ClaimMode, RowClaim};
+use super::shared_state::SharedTrafficState;
 use crate::check::{self, Kind};
-use crate::series::millis;
+use crate::percentiles::millis;
 
-const WRITES_A_SELLER: f64 = 1_000.0;
-const ROWS_A_STEP: u64 = 1_000;
+const WRITES_PER_SELLER: f64 = 1_000.0;
+const ROWS_PER_STEP: u64 = 1_000;
 const EDITS_AT_ONCE: usize = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 /// How long the parts of a seller's transaction took.
-pub struct Timing {
+pub struct SellerLatencies {
     pub edit: Duration,
     pub search: Duration,
     /// Absent if it rolled back.
@@ -34,7 +34,7 @@ pub struct Timing {
 }
 
 /// Keeps one seller at work for each 1,000 transactions a second, rounded up.
-pub async fn follow_the_write_rate(market: Arc<Market>) {
+pub async fn follow_the_write_rate(market: Arc<SharedTrafficState>) {
     let mut rate = market.write_rate.subscribe();
     for place in 0.. {
         let wanted = rate.wait_for(|&rate| has_room(rate, place));
@@ -46,10 +46,10 @@ pub async fn follow_the_write_rate(market: Arc<Market>) {
 }
 
 fn has_room(write_rate: f64, place: u32) -> bool {
-    write_rate > f64::from(place) * WRITES_A_SELLER
+    write_rate > f64::from(place) * WRITES_PER_SELLER
 }
 
-async fn keep_selling(market: Arc<Market>, place: u32) {
+async fn keep_selling(market: Arc<SharedTrafficState>, place: u32) {
     let mut rate = market.write_rate.subscribe();
     // Sellers that begin together would all commit together for ever, so each one's first is shorter.
     let mut length = market.minute.mul_f64(1.0 - (f64::from(place) * GOLDEN_RATIO).fract());
@@ -66,7 +66,7 @@ async fn keep_selling(market: Arc<Market>, place: u32) {
 }
 
 /// One transaction of this `length`. It ends early if the rate of writes leaves no room for it.
-async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()> {
+async fn sell_slowly(market: &SharedTrafficState, place: u32, length: Duration) -> Result<()> {
     let began = Instant::now();
     let mut rate = market.write_rate.subscribe();
     let mut lasts_until = async |share: f64| {
@@ -76,15 +76,15 @@ async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()
             () = sleep_until(began + length.mul_f64(share)) => true,
         }
     };
-    let mut sale = Sale::begin(market).await?;
+    let mut sale = SellerTransaction::begin(market).await?;
     let rows = sale.random.within(1_000..=5_000);
     let phase = sale.random.fraction();
-    let steps = rows.div_ceil(ROWS_A_STEP);
+    let steps = rows.div_ceil(ROWS_PER_STEP);
     for step in 0..steps {
         if !lasts_until((step as f64 + phase) / steps as f64).await {
             break;
         }
-        sale.edit(ROWS_A_STEP.min(rows - step * ROWS_A_STEP)).await?;
+        sale.edit(ROWS_PER_STEP.min(rows - step * ROWS_PER_STEP)).await?;
         let took = sale.search().await?;
         market.notes.lock().seller_search_millis.push(millis(took));
     }
@@ -95,32 +95,32 @@ async fn sell_slowly(market: &Market, place: u32, length: Duration) -> Result<()
 
 /// Times `count` transactions of one step each, begun at even intervals over `length`.
 pub async fn time_edits(
-    market: &Market,
+    market: &SharedTrafficState,
     rows: u64,
     count: u32,
     length: Duration,
-) -> Result<Vec<Timing>> {
+) -> Result<Vec<SellerLatencies>> {
     let one = async |number: u32| {
         sleep(length * number / count).await;
-        let mut sale = Sale::begin(market).await?;
+        let mut sale = SellerTransaction::begin(market).await?;
         let edit = sale.edit(rows).await?;
         let search = sale.search().await?;
         let rolls_back = number % 3 == 2;
         let end = sale.end(rolls_back).await?;
-        Ok(Timing { edit, search, commit: (!rolls_back).then_some(end) })
+        Ok(SellerLatencies { edit, search, commit: (!rolls_back).then_some(end) })
     };
     try_join_all((0..count).map(one)).await
 }
 
 /// Keeps `count` transactions open, each with `rows` rows edited, until `work` is done.
 pub async fn beside_open_edits<T>(
-    market: &Market,
+    market: &SharedTrafficState,
     count: u64,
     rows: u64,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let open = |_| async {
-        let mut sale = Sale::begin(market).await?;
+        let mut sale = SellerTransaction::begin(market).await?;
         sale.edit(rows).await?;
         // A search makes sure that the index has the edit.
         sale.search().await.map(|_| sale)
@@ -133,10 +133,10 @@ pub async fn beside_open_edits<T>(
 }
 
 /// One transaction of two steps, with a scan beside each search.
-pub async fn check_by_scan(market: &Market) -> Result<()> {
-    let mut sale = Sale::begin(market).await?;
+pub async fn check_by_scan(market: &SharedTrafficState) -> Result<()> {
+    let mut sale = SellerTransaction::begin(market).await?;
     for _ in 0..2 {
-        sale.edit(ROWS_A_STEP).await?;
+        sale.edit(ROWS_PER_STEP).await?;
         let body = sale_search(&sale.tag);
         let [answer, expected] = market.system.search_and_scan_within(&sale.session, &body).await?;
         market.evidence.record(Kind::Seller, check::compare(&body, &answer, &expected));
@@ -145,27 +145,27 @@ pub async fn check_by_scan(market: &Market) -> Result<()> {
 }
 
 /// A seller's open transaction. Each of its methods returns how long the system took.
-struct Sale<'a> {
-    market: &'a Market,
+struct SellerTransaction<'a> {
+    market: &'a SharedTrafficState,
     session: Client,
     random: Random,
     tag: String,
-    claims: Vec<Claim>,
+    claims: Vec<RowClaim>,
     edited: u64,
 }
 
-impl<'a> Sale<'a> {
-    async fn begin(market: &'a Market) -> Result<Self> {
+impl<'a> SellerTransaction<'a> {
+    async fn begin(market: &'a SharedTrafficState) -> Result<Self> {
         let session = market.system.session().await?;
         let mut random = market.random();
         session.batch_execute("BEGIN").await?;
         let tag = format!("sale-{:x}", random.bits());
-        Ok(Sale { market, session, random, tag, claims: Vec::new(), edited: 0 })
+        Ok(SellerTransaction { market, session, random, tag, claims: Vec::new(), edited: 0 })
     }
 
     async fn edit(&mut self, rows: u64) -> Result<Duration> {
         const EDIT: &str = "UPDATE listings SET price = price + 1, tags = $2 WHERE id = ANY($1)";
-        let claims = self.market.ranks.lock().claim(rows, Use::Sole, &mut self.random);
+        let claims = self.market.ranks.lock().claim(rows, ClaimMode::Sole, &mut self.random);
         let ids: Vec<i64> = claims.iter().map(|claim| claim.id).collect();
         self.claims.extend(claims);
         let began = Instant::now();
@@ -201,7 +201,7 @@ impl<'a> Sale<'a> {
     }
 }
 
-impl Drop for Sale<'_> {
+impl Drop for SellerTransaction<'_> {
     fn drop(&mut self) {
         self.market.ranks.lock().release(&self.claims);
     }

@@ -16,12 +16,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::arrivals;
-use super::market::Market;
-use super::timeline::{Second, Timeline};
-use super::writes::{Outcome, Write};
-use crate::peak::Attempt;
-use crate::series::{Series, millis};
-use crate::system::{Counters, System};
+use super::shared_state::SharedTrafficState;
+use super::timeline::{SecondStats, Timeline};
+use super::writes::{Write, WriteOutcome};
+use crate::peak_search::TrialResult;
+use crate::percentiles::{SortedMeasurements, millis};
+use crate::system::{NodeCounters, SystemUnderTest};
 use crate::{check, usage};
 
 pub const SEARCH_LIMIT_MILLIS: f64 = 100.0;
@@ -32,7 +32,7 @@ const BACKLOG_SECONDS: f64 = 5.0;
 
 /// A step that cannot pass still runs for this share of its length, or one stall could break a
 /// string of steps and drag the rate down with them.
-const LEAST_SHARE: u32 = 6;
+const MIN_SHARE: u32 = 6;
 
 /// A step of mostly writes that is this long also shows how its commits fared over time.
 const SHOWN_BY_SECOND_FROM: Duration = Duration::from_secs(15);
@@ -42,53 +42,53 @@ const CROWD: usize = 192;
 
 /// Arrivals a second.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Rates {
+pub struct ArrivalRates {
     pub searches: f64,
     pub writes: f64,
 }
 
-impl Rates {
+impl ArrivalRates {
     /// As many searches as the system will answer. Their latency means nothing.
-    pub fn flat_out(writes: f64) -> Rates {
-        Rates { searches: f64::INFINITY, writes }
+    pub fn flat_out(writes: f64) -> ArrivalRates {
+        ArrivalRates { searches: f64::INFINITY, writes }
     }
 }
 
 /// Whose p99 must stay within its limit. Under any goal, no request may fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Goal {
+pub enum LatencyGoal {
     Searches,
     Commits,
     None,
 }
 
 /// What a step measured.
-pub struct Step {
-    pub rates: Rates,
-    goal: Goal,
+pub struct StepResult {
+    pub rates: ArrivalRates,
+    goal: LatencyGoal,
     /// Whether arrivals went on for as long as they were meant to.
     pub is_whole: bool,
     /// From the first arrival to the last answer.
     pub seconds: f64,
-    pub search_millis: Series,
-    pub matches: Series,
+    pub search_millis: SortedMeasurements,
+    pub matches: SortedMeasurements,
     /// The searches that had been sent before in this run.
     pub repeats: usize,
     /// Of the transactions that committed a change.
-    pub commit_millis: Series,
+    pub commit_millis: SortedMeasurements,
     pub commit_p99_millis_each_second: Vec<f64>,
     /// The longest time in which none did.
     pub commit_pause_millis: f64,
     pub failures: u64,
     /// How long after they were due the driver got round to requests.
-    pub lateness_millis: Series,
+    pub lateness_millis: SortedMeasurements,
     pub timeline: Timeline,
-    pub used: Meters,
+    pub used: UsageCounters,
 }
 
 /// Running totals, or the difference between two readings of them.
 #[derive(Clone, Copy)]
-pub struct Meters {
+pub struct UsageCounters {
     pub node_cpu_seconds: f64,
     pub store_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
@@ -100,21 +100,21 @@ pub struct Meters {
 }
 
 /// A step in progress.
-struct Progress {
-    market: Arc<Market>,
-    rates: Rates,
-    goal: Goal,
+struct RunningStep {
+    market: Arc<SharedTrafficState>,
+    rates: ArrivalRates,
+    goal: LatencyGoal,
     /// With more slow requests a second than this, p99 is over its limit.
     most_slow: f64,
     began: Instant,
     length: Duration,
-    tally: Mutex<Tally>,
+    tally: Mutex<StepMeasurements>,
     requests: TaskTracker,
     given_up: CancellationToken,
 }
 
 #[derive(Default)]
-struct Tally {
+struct StepMeasurements {
     search_millis: Vec<f64>,
     matches: Vec<f64>,
     hashes: Vec<u64>,
@@ -130,24 +130,31 @@ struct Tally {
 }
 
 /// Runs a step, and prints a line about it.
-pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goal) -> Result<Step> {
-    let before = Meters::read(&*market.system).await?;
-    let progress = Progress::new(market, rates, length, goal);
+pub async fn run(
+    market: &Arc<SharedTrafficState>,
+    rates: ArrivalRates,
+    length: Duration,
+    goal: LatencyGoal,
+) -> Result<StepResult> {
+    let before = UsageCounters::read(&*market.system).await?;
+    let progress = RunningStep::new(market, rates, length, goal);
     let began = Instant::now();
     progress.send(length).await?;
     let seconds = began.elapsed().as_secs_f64();
-    let used = Meters::read(&*market.system).await?.since(before);
+    let used = UsageCounters::read(&*market.system).await?.since(before);
 
     let tally = std::mem::take(&mut *progress.tally.lock());
     let notes = &mut *market.notes.lock();
-    let p99 = |millis: &[f64]| Series::from_iter(millis.iter().copied()).percentile(99).round();
-    let step = Step {
+    let p99 = |millis: &[f64]| {
+        SortedMeasurements::from_iter(millis.iter().copied()).percentile(99).round()
+    };
+    let step = StepResult {
         rates,
         goal,
         is_whole: !progress.given_up.is_cancelled(),
         seconds,
-        search_millis: Series::from_iter(tally.search_millis),
-        matches: Series::from_iter(tally.matches),
+        search_millis: SortedMeasurements::from_iter(tally.search_millis),
+        matches: SortedMeasurements::from_iter(tally.matches),
         repeats: tally.hashes.into_iter().filter(|&hash| !notes.searches_sent.insert(hash)).count(),
         commit_p99_millis_each_second: tally.commit_millis.iter().map(|it| p99(it)).collect(),
         commit_millis: tally.commit_millis.into_iter().flatten().collect(),
@@ -155,12 +162,15 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
             tally.commit_pause.max(length.saturating_sub(tally.last_commit)),
         ),
         failures: tally.failures,
-        lateness_millis: Series::from_iter(tally.lateness_millis),
+        lateness_millis: SortedMeasurements::from_iter(tally.lateness_millis),
         timeline: tally.timeline,
         used,
     };
     println!("{step}");
-    if goal != Goal::Searches && length >= SHOWN_BY_SECOND_FROM && rates.writes > rates.searches {
+    if goal != LatencyGoal::Searches
+        && length >= SHOWN_BY_SECOND_FROM
+        && rates.writes > rates.searches
+    {
         let each = step.commit_p99_millis_each_second.iter().map(f64::to_string);
         println!("       commit p99 each second: {}", Vec::from_iter(each).join(" "));
     }
@@ -170,11 +180,11 @@ pub async fn run(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goa
 
 /// Sends traffic that is not measured, until `work` is done.
 pub async fn run_during<T>(
-    market: &Arc<Market>,
-    rates: Rates,
+    market: &Arc<SharedTrafficState>,
+    rates: ArrivalRates,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let progress = Progress::new(market, rates, Duration::MAX, Goal::None);
+    let progress = RunningStep::new(market, rates, Duration::MAX, LatencyGoal::None);
     let (sent, done) = tokio::join!(progress.send(Duration::MAX), async {
         let done = work.await;
         if progress.given_up.is_cancelled() {
@@ -186,10 +196,15 @@ pub async fn run_during<T>(
     sent.and(done)
 }
 
-impl Progress {
-    fn new(market: &Arc<Market>, rates: Rates, length: Duration, goal: Goal) -> Arc<Self> {
-        let rate = if goal == Goal::Commits { rates.writes } else { rates.searches };
-        Arc::new(Progress {
+impl RunningStep {
+    fn new(
+        market: &Arc<SharedTrafficState>,
+        rates: ArrivalRates,
+        length: Duration,
+        goal: LatencyGoal,
+    ) -> Arc<Self> {
+        let rate = if goal == LatencyGoal::Commits { rates.writes } else { rates.searches };
+        Arc::new(RunningStep {
             market: market.clone(),
             rates,
             goal,
@@ -246,7 +261,7 @@ impl Progress {
         rate: f64,
         length: Duration,
         request: fn(Arc<Self>, Instant, Random) -> F,
-        failures: fn(&mut Second) -> &mut u64,
+        failures: fn(&mut SecondStats) -> &mut u64,
     ) -> Result<()> {
         let this = self.clone();
         let runtime = Handle::current();
@@ -257,7 +272,7 @@ impl Progress {
             if this.requests.len() as f64 <= most_waiting {
                 let request = request(this.clone(), due, Random::new(random.bits()));
                 this.requests.spawn_on(request, &runtime);
-            } else if this.goal == Goal::None && this.market.ledger.is_some() {
+            } else if this.goal == LatencyGoal::None && this.market.ledger.is_some() {
                 let mut tally = this.tally.lock();
                 tally.failures += 1;
                 *failures(tally.timeline.at(due - this.began)) += 1;
@@ -288,12 +303,12 @@ impl Progress {
             tally.search_millis.push(took);
             tally.matches.push(total as f64);
         }
-        let is_slow = self.goal == Goal::Searches && took > SEARCH_LIMIT_MILLIS;
+        let is_slow = self.goal == LatencyGoal::Searches && took > SEARCH_LIMIT_MILLIS;
         self.count(&mut tally, lateness, is_slow, total.is_none());
     }
 
     async fn write(self: Arc<Self>, due: Instant, mut random: Random) {
-        let Market { catalogue, ranks, sessions, gate, .. } = &*self.market;
+        let SharedTrafficState { catalogue, ranks, sessions, gate, .. } = &*self.market;
         let write = Write::draw(catalogue, &mut ranks.lock(), &mut random);
         let lateness = due.elapsed();
         let _gate = gate.read().await;
@@ -303,11 +318,12 @@ impl Progress {
         let outcome = self.market.attempt(sessions.run(&write, catalogue)).await;
         let elapsed = due.elapsed();
         let took = millis(elapsed);
-        self.market.record(|ledger| ledger.finish(edits, outcome.map(|it| it == Outcome::Changed)));
-        write.finish(&mut ranks.lock(), outcome.unwrap_or(Outcome::Unchanged));
+        self.market
+            .record(|ledger| ledger.finish(edits, outcome.map(|it| it == WriteOutcome::Changed)));
+        write.finish(&mut ranks.lock(), outcome.unwrap_or(WriteOutcome::Unchanged));
 
         let mut tally = self.tally.lock();
-        let counts = outcome == Some(Outcome::Changed);
+        let counts = outcome == Some(WriteOutcome::Changed);
         tally.timeline.at(due - self.began).failed_writes += u64::from(outcome.is_none());
         if counts {
             tally.timeline.count_commit(due - self.began, elapsed);
@@ -318,20 +334,26 @@ impl Progress {
             tally.commit_millis.resize_with(second + 1, Vec::new);
             tally.commit_millis[second].push(took);
         }
-        let is_slow = self.goal == Goal::Commits && counts && took > COMMIT_LIMIT_MILLIS;
+        let is_slow = self.goal == LatencyGoal::Commits && counts && took > COMMIT_LIMIT_MILLIS;
         self.count(&mut tally, lateness, is_slow, outcome.is_none());
     }
 
-    fn count(&self, tally: &mut Tally, lateness: Duration, is_slow: bool, has_failed: bool) {
+    fn count(
+        &self,
+        tally: &mut StepMeasurements,
+        lateness: Duration,
+        is_slow: bool,
+        has_failed: bool,
+    ) {
         tally.lateness_millis.push(millis(lateness));
         tally.slow += u64::from(is_slow);
         tally.failures += u64::from(has_failed);
-        if self.goal == Goal::None || tally.slow + tally.failures == 0 {
+        if self.goal == LatencyGoal::None || tally.slow + tally.failures == 0 {
             return;
         }
         let elapsed = self.began.elapsed();
         // A step that is this far ahead of its share of slow requests would hardly ever pass.
-        let least_length = self.length / LEAST_SHARE;
+        let least_length = self.length / MIN_SHARE;
         let allowed = self.most_slow * self.length.min(elapsed + least_length).as_secs_f64();
         let is_lost = tally.failures > 0 || tally.slow as f64 > allowed;
         if is_lost && elapsed > least_length {
@@ -340,12 +362,12 @@ impl Progress {
     }
 }
 
-impl Meters {
-    async fn read(system: &dyn System) -> Result<Meters> {
-        let Counters { feed_messages, feed_bytes, feed_deliveries, feed_seconds, .. } =
+impl UsageCounters {
+    async fn read(system: &dyn SystemUnderTest) -> Result<UsageCounters> {
+        let NodeCounters { feed_messages, feed_bytes, feed_deliveries, feed_seconds, .. } =
             system.counters().await?;
         let processes = system.processes()?;
-        Ok(Meters {
+        Ok(UsageCounters {
             node_cpu_seconds: usage::family_cpu_seconds(&processes.nodes)?,
             store_cpu_seconds: usage::family_cpu_seconds(&processes.stores)?,
             driver_cpu_seconds: usage::exact_cpu_seconds(std::process::id())?,
@@ -356,8 +378,8 @@ impl Meters {
         })
     }
 
-    fn since(self, before: Meters) -> Meters {
-        Meters {
+    fn since(self, before: UsageCounters) -> UsageCounters {
+        UsageCounters {
             node_cpu_seconds: self.node_cpu_seconds - before.node_cpu_seconds,
             store_cpu_seconds: self.store_cpu_seconds - before.store_cpu_seconds,
             driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
@@ -369,10 +391,10 @@ impl Meters {
     }
 }
 
-impl Step {
+impl StepResult {
     /// The same step, as if it had had this goal.
-    pub fn judged_by(self, goal: Goal) -> Step {
-        Step { goal, ..self }
+    pub fn judged_by(self, goal: LatencyGoal) -> StepResult {
+        StepResult { goal, ..self }
     }
 
     pub fn searches_per_second(&self) -> f64 {
@@ -402,20 +424,20 @@ impl Step {
     }
 }
 
-impl Attempt for Step {
+impl TrialResult for StepResult {
     fn passed(&self) -> bool {
         let is_within_limit = match self.goal {
-            Goal::Searches => self.search_millis.percentile(99) <= SEARCH_LIMIT_MILLIS,
-            Goal::Commits => self.commit_millis.percentile(99) <= COMMIT_LIMIT_MILLIS,
-            Goal::None => true,
+            LatencyGoal::Searches => self.search_millis.percentile(99) <= SEARCH_LIMIT_MILLIS,
+            LatencyGoal::Commits => self.commit_millis.percentile(99) <= COMMIT_LIMIT_MILLIS,
+            LatencyGoal::None => true,
         };
         self.is_whole && self.failures == 0 && is_within_limit
     }
 }
 
-impl fmt::Display for Step {
+impl fmt::Display for StepResult {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Step { rates, seconds, used, .. } = self;
+        let StepResult { rates, seconds, used, .. } = self;
         write!(f, "{seconds:4.1} s")?;
         for (rate, name, millis) in [
             (rates.searches, "searches", &self.search_millis),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// A latency is rounded up to this many leading bits, and so by less than one part in 64.
 const KEPT_BITS: u32 = 7;
 const TICK_MILLIS: u32 = 10;
-const TICKS_A_SECOND: u32 = 1000 / TICK_MILLIS;
+const TICKS_PER_SECOND: u32 = 1000 / TICK_MILLIS;
 
 /// How many requests took each number of microseconds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Histogram(BTreeMap<u64, u64>);
 
 /// The requests that were due in one second.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Second {
+pub struct SecondStats {
     pub searches: Histogram,
     pub commits: Histogram,
     /// How long after they were due the driver got round to them.
@@ -29,7 +29,7 @@ pub struct Second {
 
 /// The seconds of a step, from its start.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Timeline(pub Vec<Second>);
+pub struct Timeline(pub Vec<SecondStats>);
 
 impl Histogram {
     pub fn count(&mut self, latency: Duration) {
@@ -57,20 +57,20 @@ impl Histogram {
     }
 }
 
-impl Second {
+impl SecondStats {
     /// All of these seconds as one.
-    pub fn sum<'a>(seconds: impl IntoIterator<Item = &'a Second>) -> Second {
-        let mut sum = Second::default();
+    pub fn sum<'a>(seconds: impl IntoIterator<Item = &'a SecondStats>) -> SecondStats {
+        let mut sum = SecondStats::default();
         seconds.into_iter().for_each(|second| sum.add(second));
         sum
     }
 
     /// The longest time in these seconds in which no commit was acknowledged.
-    pub fn commit_pause_millis<'a>(seconds: impl IntoIterator<Item = &'a Second>) -> u32 {
+    pub fn commit_pause_millis<'a>(seconds: impl IntoIterator<Item = &'a SecondStats>) -> u32 {
         let mut pause = 0;
         let mut longest = 0;
         for second in seconds {
-            for tick in 0..TICKS_A_SECOND {
+            for tick in 0..TICKS_PER_SECOND {
                 pause = if second.commit_ticks >> tick & 1 == 0 { pause + TICK_MILLIS } else { 0 };
                 longest = longest.max(pause);
             }
@@ -78,7 +78,7 @@ impl Second {
         longest
     }
 
-    fn add(&mut self, other: &Second) {
+    fn add(&mut self, other: &SecondStats) {
         self.searches.add(&other.searches);
         self.commits.add(&other.commits);
         self.lateness.add(&other.lateness);
@@ -90,9 +90,9 @@ impl Second {
 
 impl Timeline {
     /// The second in which `time` falls.
-    pub fn at(&mut self, time: Duration) -> &mut Second {
+    pub fn at(&mut self, time: Duration) -> &mut SecondStats {
         let place = time.as_secs() as usize;
-        self.0.resize_with(self.0.len().max(place + 1), Second::default);
+        self.0.resize_with(self.0.len().max(place + 1), SecondStats::default);
         &mut self.0[place]
     }
 
@@ -103,7 +103,7 @@ impl Timeline {
 
     /// Adds what another driver saw of the same step.
     pub fn add(&mut self, other: &Timeline) {
-        self.0.resize_with(self.0.len().max(other.0.len()), Second::default);
+        self.0.resize_with(self.0.len().max(other.0.len()), SecondStats::default);
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| ours.add(theirs));
     }
 }
@@ -119,8 +119,8 @@ mod tests {
         (0..990).for_each(|_| first.count_commit(millis(0), millis(1)));
         (0..10).for_each(|_| second.count_commit(millis(1000), millis(500)));
         first.add(&second);
-        let all = Second::sum(&first.0).commits;
+        let all = SecondStats::sum(&first.0).commits;
         assert!(matches!([990, 999].map(|at| all.millis(at)), [1.0..1.02, 500.0..508.0]));
-        assert_eq!(Second::commit_pause_millis(&first.0), 1490);
+        assert_eq!(SecondStats::commit_pause_millis(&first.0), 1490);
     }
 }

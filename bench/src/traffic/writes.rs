@@ -11,9 +11,9 @@ use snapdex_larkspur::{Catalogue, Random};
 use tokio::sync::Semaphore;
 use tokio_postgres::{Client, Statement};
 
-use super::ledger::Edit;
-use super::ranks::{Claim, Ranks, Seat, Use};
-use crate::system::System;
+use super::commit_ledger::RowEdit;
+use super::row_chooser::{ClaimMode, DriverIndex, RowChooser, RowClaim};
+use crate::system::SystemUnderTest;
 
 /// Enough for 40,000 transactions a second that each take as long as a commit may. The last to be
 /// freed is used first, so the rest cost nothing until they are needed.
@@ -25,7 +25,7 @@ const ROLLBACK_PERCENT: u64 = 2;
 const ONE_LESS: i32 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
+enum WriteKind {
     Stock,
     Price,
     Checkout,
@@ -36,9 +36,9 @@ enum Kind {
 
 /// One short transaction.
 pub struct Write {
-    kind: Kind,
+    kind: WriteKind,
     rolls_back: bool,
-    claims: Vec<Claim>,
+    claims: Vec<RowClaim>,
     /// The id of the row to insert, or of the listing to take new values from.
     source_id: i64,
     stock_change: i32,
@@ -46,7 +46,7 @@ pub struct Write {
 
 /// How a transaction ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Outcome {
+pub enum WriteOutcome {
     Changed,
     /// It rolled back, or its rows had gone.
     Unchanged,
@@ -54,21 +54,21 @@ pub enum Outcome {
 
 impl Write {
     /// The next transaction of the mix. Its rows are claimed until [`Self::finish`].
-    pub fn draw(catalogue: &Catalogue, ranks: &mut Ranks, random: &mut Random) -> Write {
+    pub fn draw(catalogue: &Catalogue, ranks: &mut RowChooser, random: &mut Random) -> Write {
         let (kind, rows, wanted) = match random.below(100) {
-            0..35 => (Kind::Stock, 1, Use::Shared),
-            35..70 => (Kind::Price, 1, Use::Shared),
-            70..85 => (Kind::Checkout, random.within(2..=4), Use::Shared),
-            85..92 => (Kind::Insert, 0, Use::Shared),
-            92..99 => (Kind::Delete, 1, Use::Sole),
-            _ => (Kind::Title, 1, Use::Shared),
+            0..35 => (WriteKind::Stock, 1, ClaimMode::Shared),
+            35..70 => (WriteKind::Price, 1, ClaimMode::Shared),
+            70..85 => (WriteKind::Checkout, random.within(2..=4), ClaimMode::Shared),
+            85..92 => (WriteKind::Insert, 0, ClaimMode::Shared),
+            92..99 => (WriteKind::Delete, 1, ClaimMode::Sole),
+            _ => (WriteKind::Title, 1, ClaimMode::Shared),
         };
         Write {
             kind,
             rolls_back: random.percent(ROLLBACK_PERCENT),
             claims: ranks.claim(rows, wanted, random),
             source_id: match kind {
-                Kind::Insert => ranks.new_id(),
+                WriteKind::Insert => ranks.new_id(),
                 _ => random.within(1..=catalogue.rows()) as i64,
             },
             stock_change: random.within(1..=9) as i32,
@@ -76,48 +76,48 @@ impl Write {
     }
 
     /// What it does to each of its rows, if it commits.
-    pub fn edits(&self, catalogue: &Catalogue) -> Vec<(i64, Edit)> {
+    pub fn edits(&self, catalogue: &Catalogue) -> Vec<(i64, RowEdit)> {
         let edit = match self.kind {
-            Kind::Insert => return vec![(self.source_id, Edit::Inserted)],
-            Kind::Stock => Edit::Restocked(self.stock_change as u8),
-            Kind::Checkout => Edit::Restocked(ONE_LESS as u8),
-            Kind::Price => Edit::Priced(catalogue.listing(self.source_id).price_cents),
-            Kind::Title => Edit::Retitled(self.source_id),
-            Kind::Delete => Edit::Deleted,
+            WriteKind::Insert => return vec![(self.source_id, RowEdit::Inserted)],
+            WriteKind::Stock => RowEdit::Restocked(self.stock_change as u8),
+            WriteKind::Checkout => RowEdit::Restocked(ONE_LESS as u8),
+            WriteKind::Price => RowEdit::Priced(catalogue.listing(self.source_id).price_cents),
+            WriteKind::Title => RowEdit::Retitled(self.source_id),
+            WriteKind::Delete => RowEdit::Deleted,
         };
         self.claims.iter().map(|claim| (claim.id, edit.clone())).collect()
     }
 
     /// Tells `ranks` what became of the rows. A transaction that failed counts as unchanged.
-    pub fn finish(self, ranks: &mut Ranks, outcome: Outcome) {
+    pub fn finish(self, ranks: &mut RowChooser, outcome: WriteOutcome) {
         match (self.kind, outcome) {
-            (Kind::Insert, Outcome::Changed) => ranks.take_over(self.source_id),
-            (Kind::Delete, Outcome::Changed) => ranks.vacate(self.claims[0]),
+            (WriteKind::Insert, WriteOutcome::Changed) => ranks.take_over(self.source_id),
+            (WriteKind::Delete, WriteOutcome::Changed) => ranks.vacate(self.claims[0]),
             _ => ranks.release(&self.claims),
         }
     }
 }
 
 /// The pool.
-pub struct Sessions {
-    system: Arc<dyn System>,
+pub struct SessionPool {
+    system: Arc<dyn SystemUnderTest>,
     idle: Mutex<Vec<Session>>,
     places: Semaphore,
     /// Whether a block's statements are sent together, without waiting for each reply.
     pub is_pipelined: AtomicBool,
 }
 
-impl Sessions {
-    pub async fn open(system: Arc<dyn System>, seat: Seat) -> Result<Sessions> {
+impl SessionPool {
+    pub async fn open(system: Arc<dyn SystemUnderTest>, seat: DriverIndex) -> Result<SessionPool> {
         let count =
             if system.has_postgres() { SESSIONS_OF_POSTGRES } else { SESSIONS } / seat.of as usize;
         let opening = stream::iter(0..count).map(|_| Session::open(&*system));
         let idle = Mutex::new(opening.buffer_unordered(16).try_collect().await?);
-        Ok(Sessions { system, idle, places: Semaphore::new(count), is_pipelined: false.into() })
+        Ok(SessionPool { system, idle, places: Semaphore::new(count), is_pipelined: false.into() })
     }
 
     /// Runs a transaction as soon as a session is free. A session that fails is not used again.
-    pub async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<Outcome> {
+    pub async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<WriteOutcome> {
         let _place = self.places.acquire().await?;
         let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
         let session = match idle {
@@ -139,7 +139,7 @@ struct Session {
 }
 
 impl Session {
-    async fn open(system: &dyn System) -> Result<Session> {
+    async fn open(system: &dyn SystemUnderTest) -> Result<Session> {
         let client = system.session().await?;
         let (stock, price, title, delete) = tokio::try_join!(
             // Stock wraps round, so that it stays spread from 0 to 9 however long the run.
@@ -156,15 +156,15 @@ impl Session {
         write: &Write,
         catalogue: &Catalogue,
         is_pipelined: bool,
-    ) -> Result<Outcome> {
+    ) -> Result<WriteOutcome> {
         // Nothing is sent until one of these is polled.
         let begin = self.client.batch_execute("BEGIN");
         let end = self.client.batch_execute(if write.rolls_back { "ROLLBACK" } else { "COMMIT" });
         let ids = write.claims.iter().map(|claim| claim.id);
-        let ids = ids.chain((write.kind == Kind::Insert).then_some(write.source_id));
+        let ids = ids.chain((write.kind == WriteKind::Insert).then_some(write.source_id));
         let statements = ids.map(|id| self.change(write, id, catalogue));
 
-        let needs_block = write.rolls_back || write.kind == Kind::Checkout;
+        let needs_block = write.rolls_back || write.kind == WriteKind::Checkout;
         let mut changed = 0;
         if needs_block && is_pipelined {
             let ((), counts, ()) = tokio::try_join!(biased; begin, try_join_all(statements), end)?;
@@ -180,7 +180,11 @@ impl Session {
                 end.await?;
             }
         }
-        Ok(if changed > 0 && !write.rolls_back { Outcome::Changed } else { Outcome::Unchanged })
+        Ok(if changed > 0 && !write.rolls_back {
+            WriteOutcome::Changed
+        } else {
+            WriteOutcome::Unchanged
+        })
     }
 
     /// Runs the statement for one row, and returns how many it changed.
@@ -193,12 +197,12 @@ impl Session {
         let Session { client, stock, price, title, delete } = self;
         let source = || catalogue.listing(write.source_id);
         match write.kind {
-            Kind::Stock => client.execute(stock, &[&id, &write.stock_change]).await,
-            Kind::Checkout => client.execute(stock, &[&id, &ONE_LESS]).await,
-            Kind::Price => client.execute(price, &[&id, &source().price_cents]).await,
-            Kind::Title => client.execute(title, &[&id, &source().title()]).await,
-            Kind::Delete => client.execute(delete, &[&id]).await,
-            Kind::Insert => {
+            WriteKind::Stock => client.execute(stock, &[&id, &write.stock_change]).await,
+            WriteKind::Checkout => client.execute(stock, &[&id, &ONE_LESS]).await,
+            WriteKind::Price => client.execute(price, &[&id, &source().price_cents]).await,
+            WriteKind::Title => client.execute(title, &[&id, &source().title()]).await,
+            WriteKind::Delete => client.execute(delete, &[&id]).await,
+            WriteKind::Insert => {
                 let insert = format!("INSERT INTO listings VALUES {}", source().sql_values());
                 client.batch_execute(&insert).await.map(|()| 1)
             }
@@ -214,17 +218,17 @@ mod tests {
     fn the_mix_has_its_shares() {
         let catalogue = Catalogue::new(1, 1_000_000);
         let random = &mut Random::new(1);
-        let ranks = &mut Ranks::new(catalogue.clone());
+        let ranks = &mut RowChooser::new(catalogue.clone());
         let writes: Vec<_> = (0..100_000).map(|_| Write::draw(&catalogue, ranks, random)).collect();
         let assert_share = |percent: f64, test: &dyn Fn(&Write) -> bool| {
             let found = writes.iter().filter(|write| test(write)).count() as f64 / 1000.0;
             assert!((found - percent).abs() < 0.4, "{found}% instead of {percent}%");
         };
-        assert_share(70.0, &|write| matches!(write.kind, Kind::Stock | Kind::Price));
+        assert_share(70.0, &|write| matches!(write.kind, WriteKind::Stock | WriteKind::Price));
         assert_share(15.0, &|write| (2..=4).contains(&write.claims.len()));
-        assert_share(7.0, &|write| write.kind == Kind::Insert);
-        assert_share(7.0, &|write| write.kind == Kind::Delete);
-        assert_share(1.0, &|write| write.kind == Kind::Title);
+        assert_share(7.0, &|write| write.kind == WriteKind::Insert);
+        assert_share(7.0, &|write| write.kind == WriteKind::Delete);
+        assert_share(1.0, &|write| write.kind == WriteKind::Title);
         assert_share(2.0, &|write| write.rolls_back);
     }
 }

@@ -23,7 +23,7 @@ const COLLOCATIONS_PER_WORD: u64 = 4;
 #[derive(Clone, Debug)]
 pub struct Column {
     pub name: &'static str,
-    pub values: Values,
+    pub values: ValueDistribution,
     null_percent: u64,
     pub has_outliers: bool,
     /// Whether an update of the row gives the column a new value.
@@ -32,7 +32,7 @@ pub struct Column {
 
 /// A column's type and distribution.
 #[derive(Clone, Debug)]
-pub enum Values {
+pub enum ValueDistribution {
     /// Between `min` and `max` words.
     Text {
         min: u64,
@@ -85,7 +85,7 @@ pub enum NumberType {
 }
 
 impl Column {
-    pub fn new(name: &'static str, values: Values) -> Column {
+    pub fn new(name: &'static str, values: ValueDistribution) -> Column {
         Column { name, values, null_percent: 0, has_outliers: false, is_updated: false }
     }
 
@@ -103,29 +103,37 @@ impl Column {
 
     pub fn sql_type(&self) -> &'static str {
         match self.values {
-            Values::Text { .. } | Values::Keyword { .. } | Values::Unique => "text",
-            Values::Keywords { .. } => "text[]",
-            Values::Id { .. } | Values::Number { kind: NumberType::Long, .. } => "bigint",
-            Values::Code(_) | Values::Number { kind: NumberType::Integer, .. } => "integer",
-            Values::Number { kind: NumberType::Double, .. } => "double precision",
-            Values::Number { kind: NumberType::Decimal, .. } => "numeric(14,2)",
-            Values::Boolean { .. } => "boolean",
-            Values::Date { .. } => "timestamptz",
+            ValueDistribution::Text { .. }
+            | ValueDistribution::Keyword { .. }
+            | ValueDistribution::Unique => "text",
+            ValueDistribution::Keywords { .. } => "text[]",
+            ValueDistribution::Id { .. }
+            | ValueDistribution::Number { kind: NumberType::Long, .. } => "bigint",
+            ValueDistribution::Code(_)
+            | ValueDistribution::Number { kind: NumberType::Integer, .. } => "integer",
+            ValueDistribution::Number { kind: NumberType::Double, .. } => "double precision",
+            ValueDistribution::Number { kind: NumberType::Decimal, .. } => "numeric(14,2)",
+            ValueDistribution::Boolean { .. } => "boolean",
+            ValueDistribution::Date { .. } => "timestamptz",
         }
     }
 
     pub fn mapping(&self) -> Value {
         let field_type = match self.values {
-            Values::Text { .. } => "text",
-            Values::Keyword { .. } | Values::Keywords { .. } | Values::Unique => "keyword",
-            Values::Id { .. } | Values::Number { kind: NumberType::Long, .. } => "long",
-            Values::Code(_) | Values::Number { kind: NumberType::Integer, .. } => "integer",
-            Values::Number { kind: NumberType::Double, .. } => "double",
-            Values::Number { kind: NumberType::Decimal, .. } => {
+            ValueDistribution::Text { .. } => "text",
+            ValueDistribution::Keyword { .. }
+            | ValueDistribution::Keywords { .. }
+            | ValueDistribution::Unique => "keyword",
+            ValueDistribution::Id { .. }
+            | ValueDistribution::Number { kind: NumberType::Long, .. } => "long",
+            ValueDistribution::Code(_)
+            | ValueDistribution::Number { kind: NumberType::Integer, .. } => "integer",
+            ValueDistribution::Number { kind: NumberType::Double, .. } => "double",
+            ValueDistribution::Number { kind: NumberType::Decimal, .. } => {
                 return json!({"type": "scaled_float", "scaling_factor": 100});
             }
-            Values::Boolean { .. } => "boolean",
-            Values::Date { .. } => "date",
+            ValueDistribution::Boolean { .. } => "boolean",
+            ValueDistribution::Date { .. } => "date",
         };
         json!({"type": field_type})
     }
@@ -133,11 +141,11 @@ impl Column {
     /// How many values the column can have, if it is one that people group by.
     pub fn distinct(&self) -> Option<u64> {
         match self.values {
-            Values::Keyword { distinct, .. }
-            | Values::Keywords { distinct, .. }
-            | Values::Id { distinct, .. } => Some(distinct),
-            Values::Code(codes) => Some(codes.len() as u64),
-            Values::Boolean { .. } => Some(2),
+            ValueDistribution::Keyword { distinct, .. }
+            | ValueDistribution::Keywords { distinct, .. }
+            | ValueDistribution::Id { distinct, .. } => Some(distinct),
+            ValueDistribution::Code(codes) => Some(codes.len() as u64),
+            ValueDistribution::Boolean { .. } => Some(2),
             _ => None,
         }
     }
@@ -149,27 +157,31 @@ impl Column {
         }
         let is_outlier = self.has_outliers && random.below(ROWS_PER_OUTLIER) == 0;
         match &self.values {
-            Values::Text { min, max, ranks } => {
+            ValueDistribution::Text { min, max, ranks } => {
                 text(random.within(*min..=*max), ranks, random).into()
             }
-            Values::Keyword { ranks, .. } => self.keyword(ranks.draw(random)).into(),
-            Values::Keywords { ranks, max, .. } => {
+            ValueDistribution::Keyword { ranks, .. } => self.keyword(ranks.draw(random)).into(),
+            ValueDistribution::Keywords { ranks, max, .. } => {
                 (0..random.within(0..=*max)).map(|_| self.keyword(ranks.draw(random))).collect()
             }
-            Values::Unique => format!("{:016x}", random.bits()).into(),
-            Values::Id { ranks, is_sparse: false, .. } => (1 + ranks.draw(random)).into(),
-            Values::Id { ranks, .. } => (Random::new(ranks.draw(random)).bits() >> 11).into(),
-            Values::Code(codes) => {
+            ValueDistribution::Unique => format!("{:016x}", random.bits()).into(),
+            ValueDistribution::Id { ranks, is_sparse: false, .. } => {
+                (1 + ranks.draw(random)).into()
+            }
+            ValueDistribution::Id { ranks, .. } => {
+                (Random::new(ranks.draw(random)).bits() >> 11).into()
+            }
+            ValueDistribution::Code(codes) => {
                 let commoner = (0..codes.len() - 1).find(|_| random.percent(65));
                 codes[commoner.unwrap_or(codes.len() - 1)].into()
             }
-            Values::Number { kind, median, sigma } => {
+            ValueDistribution::Number { kind, median, sigma } => {
                 let number = median * (sigma * standard_normal(random)).exp();
                 kind.round(if is_outlier { number * 1e5 } else { number })
             }
-            Values::Boolean { true_percent } => random.percent(*true_percent).into(),
-            Values::Date { .. } if is_outlier => date(FAR_FUTURE),
-            Values::Date { days, is_ascending } => {
+            ValueDistribution::Boolean { true_percent } => random.percent(*true_percent).into(),
+            ValueDistribution::Date { .. } if is_outlier => date(FAR_FUTURE),
+            ValueDistribution::Date { days, is_ascending } => {
                 let progress = if *is_ascending { progress } else { random.fraction() };
                 let age = (1.0 - progress) * (days * MILLIS_PER_DAY) as f64;
                 // Even a log is a little out of order.

@@ -6,14 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
-use super::kinds::Kind;
+use super::kinds::RequestKind;
 
 /// The goal is that no kind's ratio is below this.
 const MIN_RATIO: f64 = 3.0;
 
 /// One kind's medians over all pairs of runs.
-struct Comparison {
-    kind: Kind,
+struct KindComparison {
+    kind: RequestKind,
     snapdex_micros: f64,
     opensearch_micros: f64,
     ratio: f64,
@@ -50,15 +50,16 @@ pub fn compare(runs: &[Value]) -> Result<Value> {
         Some([ours, of("opensearch").find(|theirs| has_same_data(ours, theirs))?])
     };
     let pairs = Vec::from_iter(of("snapdex").filter_map(pair));
-    let mut kinds = Vec::from_iter(Kind::all().filter_map(|kind| Comparison::of(kind, &pairs)));
+    let mut kinds =
+        Vec::from_iter(RequestKind::all().filter_map(|kind| KindComparison::of(kind, &pairs)));
     ensure!(!kinds.is_empty(), "no runs of the two systems have the same --seed, --rows and kinds");
     kinds.sort_by(|a, b| a.ratio.total_cmp(&b.ratio));
 
     println!("\n{:36} {:>12} {:>14} {:>7}", "CPU per search, µs", "Snapdex", "OpenSearch", "ratio");
-    for Comparison { kind, snapdex_micros, opensearch_micros, ratio, .. } in &kinds {
+    for KindComparison { kind, snapdex_micros, opensearch_micros, ratio, .. } in &kinds {
         println!("{:36} {snapdex_micros:12.0} {opensearch_micros:14.0} {ratio:7.1}", kind.name);
     }
-    let names = |test: fn(&Comparison) -> bool| {
+    let names = |test: fn(&KindComparison) -> bool| {
         Vec::from_iter(kinds.iter().filter(|it| test(it)).map(|it| it.kind.name.as_str()))
     };
     let weighted = kinds.iter().map(|it| (it.ratio, f64::from(it.kind.weight)));
@@ -74,8 +75,8 @@ pub fn compare(runs: &[Value]) -> Result<Value> {
     }))
 }
 
-impl Comparison {
-    fn of(kind: Kind, pairs: &[[&Value; 2]]) -> Option<Comparison> {
+impl KindComparison {
+    fn of(kind: RequestKind, pairs: &[[&Value; 2]]) -> Option<KindComparison> {
         let results = pairs.iter().map(|pair| pair.map(|run| &run["kinds"][&kind.name]));
         let results = Vec::from_iter(results.filter(|pair| pair.iter().all(|it| it.is_object())));
         let median = |figure: &str, combine: fn(f64, f64) -> f64| {
@@ -86,7 +87,7 @@ impl Comparison {
             values.sort_by(f64::total_cmp);
             values.get(values.len().checked_sub(1)? / 2).copied()
         };
-        Some(Comparison {
+        Some(KindComparison {
             snapdex_micros: median("cpu_us", |ours, _| ours)?,
             opensearch_micros: median("cpu_us", |_, theirs| theirs)?,
             ratio: median("cpu_us", |ours, theirs| theirs / ours)?,

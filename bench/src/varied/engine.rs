@@ -8,14 +8,14 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 use snapdex_larkspur::CopyRowSource;
 
-use super::column::Values;
+use super::column::ValueDistribution;
 use super::kinds::Request;
 use super::schema::Schema;
-use crate::cores::Cores;
+use crate::core_assignment::CoreAssignment;
 use crate::options::{Options, SystemName};
-use crate::system::{OpenSearch, Shape, Snapdex, System};
+use crate::system::{ClusterTopology, OpenSearch, Snapdex, SystemUnderTest};
 
-const SHAPE: Shape = Shape { nodes: 1, stores: 1, shards: 1, copies: 1 };
+const SHAPE: ClusterTopology = ClusterTopology { nodes: 1, stores: 1, shards: 1, copies: 1 };
 const COPY_SESSIONS: usize = 4;
 
 pub enum Engine {
@@ -24,7 +24,7 @@ pub enum Engine {
 }
 
 impl Engine {
-    pub fn start(options: &Options, cores: &Cores) -> Result<Engine> {
+    pub fn start(options: &Options, cores: &CoreAssignment) -> Result<Engine> {
         Ok(match options.system {
             SystemName::Snapdex => Engine::Snapdex(Snapdex::start(options, SHAPE, cores)?),
             SystemName::Opensearch => Engine::OpenSearch(OpenSearch::start(options, SHAPE, cores)?),
@@ -32,7 +32,7 @@ impl Engine {
         })
     }
 
-    pub fn system(&self) -> &dyn System {
+    pub fn system(&self) -> &dyn SystemUnderTest {
         match self {
             Engine::Snapdex(snapdex) => snapdex,
             Engine::OpenSearch(opensearch) => opensearch,
@@ -86,7 +86,9 @@ fn tuned(schema: &Schema) -> Value {
     for column in &schema.columns {
         // Its documentation advises keywords for ids. Eager global ordinals move the cost of
         // building them from searches to refreshes, which count as writes and are subtracted.
-        if let Values::Id { .. } | Values::Keyword { .. } | Values::Keywords { .. } = column.values
+        if let ValueDistribution::Id { .. }
+        | ValueDistribution::Keyword { .. }
+        | ValueDistribution::Keywords { .. } = column.values
         {
             body["mappings"]["properties"][column.name] =
                 json!({"type": "keyword", "eager_global_ordinals": true});

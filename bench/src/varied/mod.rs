@@ -29,16 +29,16 @@ use tokio::task::JoinSet;
 pub use self::compare::compare_files;
 use self::compare::{compare, geometric_mean, read_runs};
 use self::engine::Engine;
-use self::kinds::{Kind, Request};
+use self::kinds::{Request, RequestKind};
 use self::schema::Schema;
-use self::writes::Writer;
-use crate::check::{self, Evidence};
-use crate::cores::{self, Cores};
+use self::writes::BackgroundWriter;
+use crate::check::{self, AnswerChecker};
+use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
 use crate::profile::Profiler;
-use crate::report::Report;
+use crate::report::BenchmarkReport;
 use crate::scenarios::wait_until_idle;
-use crate::system::{Pin, Snapdex};
+use crate::system::{PinnedSnapshot, Snapdex};
 use crate::{drive, usage};
 
 const SEARCHES_AT_ONCE: u64 = 16;
@@ -57,11 +57,11 @@ const COUNTED_REQUESTS: u64 = 4;
 const CHECKS_PER_KIND: u64 = 4;
 const PRINTED_REQUESTS: u64 = 8;
 
-struct Run<'a> {
+struct VariedRun<'a> {
     options: &'a Options,
     engine: Arc<Engine>,
     schemas: Arc<[Schema]>,
-    kinds: Vec<Kind>,
+    kinds: Vec<RequestKind>,
     seed: u64,
     /// With the default hold this is one second, and so includes one refresh of OpenSearch.
     window: Duration,
@@ -69,20 +69,20 @@ struct Run<'a> {
 
 /// What the node used in some windows of time.
 #[derive(Clone, Copy, Default)]
-struct Usage {
+struct CpuUsage {
     searches: u64,
     seconds: f64,
     cpu_seconds: f64,
 }
 
 /// An answer that waits to be compared with a scan at the same snapshot.
-struct Sample {
+struct SampledAnswer {
     request: Request,
-    pin: Pin,
+    pin: PinnedSnapshot,
     answer: bytes::Bytes,
 }
 
-pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
+pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     let schemas: Arc<[Schema]> = Schema::draw_all(seed, options.rows).into();
     let kinds = chosen_kinds(&options.varied.kinds)?;
     if options.varied.print {
@@ -93,12 +93,12 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
     let mut other_runs = read_runs(options.varied.against.as_slice())?;
 
     // The node gets the cores of two, so that OpenSearch loads its rows in reasonable time.
-    let mut cores = Cores::share_out(&cores::allowed()?, 2);
+    let mut cores = CoreAssignment::share_out(&core_assignment::allowed()?, 2);
     cores.nodes = vec![cores.nodes.concat()];
     println!("{cores}");
     report.add(json!({"result_cache": false, "node_cores": cores.of_nodes()}));
     let engine = Arc::new(Engine::start(options, &cores)?);
-    let run = Run { options, engine, schemas, kinds, seed, window: options.hold() / 60 };
+    let run = VariedRun { options, engine, schemas, kinds, seed, window: options.hold() / 60 };
     drive(&cores.driver, || run.engine.system().logs(), run.play(report))?;
 
     if !other_runs.is_empty() {
@@ -110,17 +110,17 @@ pub fn run(options: &Options, seed: u64, report: &mut Report) -> Result<()> {
 }
 
 /// The kinds whose names contain any of these patterns, or all if there are none.
-fn chosen_kinds(patterns: &[String]) -> Result<Vec<Kind>> {
+fn chosen_kinds(patterns: &[String]) -> Result<Vec<RequestKind>> {
     for pattern in patterns {
-        let names = Vec::from_iter(Kind::all().map(|kind| kind.name));
+        let names = Vec::from_iter(RequestKind::all().map(|kind| kind.name));
         let is_known = names.iter().any(|name| name.contains(pattern));
         ensure!(is_known, "no kind's name contains {pattern}. They are: {}", names.join(", "));
     }
-    let is_chosen = |kind: &Kind| patterns.iter().any(|pattern| kind.name.contains(pattern));
-    Ok(Kind::all().filter(|kind| patterns.is_empty() || is_chosen(kind)).collect())
+    let is_chosen = |kind: &RequestKind| patterns.iter().any(|pattern| kind.name.contains(pattern));
+    Ok(RequestKind::all().filter(|kind| patterns.is_empty() || is_chosen(kind)).collect())
 }
 
-fn print_requests(kinds: &[Kind], schemas: &[Schema], seed: u64) {
+fn print_requests(kinds: &[RequestKind], schemas: &[Schema], seed: u64) {
     for schema in schemas.iter().filter(|it| kinds.iter().any(|kind| kind.searches(it.table))) {
         println!("\n{}: {}\n{}", schema.name(), schema.summary(), schema.create_table());
     }
@@ -133,8 +133,8 @@ fn print_requests(kinds: &[Kind], schemas: &[Schema], seed: u64) {
     }
 }
 
-impl Run<'_> {
-    async fn play(&self, report: &mut Report) -> Result<()> {
+impl VariedRun<'_> {
+    async fn play(&self, report: &mut BenchmarkReport) -> Result<()> {
         report.add(self.load().await?);
         let matches = try_join_all(self.kinds.iter().map(|kind| self.count_matches(kind))).await?;
 
@@ -176,7 +176,7 @@ impl Run<'_> {
 
     /// The exact totals of a kind's first requests, added up, before anything is written. If the two
     /// systems agree on them, they have the same rows and read the queries in the same way.
-    async fn count_matches(&self, kind: &Kind) -> Result<u64> {
+    async fn count_matches(&self, kind: &RequestKind) -> Result<u64> {
         let mut matches = 0;
         for number in 0..COUNTED_REQUESTS {
             let Request { index, body } = kind.request(&self.schemas, self.seed, number);
@@ -191,7 +191,7 @@ impl Run<'_> {
         let rows = self.options.rows as f64;
         let default_rate = (rows * WRITES_PER_SECOND_PER_ROW).max(MIN_WRITES_PER_SECOND);
         let rate = self.options.rate.map_or(default_rate, f64::from);
-        let writer = |position: usize| Writer {
+        let writer = |position: usize| BackgroundWriter {
             engine: self.engine.clone(),
             schemas: self.schemas.clone(),
             position,
@@ -214,7 +214,7 @@ impl Run<'_> {
             }
         }
 
-        let mut usages = vec![Usage::default(); self.kinds.len()];
+        let mut usages = vec![CpuUsage::default(); self.kinds.len()];
         // The compiler and the collector may still be busy, which is not the cost of writes.
         tokio::time::sleep(self.window).await;
         let mut writes_alone = self.measure_writes_alone().await?;
@@ -262,16 +262,21 @@ impl Run<'_> {
         }))
     }
 
-    async fn measure_writes_alone(&self) -> Result<Usage> {
+    async fn measure_writes_alone(&self) -> Result<CpuUsage> {
         let wait = async {
             tokio::time::sleep(self.window * WINDOWS_WITHOUT_SEARCHES).await;
             Ok(0)
         };
-        Usage::during(self.engine.node_pid()?, wait).await
+        CpuUsage::during(self.engine.node_pid()?, wait).await
     }
 
     /// Sends new requests of one kind for `window`, and waits for all of their answers.
-    async fn search_flat_out(&self, kind: &Kind, round: u64, window: Duration) -> Result<Usage> {
+    async fn search_flat_out(
+        &self,
+        kind: &RequestKind,
+        round: u64,
+        window: Duration,
+    ) -> Result<CpuUsage> {
         let first = (round + 1) << 32;
         let next = Arc::new(AtomicU64::new(first));
         let end = Instant::now() + window;
@@ -298,17 +303,17 @@ impl Run<'_> {
                 .try_for_each(|it| it)?;
             Ok(next.load(Ordering::Relaxed) - first)
         };
-        Usage::during(self.engine.node_pid()?, search).await
+        CpuUsage::during(self.engine.node_pid()?, search).await
     }
 
     /// Answers some of the requests that were measured again, at pins taken among the writes.
-    async fn take_samples(&self) -> Result<Vec<Sample>> {
+    async fn take_samples(&self) -> Result<Vec<SampledAnswer>> {
         let Engine::Snapdex(snapdex) = &*self.engine else { return Ok(Vec::new()) };
         let mut samples = Vec::new();
         for number in 0..CHECKS_PER_KIND {
             let pin = |table: usize| async move {
                 let name = self.schemas[table].name();
-                anyhow::Ok((name, Pin::take(snapdex.http(), name).await?))
+                anyhow::Ok((name, PinnedSnapshot::take(snapdex.http(), name).await?))
             };
             let pins: HashMap<_, _> =
                 try_join_all(self.tables().map(pin)).await?.into_iter().collect();
@@ -318,15 +323,15 @@ impl Run<'_> {
                 let mut body = request.body.clone();
                 body["pit"] = json!({"id": pin.0});
                 let answer = self.engine.search(&Request { index: request.index, body }).await?;
-                samples.push(Sample { request, pin, answer });
+                samples.push(SampledAnswer { request, pin, answer });
             }
         }
         Ok(samples)
     }
 
     /// Compares the samples with scans: one of every kind, and more for as long as time allows.
-    async fn check(&self, samples: Vec<Sample>) -> Result<Value> {
-        let evidence = Evidence::new(self.engine.system().is_peer());
+    async fn check(&self, samples: Vec<SampledAnswer>) -> Result<Value> {
+        let evidence = AnswerChecker::new(self.engine.system().is_peer());
         if let Engine::Snapdex(snapdex) = &*self.engine {
             println!("checking answers against the database");
             let deadline = Instant::now() + self.window * self.kinds.len() as u32 / 4;
@@ -339,8 +344,8 @@ impl Run<'_> {
     }
 }
 
-impl Sample {
-    async fn check(&self, snapdex: &Snapdex, evidence: &Evidence) -> Result<()> {
+impl SampledAnswer {
+    async fn check(&self, snapdex: &Snapdex, evidence: &AnswerChecker) -> Result<()> {
         let body = self.request.body.to_string();
         let expected = snapdex.scan_table(self.request.index, &self.pin, &body).await?;
         evidence.record(check::Kind::Pinned, check::compare(&body, &self.answer, &expected));
@@ -348,22 +353,22 @@ impl Sample {
     }
 }
 
-impl AddAssign for Usage {
-    fn add_assign(&mut self, more: Usage) {
+impl AddAssign for CpuUsage {
+    fn add_assign(&mut self, more: CpuUsage) {
         self.searches += more.searches;
         self.seconds += more.seconds;
         self.cpu_seconds += more.cpu_seconds;
     }
 }
 
-impl Usage {
+impl CpuUsage {
     /// What the process uses during `work`, which returns how many searches it made.
-    async fn during(pid: u32, work: impl Future<Output = Result<u64>>) -> Result<Usage> {
+    async fn during(pid: u32, work: impl Future<Output = Result<u64>>) -> Result<CpuUsage> {
         let began = Instant::now();
         let cpu_before = usage::exact_cpu_seconds(pid)?;
         let searches = work.await?;
         let cpu_seconds = usage::exact_cpu_seconds(pid)? - cpu_before;
-        Ok(Usage { searches, seconds: began.elapsed().as_secs_f64(), cpu_seconds })
+        Ok(CpuUsage { searches, seconds: began.elapsed().as_secs_f64(), cpu_seconds })
     }
 
     /// The CPU per search, if writes kept `write_cores` busy all the while.

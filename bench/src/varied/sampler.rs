@@ -8,18 +8,18 @@ use std::ops::RangeInclusive;
 use serde_json::{Value, json};
 use snapdex_larkspur::Random;
 
-use super::column::{LAST_DATE, MILLIS_PER_DAY, MILLIS_PER_HOUR, Values, date};
+use super::column::{LAST_DATE, MILLIS_PER_DAY, MILLIS_PER_HOUR, ValueDistribution, date};
 use super::schema::Schema;
 
-pub struct Sampler<'a> {
+pub struct RequestSampler<'a> {
     pub schema: &'a Schema,
     pub random: Random,
     row: u64,
 }
 
-impl<'a> Sampler<'a> {
+impl<'a> RequestSampler<'a> {
     pub fn new(schema: &'a Schema, mut random: Random) -> Self {
-        Sampler { schema, row: random.below(schema.rows), random }
+        RequestSampler { schema, row: random.below(schema.rows), random }
     }
 
     pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
@@ -83,7 +83,8 @@ impl<'a> Sampler<'a> {
 
     /// A range of dates that is so many hours long, anywhere among the column's dates.
     pub fn period(&mut self, field: &str, hours: RangeInclusive<u64>) -> Value {
-        let Values::Date { days, .. } = self.schema.columns[self.position(field)].values else {
+        let ValueDistribution::Date { days, .. } = self.schema.columns[self.position(field)].values
+        else {
             panic!("{field} is not a date");
         };
         let length = self.random.within(hours) as i64 * MILLIS_PER_HOUR;

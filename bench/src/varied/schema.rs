@@ -12,7 +12,7 @@ use serde_json::{Map, Value, json};
 use snapdex_larkspur::{Random, Zipf, names};
 
 use super::column::NumberType::{Decimal, Double, Integer, Long};
-use super::column::{Column, NumberType, Values};
+use super::column::{Column, NumberType, ValueDistribution};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableName {
@@ -81,7 +81,7 @@ impl Schema {
         let key_types = shuffled(key_types, &mut random);
         let draw = |table: TableName| {
             let (shards, is_sorted) = layouts[table as usize];
-            let mut drawer = ColumnDrawer(Random::new(random.bits()));
+            let mut drawer = RandomColumnFactory(Random::new(random.bits()));
             Schema {
                 table,
                 rows: rows * table.percent_of_rows() / 100,
@@ -209,14 +209,14 @@ fn shuffled<T, const N: usize>(mut items: [T; N], random: &mut Random) -> [T; N]
 }
 
 /// Draws the parameters of columns.
-struct ColumnDrawer(Random);
+struct RandomColumnFactory(Random);
 
-impl ColumnDrawer {
+impl RandomColumnFactory {
     fn products(&mut self) -> Vec<Column> {
         vec![
             text("name", 3..=9, 20),
             text("description", 8..=24, 5).null_percent(self.0.within(10..=40)),
-            Column::new("sku", Values::Unique),
+            Column::new("sku", ValueDistribution::Unique),
             self.keyword("category", 200..=2_000),
             self.keyword("brand", 2_000..=40_000).null_percent(self.0.within(5..=30)),
             self.keyword("condition", 3..=6),
@@ -244,9 +244,9 @@ impl ColumnDrawer {
             self.keyword("level", 4..=6),
             self.keyword("path", 30_000..=200_000),
             self.keyword("error", 50..=500).null_percent(self.0.within(90..=98)),
-            Column::new("trace", Values::Unique),
+            Column::new("trace", ValueDistribution::Unique),
             self.id("user_id", 100_000..=500_000).null_percent(self.0.within(20..=60)),
-            Column::new("status", Values::Code(STATUSES)),
+            Column::new("status", ValueDistribution::Code(STATUSES)),
             number("bytes", Long, 4_000.0, 1.5).with_outliers(),
             number("latency", Double, 40.0, 1.0).null_percent(self.0.within(0..=10)),
         ]
@@ -289,34 +289,37 @@ impl ColumnDrawer {
 
     fn keyword(&mut self, name: &'static str, distinct: RangeInclusive<u64>) -> Column {
         let (distinct, ranks) = self.ranks(distinct);
-        Column::new(name, Values::Keyword { distinct, ranks })
+        Column::new(name, ValueDistribution::Keyword { distinct, ranks })
     }
 
     fn keywords(&mut self, name: &'static str, distinct: RangeInclusive<u64>, max: u64) -> Column {
         let (distinct, ranks) = self.ranks(distinct);
-        Column::new(name, Values::Keywords { distinct, ranks, max })
+        Column::new(name, ValueDistribution::Keywords { distinct, ranks, max })
     }
 
     fn id(&mut self, name: &'static str, distinct: RangeInclusive<u64>) -> Column {
         let (distinct, ranks) = self.ranks(distinct);
-        Column::new(name, Values::Id { distinct, ranks, is_sparse: self.0.percent(50) })
+        Column::new(name, ValueDistribution::Id { distinct, ranks, is_sparse: self.0.percent(50) })
     }
 }
 
 /// With an `offset` of 1, the commonest word is as common as "the" is in English.
 fn text(name: &'static str, words: RangeInclusive<u64>, offset: u64) -> Column {
     let (min, max) = words.into_inner();
-    Column::new(name, Values::Text { min, max, ranks: Zipf::new(names::WORDS.into(), offset) })
+    Column::new(
+        name,
+        ValueDistribution::Text { min, max, ranks: Zipf::new(names::WORDS.into(), offset) },
+    )
 }
 
 fn number(name: &'static str, kind: NumberType, median: f64, sigma: f64) -> Column {
-    Column::new(name, Values::Number { kind, median, sigma })
+    Column::new(name, ValueDistribution::Number { kind, median, sigma })
 }
 
 fn boolean(name: &'static str, true_percent: u64) -> Column {
-    Column::new(name, Values::Boolean { true_percent })
+    Column::new(name, ValueDistribution::Boolean { true_percent })
 }
 
 fn date(name: &'static str, days: i64, is_ascending: bool) -> Column {
-    Column::new(name, Values::Date { days, is_ascending })
+    Column::new(name, ValueDistribution::Date { days, is_ascending })
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::engine::Engine;
 use super::schema::{Schema, TableName};
-use crate::system::{OpenSearch, Snapdex, System};
+use crate::system::{OpenSearch, Snapdex, SystemUnderTest};
 
 const SESSIONS_PER_TABLE: u64 = 8;
 const BULKS_PER_SECOND: f64 = 10.0;
@@ -23,7 +23,7 @@ const BULKS_PER_SECOND: f64 = 10.0;
 const HOT_ROWS: u64 = 1_000;
 
 /// The endless series of changes to one table.
-pub struct Writer {
+pub struct BackgroundWriter {
     pub engine: Arc<Engine>,
     pub schemas: Arc<[Schema]>,
     pub position: usize,
@@ -33,12 +33,12 @@ pub struct Writer {
     pub written: Arc<AtomicU64>,
 }
 
-enum Change {
+enum RowChange {
     Upsert { row: u64, revision: u64 },
     Delete { row: u64 },
 }
 
-impl Writer {
+impl BackgroundWriter {
     /// Writes until it fails or is dropped.
     pub async fn run(self) -> Result<()> {
         let began = Instant::now();
@@ -57,8 +57,8 @@ impl Writer {
         for number in (first..).step_by(SESSIONS_PER_TABLE as usize) {
             sleep_until(self.due(began, number)).await;
             let statement = match self.change(number) {
-                Change::Upsert { row, revision } => schema.upsert(row, revision),
-                Change::Delete { row } => {
+                RowChange::Upsert { row, revision } => schema.upsert(row, revision),
+                RowChange::Delete { row } => {
                     format!("DELETE FROM {} WHERE id = '{}'", schema.name(), schema.key(row))
                 }
             };
@@ -85,8 +85,8 @@ impl Writer {
     fn actions(&self, numbers: Range<u64>) -> String {
         let schema = &self.schemas[self.position];
         let action = |number| match self.change(number) {
-            Change::Upsert { row, revision } => schema.bulk_index(row, revision),
-            Change::Delete { row } => {
+            RowChange::Upsert { row, revision } => schema.bulk_index(row, revision),
+            RowChange::Delete { row } => {
                 format!("{{\"delete\":{{\"_id\":\"{}\"}}}}\n", schema.key(row))
             }
         };
@@ -98,17 +98,17 @@ impl Writer {
     }
 
     /// The log is only appended to. Elsewhere, 80% are updates, 10% inserts and 10% deletes.
-    fn change(&self, number: u64) -> Change {
+    fn change(&self, number: u64) -> RowChange {
         let schema = &self.schemas[self.position];
         let mut random = Random::new(self.seed).fork(self.position as u64).fork(!number);
         let rank = Zipf::new(schema.rows, HOT_ROWS).draw(&mut random);
         let row = Random::new(rank).below(schema.rows);
         match (schema.table, random.below(10)) {
             (TableName::Events, _) | (_, 0) => {
-                Change::Upsert { row: schema.rows + number, revision: 0 }
+                RowChange::Upsert { row: schema.rows + number, revision: 0 }
             }
-            (_, 1) => Change::Delete { row },
-            _ => Change::Upsert { row, revision: number + 1 },
+            (_, 1) => RowChange::Delete { row },
+            _ => RowChange::Upsert { row, revision: number + 1 },
         }
     }
 }

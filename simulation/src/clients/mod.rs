@@ -5,7 +5,7 @@
 
 mod operator;
 mod readers;
-mod wire;
+mod requests;
 mod writer;
 
 use std::cell::{Cell, RefCell};
@@ -18,11 +18,11 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::readers::Pin;
-use self::wire::{Outcome, Refusal, Session};
+use self::readers::PinnedSnapshot;
+use self::requests::{AllowedError, ClientResult, Session};
 use crate::cluster::{Role, Server};
-use crate::model::{ACCOUNTS, Model, Rows};
-use crate::story::{count, tell};
+use crate::event_log::{count, tell};
+use crate::model::{ACCOUNTS, ReferenceModel, Rows};
 
 const WRITERS: usize = 2;
 const SHOPPERS: usize = 2;
@@ -30,7 +30,7 @@ const HASTE: Duration = Duration::from_millis(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// What all the clients share.
-pub struct Shop {
+pub struct SharedClientState {
     /// The last store to have taken a session.
     pub leading_store: Cell<usize>,
     /// Rings when a `COMMIT` is sent.
@@ -40,16 +40,16 @@ pub struct Shop {
     shards: u16,
     rest: Duration,
     http: reqwest::Client,
-    model: RefCell<Model>,
+    model: RefCell<ReferenceModel>,
     first_rows: Rows,
-    pins: RefCell<Vec<Pin>>,
+    pins: RefCell<Vec<PinnedSnapshot>>,
 }
 
-impl Shop {
-    pub fn new(servers: &[Server], shards: u16, rest: Duration) -> Rc<Shop> {
+impl SharedClientState {
+    pub fn new(servers: &[Server], shards: u16, rest: Duration) -> Rc<SharedClientState> {
         let of = |role| servers.iter().filter(|it| it.role == role).map(Server::address).collect();
-        let (model, first_rows) = Model::new();
-        Rc::new(Shop {
+        let (model, first_rows) = ReferenceModel::new();
+        Rc::new(SharedClientState {
             leading_store: Cell::new(0),
             committing: Notify::new(),
             stores: of(Role::Store),
@@ -98,7 +98,7 @@ impl Shop {
         self: &Rc<Self>,
         clients: &mut JoinSet<()>,
         who: &'static str,
-        errand: impl AsyncFn(&Shop, &mut Session) -> Outcome<()> + 'static,
+        operation: impl AsyncFn(&SharedClientState, &mut Session) -> ClientResult<()> + 'static,
     ) {
         let shop = self.clone();
         let mut session = Session::default();
@@ -106,8 +106,8 @@ impl Shop {
             loop {
                 sleep(shop.rest.mul_f64(random_range(0.0..1.0))).await;
                 let most_ms = [20, 2000, 12_000, 12_000, 12_000, 12_000][random_range(0..6)];
-                let patience = Duration::from_micros(random_range(0..most_ms * 1000));
-                match timeout(patience, errand(&shop, &mut session)).await {
+                let time_limit = Duration::from_micros(random_range(0..most_ms * 1000));
+                match timeout(time_limit, operation(&shop, &mut session)).await {
                     Ok(Ok(())) => continue,
                     Ok(Err(refusal)) => tell!("{who} is refused: {refusal}"),
                     Err(_) => count("clients died"),
@@ -118,11 +118,12 @@ impl Shop {
     }
 
     /// Does an errand again and again until it succeeds.
-    async fn insist(&self, errand: impl AsyncFn(&mut Session) -> Outcome<()>) {
-        let patience = Duration::from_secs(15);
+    async fn insist(&self, operation: impl AsyncFn(&mut Session) -> ClientResult<()>) {
+        let time_limit = Duration::from_secs(15);
         loop {
-            let outcome = timeout(patience, errand(&mut Session::default())).await;
-            match outcome.unwrap_or_else(|_| Err(Refusal::Silence("it took too long".into()))) {
+            let outcome = timeout(time_limit, operation(&mut Session::default())).await;
+            match outcome.unwrap_or_else(|_| Err(AllowedError::Silence("it took too long".into())))
+            {
                 Ok(()) => return,
                 Err(refusal) => tell!("not yet: {refusal}"),
             }

@@ -8,18 +8,18 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::Shop;
-use super::wire::{Outcome, Refusal, Session};
-use crate::model::Item;
-use crate::story::{count, tell};
+use super::SharedClientState;
+use super::requests::{AllowedError, ClientResult, Session};
+use crate::event_log::{count, tell};
+use crate::model::RowValue;
 
-const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
 
-impl Shop {
+impl SharedClientState {
     pub async fn make_table(&self) {
         let table =
             "CREATE TABLE items (id bigint PRIMARY KEY, shelf bigint, turn bigint, title text)";
-        let row = |(key, Item { shelf, turn }): (&i64, &Item)| {
+        let row = |(key, RowValue { shelf, turn }): (&i64, &RowValue)| {
             format!("({key}, {shelf}, {}, 'item')", turn.0)
         };
         let rows: Vec<_> = self.first_rows.iter().map(row).collect();
@@ -31,9 +31,9 @@ impl Shop {
     }
 
     /// Now and then asks for a cleanup, which also makes checkpoints, or builds the index again.
-    pub(super) async fn tend(&self, session: &mut Session) -> Outcome<()> {
+    pub(super) async fn tend(&self, session: &mut Session) -> ClientResult<()> {
         let mapping = self.http(Method::GET, self.any_node(), "/items/_mapping", Value::Null).await;
-        if let Err(Refusal::NoIndex) = mapping {
+        if let Err(AllowedError::NoIndex) = mapping {
             tell!("the operator builds the index");
             return self.sql(session, &self.create_index()).await.map(|_| count("builds"));
         }
@@ -71,7 +71,7 @@ impl Shop {
 
     pub async fn is_green(&self) -> bool {
         let health = self.http(Method::GET, self.any_node(), "/_cluster/health", Value::Null);
-        matches!(timeout(HEALTH_PATIENCE, health).await, Ok(Ok(it)) if it["status"] == "green")
+        matches!(timeout(HEALTH_TIMEOUT, health).await, Ok(Ok(it)) if it["status"] == "green")
     }
 
     pub async fn status(&self, node: SocketAddrV4) -> Value {
@@ -85,14 +85,14 @@ impl Shop {
                 return Ok(());
             }
             sleep(Duration::from_secs(1)).await;
-            Err(Refusal::Later(format!("the cluster is not green and settled: {status}")))
+            Err(AllowedError::Later(format!("the cluster is not green and settled: {status}")))
         })
         .await;
     }
 
     async fn create(&self, statement: &str) {
         self.insist(async |session| match self.sql(session, statement).await {
-            Ok(_) | Err(Refusal::Exists) => Ok(()),
+            Ok(_) | Err(AllowedError::Exists) => Ok(()),
             Err(refusal) => Err(refusal),
         })
         .await;

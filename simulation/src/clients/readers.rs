@@ -9,25 +9,25 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::Shop;
-use super::wire::{Outcome, Refusal, Session};
-use crate::model::{Moment, Rows, expect_same};
-use crate::story::{count, fail};
+use super::SharedClientState;
+use super::requests::{AllowedError, ClientResult, Session};
+use crate::event_log::{count, fail};
+use crate::model::{CommitCounts, Rows, expect_same};
 
 const MAX_PINS: usize = 2;
 /// Long enough for horizons to pass, and for what they free to be removed.
 const MAX_REPORT_PAUSE_MS: u64 = 3000;
 
 #[derive(Clone)]
-pub struct Pin {
+pub struct PinnedSnapshot {
     token: String,
-    since: Moment,
+    since: CommitCounts,
     /// What it showed the first time.
     rows: Option<Rows>,
 }
 
-impl Shop {
-    pub(super) async fn search_fresh(&self, node: SocketAddrV4) -> Outcome<()> {
+impl SharedClientState {
+    pub(super) async fn search_fresh(&self, node: SocketAddrV4) -> ClientResult<()> {
         let since = self.model.borrow().known();
         let rows = self.search(node, None).await.inspect_err(expect_open)?;
         self.model.borrow_mut().judge(&rows, since);
@@ -35,7 +35,7 @@ impl Shop {
     }
 
     /// One statement, which reads the index or the table.
-    pub(super) async fn read(&self, session: &mut Session) -> Outcome<()> {
+    pub(super) async fn read(&self, session: &mut Session) -> ClientResult<()> {
         let since = self.model.borrow().known();
         let rows = match random_bool(0.5) {
             true => self.search_by_sql(session).await?,
@@ -46,7 +46,7 @@ impl Shop {
     }
 
     /// Holds a snapshot, and expects the index to go on showing what the table showed.
-    pub(super) async fn report(&self, session: &mut Session) -> Outcome<()> {
+    pub(super) async fn report(&self, session: &mut Session) -> ClientResult<()> {
         let since = self.model.borrow().known();
         self.sql(session, "BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let rows = self.select(session).await?;
@@ -58,7 +58,7 @@ impl Shop {
                 true => self.search_by_sql(session).await,
                 false => self.search(self.any_node(), Some(&token)).await,
             };
-            if let Err(closed @ Refusal::Closed(_)) = &found {
+            if let Err(closed @ AllowedError::Closed(_)) = &found {
                 // A snapshot ends with its store's lead, but then so does its session.
                 self.sql(session, "ROLLBACK").await?;
                 self.select(session).await?;
@@ -71,14 +71,14 @@ impl Shop {
     }
 
     /// Makes a pin, searches at one, or releases one.
-    pub(super) async fn use_a_pin(&self) -> Outcome<()> {
+    pub(super) async fn use_a_pin(&self) -> ClientResult<()> {
         let (node, pins) = (self.any_node(), self.pins.borrow().len());
         if pins < MAX_PINS && random_bool(0.3) {
             let since = self.model.borrow().known();
             let path = "/items/_search/point_in_time?keep_alive=1h";
             let pinned = self.http(Method::POST, node, path, Value::Null).await?;
             let token = pinned["pit_id"].as_str().unwrap_or_default().into();
-            self.pins.borrow_mut().push(Pin { token, since, rows: None });
+            self.pins.borrow_mut().push(PinnedSnapshot { token, since, rows: None });
         } else if pins > 0 && random_bool(0.1) {
             let body = json!({"pit_id": [self.pins.borrow_mut().remove(0).token]});
             self.http(Method::DELETE, node, "/_search/point_in_time", body).await?;
@@ -101,15 +101,15 @@ impl Shop {
             let Some(&pin) = pins.choose(&mut rand::rng()) else { continue };
             self.insist(async |_| match self.search_at_pin(node, pin).await {
                 // The index has been built again since.
-                Err(Refusal::NoIndex) => Ok(()),
+                Err(AllowedError::NoIndex) => Ok(()),
                 outcome => outcome,
             })
             .await;
         }
     }
 
-    async fn search_at_pin(&self, node: SocketAddrV4, at: usize) -> Outcome<()> {
-        let Pin { token, since, rows } = self.pins.borrow()[at].clone();
+    async fn search_at_pin(&self, node: SocketAddrV4, at: usize) -> ClientResult<()> {
+        let PinnedSnapshot { token, since, rows } = self.pins.borrow()[at].clone();
         let found = self.search(node, Some(&token)).await.inspect_err(expect_open)?;
         self.model.borrow_mut().judge(&found, since);
         rows.inspect(|rows| expect_same(&found, rows, "an earlier answer at the same pin"));
@@ -119,8 +119,8 @@ impl Shop {
     }
 }
 
-fn expect_open(refusal: &Refusal) {
-    if let Refusal::Closed(reason) = refusal {
+fn expect_open(refusal: &AllowedError) {
+    if let AllowedError::Closed(reason) = refusal {
         fail(format!("promise 4: a snapshot that is open was refused: {reason}"));
     }
 }

@@ -5,29 +5,29 @@ use std::time::{Duration, Instant};
 
 use rand::{random_bool, random_range};
 
-use super::Shop;
-use super::wire::{Outcome, Refusal, Session};
-use crate::model::{ACCOUNTS, Item, KEYS_AN_ACCOUNT, Moment, Rows, TurnId, head};
-use crate::story::{count, tell};
+use super::SharedClientState;
+use super::requests::{AllowedError, ClientResult, Session};
+use crate::event_log::{count, tell};
+use crate::model::{ACCOUNTS, CommitCounts, KEYS_PER_ACCOUNT, RowValue, Rows, TransactionId, head};
 
 const SHELVES: i64 = 8;
 /// More than half of the changes that a store applies at once.
 const LARGE_ROWS: i64 = 251;
 
 struct Transaction<'a> {
-    shop: &'a Shop,
+    shop: &'a SharedClientState,
     session: &'a mut Session,
     account: usize,
-    since: Moment,
-    parent: TurnId,
-    turn: TurnId,
+    since: CommitCounts,
+    parent: TransactionId,
+    turn: TransactionId,
     /// The account, as the transaction should see it.
     rows: Rows,
 }
 
-impl Shop {
+impl SharedClientState {
     /// Takes a turn, which mostly ends in a commit.
-    pub(super) async fn write(&self, session: &mut Session, account: usize) -> Outcome<()> {
+    pub(super) async fn write(&self, session: &mut Session, account: usize) -> ClientResult<()> {
         let mut transaction = Transaction::begin(self, session, account).await?;
         for _ in 0..random_range(0..4) {
             match random_range(0..10) {
@@ -75,26 +75,31 @@ impl Shop {
 
 impl<'a> Transaction<'a> {
     /// Locks the head, which also waits out any earlier turn whose fate is unknown.
-    async fn begin(shop: &'a Shop, session: &'a mut Session, account: usize) -> Outcome<Self> {
+    async fn begin(
+        shop: &'a SharedClientState,
+        session: &'a mut Session,
+        account: usize,
+    ) -> ClientResult<Self> {
         let level = if random_bool(0.3) { "REPEATABLE READ" } else { "READ COMMITTED" };
         let (since, head) = (shop.model.borrow().known(), head(account));
         shop.sql(session, &format!("BEGIN ISOLATION LEVEL {level}")).await?;
         let lock = format!("UPDATE items SET turn = turn WHERE id = {head} RETURNING turn");
-        let parent = TurnId(shop.value(session, &lock).await?.parse().expect("it is a number"));
+        let parent =
+            TransactionId(shop.value(session, &lock).await?.parse().expect("it is a number"));
         let (turn, rows) = shop.model.borrow_mut().begin(parent, since);
         let mut transaction = Transaction { shop, session, account, since, parent, turn, rows };
         transaction.change(head).await?;
         Ok(transaction)
     }
 
-    async fn change_any(&mut self) -> Outcome<()> {
-        self.change(head(self.account) + random_range(1..KEYS_AN_ACCOUNT)).await
+    async fn change_any(&mut self) -> ClientResult<()> {
+        self.change(head(self.account) + random_range(1..KEYS_PER_ACCOUNT)).await
     }
 
     /// Inserts, deletes or updates a row. An update may move it to another shard.
-    async fn change(&mut self, key: i64) -> Outcome<()> {
-        let (shelf, TurnId(turn)) = (random_range(0..SHELVES), self.turn);
-        let statement = match self.rows.insert(key, Item { shelf, turn: self.turn }) {
+    async fn change(&mut self, key: i64) -> ClientResult<()> {
+        let (shelf, TransactionId(turn)) = (random_range(0..SHELVES), self.turn);
+        let statement = match self.rows.insert(key, RowValue { shelf, turn: self.turn }) {
             None => format!("INSERT INTO items VALUES ({key}, {shelf}, {turn}, 'item {turn}')"),
             Some(_) if key != head(self.account) && random_bool(0.3) => {
                 self.rows.remove(&key);
@@ -106,7 +111,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Inserts and deletes so many rows that the commit reserves a later position.
-    async fn make_large(&mut self) -> Outcome<()> {
+    async fn make_large(&mut self) -> ClientResult<()> {
         let first = head(ACCOUNTS) + self.account as i64 * LARGE_ROWS;
         let last = first + LARGE_ROWS - 1;
         let rows = format!("SELECT id, 0, 0, '' FROM generate_series({first}, {last}) AS id");
@@ -116,7 +121,7 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    async fn change_and_roll_back(&mut self) -> Outcome<()> {
+    async fn change_and_roll_back(&mut self) -> ClientResult<()> {
         let before = self.rows.clone();
         self.run("SAVEPOINT s").await?;
         self.change_any().await?;
@@ -127,7 +132,7 @@ impl<'a> Transaction<'a> {
         self.run("ROLLBACK TO s").await
     }
 
-    async fn look(&mut self) -> Outcome<()> {
+    async fn look(&mut self) -> ClientResult<()> {
         let found = self.shop.search_by_sql(self.session).await?;
         self.shop.model.borrow_mut().judge_own(&found, self.since, self.parent, &self.rows);
         count("searches of own writes");
@@ -135,7 +140,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// A search with the transaction's token races its end, and must be exact or be refused.
-    async fn commit_under_a_search(mut self) -> Outcome<()> {
+    async fn commit_under_a_search(mut self) -> ClientResult<()> {
         let Transaction { shop, since, parent, .. } = self;
         let token = shop.value(self.session, "SELECT snapdex.snapshot()").await?;
         let own = self.rows.clone();
@@ -153,8 +158,8 @@ impl<'a> Transaction<'a> {
         tokio::join!(search, commit).1
     }
 
-    async fn commit(mut self) -> Outcome<()> {
-        let Transaction { shop: Shop { model, .. }, turn, parent, .. } = self;
+    async fn commit(mut self) -> ClientResult<()> {
+        let Transaction { shop: SharedClientState { model, .. }, turn, parent, .. } = self;
         tell!("turn {} of account {} follows {}, and commits", turn.0, self.account, parent.0);
         model.borrow_mut().may_commit(turn, self.rows.clone());
         self.shop.committing.notify_waiters();
@@ -165,13 +170,13 @@ impl<'a> Transaction<'a> {
                 count("commits");
                 model.borrow_mut().acknowledged(turn);
             }
-            Err(Refusal::Silence(_)) => count("commits in doubt"),
+            Err(AllowedError::Silence(_)) => count("commits in doubt"),
             Err(_) => model.borrow_mut().refused(turn),
         }
         outcome
     }
 
-    async fn run(&mut self, statement: &str) -> Outcome<()> {
+    async fn run(&mut self, statement: &str) -> ClientResult<()> {
         self.shop.sql(self.session, statement).await.map(drop)
     }
 }

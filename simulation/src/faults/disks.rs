@@ -11,14 +11,14 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 
-use super::{Storm, a_while};
+use super::{FaultInjector, a_while};
 use crate::cluster::Server;
-use crate::host::{self, DiskHealth, Image, Machine};
-use crate::story::{count, tell};
+use crate::event_log::{count, tell};
+use crate::host::{self, DiskHealth, DiskImage, Machine};
 
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Storm {
+impl FaultInjector {
     pub(super) async fn lose_disk(&self, victim: usize) {
         if self.damage(victim) {
             a_while().await;
@@ -113,7 +113,7 @@ impl Storm {
     }
 }
 
-fn backup(server: &Server) -> Image {
+fn backup(server: &Server) -> DiskImage {
     let number = random_range(0..server.backups.len());
     tell!("{} loses its disk, and gets backup {number} (0 is empty)", server.name);
     count(if number == 0 { "empty disks" } else { "older disks" });
@@ -121,7 +121,7 @@ fn backup(server: &Server) -> Image {
 }
 
 /// Its present disk, with one file changed or cut short.
-fn spoilt(server: &Server) -> Image {
+fn spoilt(server: &Server) -> DiskImage {
     let mut image = server.image();
     let mut files = image.files();
     // A folder whose identity is gone is refused, by design, and only its spare may be left.

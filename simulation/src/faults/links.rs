@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rand::{random_bool, random_range};
 
-use super::{Storm, a_while};
+use super::{FaultInjector, a_while};
 use crate::cluster::Role;
-use crate::host::{self, MachineId, Weather};
-use crate::story::tell;
+use crate::event_log::tell;
+use crate::host::{self, MachineId, NetworkConditions};
 
-impl Storm {
+impl FaultInjector {
     /// Every link between two servers, in each direction.
     pub(super) fn links(&self) -> impl Iterator<Item = (MachineId, MachineId)> + use<> {
         let machines: Vec<_> = self.servers.borrow().iter().map(|it| it.machine).collect();
@@ -53,10 +53,10 @@ impl Storm {
     pub(super) async fn cut(&self, links: Vec<(MachineId, MachineId)>) {
         let names: Vec<_> = links.iter().map(|(from, to)| format!("{}>{}", from.0, to.0)).collect();
         tell!("links are cut: {}", names.join(" "));
-        host::with(|host| host.weather().cuts.extend(&links));
+        host::with(|host| host.conditions().cuts.extend(&links));
         a_while().await;
         tell!("links are mended: {}", names.join(" "));
-        host::with(|host| host.weather().cuts.retain(|link| !links.contains(link)));
+        host::with(|host| host.conditions().cuts.retain(|link| !links.contains(link)));
     }
 }
 
@@ -65,13 +65,19 @@ pub(super) async fn spoil_network() {
     let loss = [0.0, 0.01, 0.1][random_range(0..3)];
     let breakage = [0.0, 0.002, 0.02][random_range(0..3)];
     tell!("the network delays up to {most_ms} ms, loses {loss} and breaks {breakage}");
-    let set = |weather: Weather| {
+    let set = |conditions: NetworkConditions| {
         host::with(|host| {
-            *host.weather() = Weather { cuts: host.weather().cuts.clone(), ..weather }
+            *host.conditions() =
+                NetworkConditions { cuts: host.conditions().cuts.clone(), ..conditions }
         })
     };
-    set(Weather { delay_micros: 50..most_ms * 1000, loss, breakage, cuts: BTreeSet::new() });
+    set(NetworkConditions {
+        delay_micros: 50..most_ms * 1000,
+        loss,
+        breakage,
+        cuts: BTreeSet::new(),
+    });
     a_while().await;
     tell!("the network is good again");
-    set(Weather::default());
+    set(NetworkConditions::default());
 }

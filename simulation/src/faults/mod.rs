@@ -1,8 +1,8 @@
 //! What goes wrong. Each fault begins, lasts a while and ends, and any may overlap.
 
 mod disks;
-mod lasting;
 mod links;
+mod persistent;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -17,10 +17,10 @@ use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::clients::Shop;
+use crate::clients::SharedClientState;
 use crate::cluster::{Role, Server};
-use crate::host::{self, DiskHealth, Machine, Weather};
-use crate::story::{count, tell};
+use crate::event_log::{count, tell};
+use crate::host::{self, DiskHealth, Machine, NetworkConditions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
@@ -58,8 +58,8 @@ pub enum Fault {
 }
 
 /// The servers, and what has been done to them.
-pub struct Storm {
-    shop: Rc<Shop>,
+pub struct FaultInjector {
+    shop: Rc<SharedClientState>,
     /// Those that have ever been started.
     servers: RefCell<Vec<Server>>,
     joiners: RefCell<Vec<Server>>,
@@ -69,10 +69,20 @@ pub struct Storm {
     losses: Cell<u64>,
 }
 
-impl Storm {
-    pub fn new(shop: Rc<Shop>, servers: Vec<Server>, joiners: Vec<Server>) -> Rc<Storm> {
+impl FaultInjector {
+    pub fn new(
+        shop: Rc<SharedClientState>,
+        servers: Vec<Server>,
+        joiners: Vec<Server>,
+    ) -> Rc<FaultInjector> {
         let (damaged, losses) = Default::default();
-        Rc::new(Storm { shop, servers: servers.into(), joiners: joiners.into(), damaged, losses })
+        Rc::new(FaultInjector {
+            shop,
+            servers: servers.into(),
+            joiners: joiners.into(),
+            damaged,
+            losses,
+        })
     }
 
     /// Causes faults of the given kinds until it is dropped.
@@ -90,7 +100,7 @@ impl Storm {
 
     /// Ends every fault, and starts every server that is not running.
     pub fn calm(&self) {
-        host::with(|host| *host.weather() = Weather::default());
+        host::with(|host| *host.conditions() = NetworkConditions::default());
         for server in self.servers.borrow_mut().iter_mut() {
             host::with(|host| *host.machine(server.machine) = Machine::default());
             server.start();

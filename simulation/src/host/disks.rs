@@ -20,16 +20,16 @@ use std::sync::LazyLock;
 use rand::RngExt;
 use tokio::sync::watch;
 
-use super::{Host, MachineId, with};
+use super::{MachineId, SimulatedOs, with};
 
 static FOLDER_SYNCS: LazyLock<watch::Sender<MachineId>> =
     LazyLock::new(|| watch::Sender::new(MachineId(0)));
 
 /// A file or a folder, with all that is in it.
 #[derive(Clone)]
-pub enum Image {
+pub enum DiskImage {
     File(Vec<u8>),
-    Folder(BTreeMap<OsString, Image>),
+    Folder(BTreeMap<OsString, DiskImage>),
 }
 
 #[derive(Default)]
@@ -42,23 +42,23 @@ pub struct Disks {
 struct Inode {
     /// Keeps its contents when it is deleted, as a disk may.
     held: File,
-    synced: Contents,
+    synced: InodeContents,
     /// How many fsyncs of it have begun, and which of them `synced` is from.
     syncs: u64,
     synced_by: u64,
 }
 
 #[derive(Clone)]
-enum Contents {
+enum InodeContents {
     Bytes(u64),
     Names(BTreeMap<OsString, u64>),
 }
 
 /// What an fsync that is under way will have made durable.
-pub struct Promise {
+pub struct PendingFsync {
     inode: u64,
     number: u64,
-    contents: Contents,
+    contents: InodeContents,
 }
 
 /// Waits until some machine begins to sync a folder, as every checkpoint and every install does.
@@ -68,28 +68,28 @@ pub async fn next_folder_sync() -> MachineId {
     *syncs.borrow()
 }
 
-impl Promise {
+impl PendingFsync {
     pub fn announce(&self) {
-        if let Contents::Names(_) = self.contents {
+        if let InodeContents::Names(_) = self.contents {
             FOLDER_SYNCS.send_replace(with(|host| host.current_machine()));
         }
     }
 }
 
-impl Image {
-    pub fn empty() -> Image {
-        Image::Folder(BTreeMap::new())
+impl DiskImage {
+    pub fn empty() -> DiskImage {
+        DiskImage::Folder(BTreeMap::new())
     }
 
     /// Every file in it that is not empty, with its path.
     pub fn files(&mut self) -> Vec<(PathBuf, &mut Vec<u8>)> {
-        let Image::Folder(names) = self else { return Vec::new() };
+        let DiskImage::Folder(names) = self else { return Vec::new() };
         let mut files = Vec::new();
         for (name, image) in names {
             let name = Path::new(name);
             match image {
-                Image::File(bytes) if bytes.is_empty() => {}
-                Image::File(bytes) => files.push((name.into(), bytes)),
+                DiskImage::File(bytes) if bytes.is_empty() => {}
+                DiskImage::File(bytes) => files.push((name.into(), bytes)),
                 folder => files.extend(folder.files().into_iter().map(|(p, b)| (name.join(p), b))),
             }
         }
@@ -104,37 +104,44 @@ impl Disks {
         *self.aliases.entry(inode).or_insert(next)
     }
 
-    pub fn begin_sync(&mut self, file: RawFd) -> io::Result<Promise> {
+    pub fn begin_sync(&mut self, file: RawFd) -> io::Result<PendingFsync> {
         self.promise(&path_of(file))
     }
 
     /// An fsync that began earlier may end later, and takes nothing back.
-    pub fn end_sync(&mut self, Promise { inode, number, contents }: Promise) {
+    pub fn end_sync(&mut self, PendingFsync { inode, number, contents }: PendingFsync) {
         if let Some(inode) = self.inodes.get_mut(&inode).filter(|inode| inode.synced_by < number) {
             (inode.synced, inode.synced_by) = (contents, number);
         }
     }
 
-    fn promise(&mut self, path: &Path) -> io::Result<Promise> {
+    fn promise(&mut self, path: &Path) -> io::Result<PendingFsync> {
         let inode = self.hold(path)?;
         self.inodes.entry(inode).and_modify(|inode| inode.syncs += 1);
-        Ok(Promise { inode, number: self.inodes[&inode].syncs, contents: self.present(inode)? })
+        Ok(PendingFsync {
+            inode,
+            number: self.inodes[&inode].syncs,
+            contents: self.present(inode)?,
+        })
     }
 
     fn hold(&mut self, path: &Path) -> io::Result<u64> {
         let about = fs::metadata(path)?;
         if let Entry::Vacant(place) = self.inodes.entry(about.ino()) {
-            let synced =
-                if about.is_dir() { Contents::Names(BTreeMap::new()) } else { Contents::Bytes(0) };
+            let synced = if about.is_dir() {
+                InodeContents::Names(BTreeMap::new())
+            } else {
+                InodeContents::Bytes(0)
+            };
             place.insert(Inode { held: File::open(path)?, synced, syncs: 0, synced_by: 0 });
         }
         Ok(about.ino())
     }
 
-    fn present(&mut self, inode: u64) -> io::Result<Contents> {
+    fn present(&mut self, inode: u64) -> io::Result<InodeContents> {
         let Inode { held, synced, .. } = &self.inodes[&inode];
-        if let Contents::Bytes(_) = synced {
-            return Ok(Contents::Bytes(held.metadata()?.len()));
+        if let InodeContents::Bytes(_) = synced {
+            return Ok(InodeContents::Bytes(held.metadata()?.len()));
         }
         let mut names = BTreeMap::new();
         for entry in fs::read_dir(path_of(held.as_raw_fd()))? {
@@ -143,13 +150,13 @@ impl Disks {
             let inode = if is_held { entry.ino() } else { self.hold(&entry.path())? };
             names.insert(entry.file_name(), inode);
         }
-        Ok(Contents::Names(names))
+        Ok(InodeContents::Names(names))
     }
 
-    fn write(&mut self, path: &Path, image: &Image) -> io::Result<()> {
+    fn write(&mut self, path: &Path, image: &DiskImage) -> io::Result<()> {
         match image {
-            Image::File(bytes) => fs::write(path, bytes)?,
-            Image::Folder(names) => {
+            DiskImage::File(bytes) => fs::write(path, bytes)?,
+            DiskImage::Folder(names) => {
                 fs::create_dir(path)?;
                 names.iter().try_for_each(|(name, image)| self.write(&path.join(name), image))?;
             }
@@ -158,36 +165,36 @@ impl Disks {
     }
 }
 
-impl Host {
+impl SimulatedOs {
     /// What a power cut now might leave of `folder`: all that is synced, and perhaps some more.
-    pub fn image(&mut self, folder: &Path) -> Image {
+    pub fn image(&mut self, folder: &Path) -> DiskImage {
         let luck = [0.0, 0.0, 0.5, 0.9][self.random.random_range(0..4)];
         let image = self.disks.hold(folder).and_then(|inode| self.survivor(inode, luck));
         image.expect("the scratch folder can be read")
     }
 
     /// Makes `folder` hold `image` and nothing else, durably.
-    pub fn restore(&mut self, folder: &Path, image: &Image) {
+    pub fn restore(&mut self, folder: &Path, image: &DiskImage) {
         let _ = fs::remove_dir_all(folder);
         self.disks.write(folder, image).expect("the scratch folder can be written");
     }
 
-    fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<Image> {
+    fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<DiskImage> {
         let is_lucky = self.random.random_bool(luck);
         let synced = self.disks.inodes[&inode].synced.clone();
         let present = self.disks.present(inode)?;
         match (synced, present) {
-            (Contents::Bytes(synced), Contents::Bytes(written)) => {
+            (InodeContents::Bytes(synced), InodeContents::Bytes(written)) => {
                 let least = synced.min(written);
                 let most = if is_lucky { written } else { least };
                 let mut bytes = vec![0; self.random.random_range(least..=most) as usize];
                 self.disks.inodes[&inode].held.read_exact_at(&mut bytes, 0)?;
-                Ok(Image::File(bytes))
+                Ok(DiskImage::File(bytes))
             }
-            (Contents::Names(synced), Contents::Names(present)) => {
+            (InodeContents::Names(synced), InodeContents::Names(present)) => {
                 let names = if is_lucky { present } else { synced }.into_iter();
                 let images = names.map(|(name, inode)| Ok((name, self.survivor(inode, luck)?)));
-                images.collect::<io::Result<_>>().map(Image::Folder)
+                images.collect::<io::Result<_>>().map(DiskImage::Folder)
             }
             _ => unreachable!("an inode that is held stays what it is"),
         }

@@ -20,4 +20,4 @@ pub struct PollerId(pub usize);
 
 /// An eventfd, by which one thread wakes another's poller.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BellId(pub usize);
+pub struct EventFdId(pub usize);

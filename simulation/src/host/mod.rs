@@ -16,13 +16,13 @@
 //! alarm. A simulated process is a set of threads and sockets: to kill it is never to run them again.
 //! Nothing is tidied up, since each seed has a real process to itself.
 
-mod baton;
-mod calls;
 mod disks;
+mod epoll;
 mod ids;
+mod libc_overrides;
 mod memory;
 mod network;
-mod pollers;
+mod run_permit;
 mod threads;
 
 use std::cell::{Cell, RefCell};
@@ -33,17 +33,17 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use self::disks::Disks;
-pub use self::disks::{Image, next_folder_sync};
+pub use self::disks::{DiskImage, next_folder_sync};
+use self::epoll::EpollInstances;
 use self::ids::ThreadId;
 pub use self::ids::{MachineId, ProcessId};
 pub use self::memory::Allocator;
 use self::network::Network;
-pub use self::network::Weather;
-use self::pollers::Pollers;
-use self::threads::Threads;
+pub use self::network::NetworkConditions;
+use self::threads::ThreadScheduler;
 
 /// The whole simulated world.
-pub struct Host {
+pub struct SimulatedOs {
     pub random: SmallRng,
     /// How long it has run.
     pub now: Duration,
@@ -55,9 +55,9 @@ pub struct Host {
     pub stalls_threads: bool,
     machines: Vec<Machine>,
     processes: Vec<Process>,
-    threads: Threads,
+    threads: ThreadScheduler,
     network: Network,
-    pollers: Pollers,
+    pollers: EpollInstances,
     disks: Disks,
 }
 
@@ -84,22 +84,22 @@ pub enum DiskHealth {
 struct Process {
     machine: MachineId,
     name: String,
-    life: Life,
+    life: ProcessState,
 }
 
-enum Life {
+enum ProcessState {
     Running,
     /// With the threads that would run otherwise.
     Paused(Vec<ThreadId>),
     Dead,
 }
 
-struct Shared(RefCell<Option<Host>>);
+struct GlobalOsCell(RefCell<Option<SimulatedOs>>);
 
 // SAFETY: only `start` and `with` reach it, from the one thread that holds the baton.
-unsafe impl Sync for Shared {}
+unsafe impl Sync for GlobalOsCell {}
 
-static HOST: Shared = Shared(RefCell::new(None));
+static HOST: GlobalOsCell = GlobalOsCell(RefCell::new(None));
 
 thread_local! {
     /// Which simulated thread this is, if it is one.
@@ -110,19 +110,23 @@ thread_local! {
 
 /// Runs `main` on machine 0. The process ends when something calls [`exit`].
 pub fn start(seed: u64, main: impl FnOnce() + Send + 'static) -> ! {
-    baton::keep_to_one_core();
+    run_permit::keep_to_one_core();
     memory::take_over();
-    let host = Host {
+    let host = SimulatedOs {
         random: SmallRng::seed_from_u64(seed),
         now: Duration::ZERO,
         fingerprint: 0,
         drag_micros: 0,
         stalls_threads: true,
         machines: vec![Machine::default(); 1 << u8::BITS],
-        processes: vec![Process { machine: MachineId(0), name: "".into(), life: Life::Running }],
-        threads: Threads::with_first(ProcessId(0)),
+        processes: vec![Process {
+            machine: MachineId(0),
+            name: "".into(),
+            life: ProcessState::Running,
+        }],
+        threads: ThreadScheduler::with_first(ProcessId(0)),
         network: Network::default(),
-        pollers: Pollers::default(),
+        pollers: EpollInstances::default(),
         disks: Disks::default(),
     };
     *HOST.0.borrow_mut() = Some(host);
@@ -139,7 +143,7 @@ pub fn exit(code: i32) -> ! {
 }
 
 /// Looks at the world or changes it. `action` must not block.
-pub fn with<T>(action: impl FnOnce(&mut Host) -> T) -> T {
+pub fn with<T>(action: impl FnOnce(&mut SimulatedOs) -> T) -> T {
     assert!(is_simulated(), "only simulated threads may reach the host");
     IS_IN_HOST.set(true);
     let result = action(HOST.0.borrow_mut().as_mut().expect("the host has started"));
@@ -157,7 +161,7 @@ pub fn launch(machine: MachineId, name: &str, main: impl FnOnce() + Send + 'stat
     std::thread::spawn(main);
     with(|host| {
         host.machine(machine).is_on = true;
-        host.processes.push(Process { machine, name: name.into(), life: Life::Running });
+        host.processes.push(Process { machine, name: name.into(), life: ProcessState::Running });
         let process = ProcessId(host.processes.len() - 1);
         host.threads.give_newest_to(process);
         process
@@ -176,7 +180,7 @@ impl Default for Machine {
     }
 }
 
-impl Host {
+impl SimulatedOs {
     pub fn machine(&mut self, machine: MachineId) -> &mut Machine {
         &mut self.machines[usize::from(machine.0)]
     }
@@ -188,7 +192,7 @@ impl Host {
 
     /// As SIGKILL does: its sockets close, and what it wrote is still in the page cache.
     pub fn kill(&mut self, process: ProcessId) {
-        self.processes[process.0].life = Life::Dead;
+        self.processes[process.0].life = ProcessState::Dead;
         self.close_sockets_of(process);
     }
 
@@ -196,7 +200,7 @@ impl Host {
     pub fn start_afresh(&mut self) {
         let process = self.current_process();
         let machine = self.current_machine();
-        self.processes.push(Process { machine, name: String::new(), life: Life::Dead });
+        self.processes.push(Process { machine, name: String::new(), life: ProcessState::Dead });
         self.threads.give_others_to(process, ProcessId(self.processes.len() - 1));
         self.close_sockets_of(process);
     }
@@ -209,17 +213,17 @@ impl Host {
 
     /// As SIGSTOP does.
     pub fn pause(&mut self, process: ProcessId) {
-        if let life @ Life::Running = &mut self.processes[process.0].life {
-            *life = Life::Paused(Vec::new());
+        if let life @ ProcessState::Running = &mut self.processes[process.0].life {
+            *life = ProcessState::Paused(Vec::new());
         }
     }
 
     /// As SIGCONT does.
     pub fn resume(&mut self, process: ProcessId) {
         let life = &mut self.processes[process.0].life;
-        if let Life::Paused(held) = life {
+        if let ProcessState::Paused(held) = life {
             std::mem::take(held).into_iter().for_each(|thread| self.threads.make_ready(thread));
-            *life = Life::Running;
+            *life = ProcessState::Running;
         }
     }
 

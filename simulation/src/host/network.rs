@@ -13,17 +13,17 @@ use std::time::Duration;
 use libc::{EAGAIN, ECONNREFUSED, ECONNRESET, EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
 use rand::RngExt;
 
-use super::Host;
+use super::SimulatedOs;
+use super::epoll::PollSource;
 use super::ids::{MachineId, ProcessId, SocketId};
-use super::pollers::Source;
-use super::threads::Alarm;
+use super::threads::TimerEvent;
 
 const RESEND_MICROS: Range<u64> = 200_000..400_000;
 const FIRST_FREE_PORT: usize = 32_768;
 
 /// How the network is behaving.
 #[derive(Clone)]
-pub struct Weather {
+pub struct NetworkConditions {
     pub delay_micros: Range<u64>,
     /// The chance that a segment has to be sent again.
     pub loss: f64,
@@ -35,7 +35,7 @@ pub struct Weather {
 
 #[derive(Default)]
 pub struct Network {
-    weather: Weather,
+    conditions: NetworkConditions,
     sockets: Vec<Socket>,
     listeners: BTreeMap<SocketAddrV4, SocketId>,
 }
@@ -47,14 +47,14 @@ pub struct Socket {
     /// How many copies of its descriptor are open, beside the first.
     pub copies: u32,
     process: ProcessId,
-    state: State,
+    state: SocketState,
     peer: Option<SocketId>,
     received: VecDeque<u8>,
     /// With the time at which each is due.
-    sent: VecDeque<(Duration, Segment)>,
+    sent: VecDeque<(Duration, TcpSegment)>,
 }
 
-enum State {
+enum SocketState {
     New,
     Listening(VecDeque<SocketId>),
     Open,
@@ -64,7 +64,7 @@ enum State {
     Closed,
 }
 
-enum Segment {
+enum TcpSegment {
     Connect,
     Accept,
     Data(Vec<u8>),
@@ -72,9 +72,9 @@ enum Segment {
     Reset,
 }
 
-impl Default for Weather {
+impl Default for NetworkConditions {
     fn default() -> Self {
-        Weather { delay_micros: 50..500, loss: 0.0, breakage: 0.0, cuts: BTreeSet::new() }
+        NetworkConditions { delay_micros: 50..500, loss: 0.0, breakage: 0.0, cuts: BTreeSet::new() }
     }
 }
 
@@ -97,24 +97,24 @@ impl Network {
     pub fn readiness(&self, id: SocketId) -> i32 {
         let socket = &self.sockets[id.0];
         match &socket.state {
-            State::Listening(backlog) if !backlog.is_empty() => EPOLLIN,
-            State::New | State::Listening(_) | State::Closed => 0,
-            State::Open if socket.received.is_empty() => EPOLLOUT,
-            State::Open => EPOLLIN | EPOLLOUT,
-            State::Finished => EPOLLIN | EPOLLOUT | EPOLLRDHUP,
-            State::Failed(_) => EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP | EPOLLERR,
+            SocketState::Listening(backlog) if !backlog.is_empty() => EPOLLIN,
+            SocketState::New | SocketState::Listening(_) | SocketState::Closed => 0,
+            SocketState::Open if socket.received.is_empty() => EPOLLOUT,
+            SocketState::Open => EPOLLIN | EPOLLOUT,
+            SocketState::Finished => EPOLLIN | EPOLLOUT | EPOLLRDHUP,
+            SocketState::Failed(_) => EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLHUP | EPOLLERR,
         }
     }
 
     pub fn listen(&mut self, id: SocketId) {
-        self.sockets[id.0].state = State::Listening(VecDeque::new());
+        self.sockets[id.0].state = SocketState::Listening(VecDeque::new());
         self.listeners.insert(self.sockets[id.0].local, id);
     }
 
     fn add(&mut self, process: ProcessId, local: SocketAddrV4) -> SocketId {
         let (copies, peer, received, sent) = Default::default();
         let remote = local;
-        let state = State::New;
+        let state = SocketState::New;
         self.sockets.push(Socket { local, remote, copies, process, state, peer, received, sent });
         SocketId(self.sockets.len() - 1)
     }
@@ -122,11 +122,11 @@ impl Network {
 
 impl Socket {
     pub fn error(&self) -> Option<i32> {
-        if let State::Failed(error) = self.state { Some(error) } else { None }
+        if let SocketState::Failed(error) = self.state { Some(error) } else { None }
     }
 
     pub fn accept(&mut self) -> Result<SocketId, i32> {
-        let State::Listening(backlog) = &mut self.state else { return Err(libc::EINVAL) };
+        let SocketState::Listening(backlog) = &mut self.state else { return Err(libc::EINVAL) };
         backlog.pop_front().ok_or(EAGAIN)
     }
 
@@ -137,15 +137,15 @@ impl Socket {
         buffer[..count].copy_from_slice(&received[..count]);
         self.received.drain(..count);
         match (count, &self.state) {
-            (1.., _) | (0, State::Finished) => Ok(count),
+            (1.., _) | (0, SocketState::Finished) => Ok(count),
             (0, _) => Err(self.error().unwrap_or(EAGAIN)),
         }
     }
 }
 
-impl Host {
-    pub fn weather(&mut self) -> &mut Weather {
-        &mut self.network.weather
+impl SimulatedOs {
+    pub fn conditions(&mut self) -> &mut NetworkConditions {
+        &mut self.network.conditions
     }
 
     pub(super) fn open_socket(&mut self) -> SocketId {
@@ -155,21 +155,21 @@ impl Host {
 
     pub(super) fn connect(&mut self, id: SocketId, to: SocketAddrV4) {
         self.network.socket(id).remote = to;
-        self.post(id, Segment::Connect);
+        self.post(id, TcpSegment::Connect);
     }
 
     pub(super) fn send(&mut self, id: SocketId, bytes: Vec<u8>) -> Result<usize, i32> {
         self.network.socket(id).error().map_or(Ok(()), Err)?;
         bytes.iter().for_each(|&byte| self.imprint(byte.into()));
         let count = bytes.len();
-        self.post(id, Segment::Data(bytes));
+        self.post(id, TcpSegment::Data(bytes));
         Ok(count)
     }
 
     /// Says that nothing more will be sent.
     pub(super) fn finish(&mut self, id: SocketId) {
-        if matches!(self.network.socket(id).state, State::Open | State::Finished) {
-            self.post(id, Segment::Finish);
+        if matches!(self.network.socket(id).state, SocketState::Open | SocketState::Finished) {
+            self.post(id, TcpSegment::Finish);
         }
     }
 
@@ -177,9 +177,9 @@ impl Host {
         self.finish(id);
         let socket = self.network.socket(id);
         socket.received = VecDeque::new();
-        match std::mem::replace(&mut socket.state, State::Closed) {
-            State::New => socket.sent.clear(),
-            State::Listening(backlog) => {
+        match std::mem::replace(&mut socket.state, SocketState::Closed) {
+            SocketState::New => socket.sent.clear(),
+            SocketState::Listening(backlog) => {
                 self.network.listeners.retain(|_, listener| *listener != id);
                 backlog.into_iter().for_each(|unaccepted| self.close_socket(unaccepted));
             }
@@ -200,14 +200,14 @@ impl Host {
         sockets.filter(|it| MachineId::at(it.local) == machine).for_each(|it| it.sent.clear());
     }
 
-    fn post(&mut self, from: SocketId, segment: Segment) {
+    fn post(&mut self, from: SocketId, segment: TcpSegment) {
         let sender = MachineId::at(self.network.socket(from).local);
-        let delay = self.draw_delay(self.network.weather.delay_micros.clone());
+        let delay = self.draw_delay(self.network.conditions.delay_micros.clone());
         let due = self.now + delay + self.machine(sender).send_delay;
         let sent = &mut self.network.socket(from).sent;
         sent.push_back((due, segment));
         if sent.len() == 1 {
-            self.threads.set_alarm(due, Alarm::Arrival(from));
+            self.threads.set_alarm(due, TimerEvent::Arrival(from));
         }
     }
 
@@ -215,20 +215,20 @@ impl Host {
     pub(super) fn carry(&mut self, from: SocketId) {
         while let Some(&(due, _)) = self.network.socket(from).sent.front() {
             if due > self.now {
-                return self.threads.set_alarm(due, Alarm::Arrival(from));
+                return self.threads.set_alarm(due, TimerEvent::Arrival(from));
             }
             if self.is_lost(from) {
                 let again = self.now + self.draw_micros(RESEND_MICROS);
-                return self.threads.set_alarm(again, Alarm::Arrival(from));
+                return self.threads.set_alarm(again, TimerEvent::Arrival(from));
             }
             let socket = self.network.socket(from);
             let ((_, segment), peer) = (socket.sent.pop_front().expect("it is there"), socket.peer);
             match peer {
                 None => self.knock(from),
-                Some(peer) if self.random.random_bool(self.network.weather.breakage) => {
+                Some(peer) if self.random.random_bool(self.network.conditions.breakage) => {
                     self.fail(from, ECONNRESET);
-                    self.post(from, Segment::Reset);
-                    self.post(peer, Segment::Reset);
+                    self.post(from, TcpSegment::Reset);
+                    self.post(peer, TcpSegment::Reset);
                 }
                 Some(peer) => self.deliver(peer, segment),
             }
@@ -240,8 +240,8 @@ impl Host {
         let from = MachineId::at(local);
         let to = MachineId::at(remote);
         !self.machine(to).is_on
-            || self.network.weather.cuts.contains(&(from, to))
-            || self.random.random_bool(self.network.weather.loss)
+            || self.network.conditions.cuts.contains(&(from, to))
+            || self.random.random_bool(self.network.conditions.loss)
     }
 
     /// A request to connect arrives.
@@ -253,33 +253,35 @@ impl Host {
         let process = self.network.socket(listener).process;
         let callee = self.network.add(process, to);
         let socket = self.network.socket(callee);
-        (socket.remote, socket.peer, socket.state) = (from, Some(caller), State::Open);
+        (socket.remote, socket.peer, socket.state) = (from, Some(caller), SocketState::Open);
         self.network.socket(caller).peer = Some(callee);
-        self.post(callee, Segment::Accept);
-        if let State::Listening(backlog) = &mut self.network.socket(listener).state {
+        self.post(callee, TcpSegment::Accept);
+        if let SocketState::Listening(backlog) = &mut self.network.socket(listener).state {
             backlog.push_back(callee);
         }
-        self.stir(Source::Socket(listener));
+        self.notify(PollSource::Socket(listener));
     }
 
-    fn deliver(&mut self, to: SocketId, segment: Segment) {
+    fn deliver(&mut self, to: SocketId, segment: TcpSegment) {
         let socket = self.network.socket(to);
         match (segment, &socket.state) {
-            (Segment::Reset, _) => return self.fail(to, ECONNRESET),
-            (_, State::Closed | State::Failed(_)) => return self.post(to, Segment::Reset),
-            (Segment::Connect | Segment::Accept, _) => socket.state = State::Open,
-            (Segment::Data(bytes), _) => socket.received.extend(bytes),
-            (Segment::Finish, _) => socket.state = State::Finished,
+            (TcpSegment::Reset, _) => return self.fail(to, ECONNRESET),
+            (_, SocketState::Closed | SocketState::Failed(_)) => {
+                return self.post(to, TcpSegment::Reset);
+            }
+            (TcpSegment::Connect | TcpSegment::Accept, _) => socket.state = SocketState::Open,
+            (TcpSegment::Data(bytes), _) => socket.received.extend(bytes),
+            (TcpSegment::Finish, _) => socket.state = SocketState::Finished,
         }
-        self.stir(Source::Socket(to));
+        self.notify(PollSource::Socket(to));
     }
 
     fn fail(&mut self, id: SocketId, error: i32) {
         let socket = self.network.socket(id);
-        socket.sent.retain(|(_, segment)| matches!(segment, Segment::Reset));
-        if !matches!(socket.state, State::Closed) {
-            socket.state = State::Failed(error);
-            self.stir(Source::Socket(id));
+        socket.sent.retain(|(_, segment)| matches!(segment, TcpSegment::Reset));
+        if !matches!(socket.state, SocketState::Closed) {
+            socket.state = SocketState::Failed(error);
+            self.notify(PollSource::Socket(id));
         }
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::baton::Baton;
 use super::ids::{PollerId, ProcessId, SocketId, ThreadId};
-use super::{CURRENT, Host, Life, exit, with};
+use super::run_permit::RunPermit;
+use super::{CURRENT, ProcessState, SimulatedOs, exit, with};
 
 const TURN_MICROS: std::ops::Range<u64> = 1..12;
 /// A thread that wakes another gives way one time in this many,
@@ -22,7 +22,7 @@ const STALL_MICROS: std::ops::Range<u64> = 100..30_000;
 
 /// What a thread can wait for, beside a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Event {
+pub enum WaitCondition {
     Futex { address: usize },
     Poller(PollerId),
     End(ThreadId),
@@ -31,24 +31,24 @@ pub enum Event {
 
 /// What is to happen at some time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Alarm {
+pub enum TimerEvent {
     Timeout(ThreadId),
     Arrival(SocketId),
 }
 
-pub struct Threads {
+pub struct ThreadScheduler {
     all: Vec<Thread>,
     ready: Vec<ThreadId>,
-    waiting: BTreeSet<(Event, ThreadId)>,
-    alarms: BTreeSet<(Duration, Alarm)>,
+    waiting: BTreeSet<(WaitCondition, ThreadId)>,
+    alarms: BTreeSet<(Duration, TimerEvent)>,
     /// Those that have not ended, by the C library's handles.
     handles: BTreeMap<libc::pthread_t, ThreadId>,
 }
 
 struct Thread {
     process: ProcessId,
-    baton: &'static Baton,
-    wait: Option<(Event, Option<Duration>)>,
+    permit: &'static RunPermit,
+    wait: Option<(WaitCondition, Option<Duration>)>,
     was_woken: bool,
 }
 
@@ -61,14 +61,14 @@ impl ThreadId {
 }
 
 /// Lets others run until `event` or `deadline`, and says whether it was the event.
-pub fn wait(event: Event, deadline: Option<Duration>) -> bool {
+pub fn wait(event: WaitCondition, deadline: Option<Duration>) -> bool {
     let me = ThreadId::current();
     let (mine, next) = with(|host| {
         let threads = &mut host.threads;
         threads.all[me.0].wait = Some((event, deadline));
         threads.waiting.insert((event, me));
-        threads.alarms.extend(deadline.map(|deadline| (deadline, Alarm::Timeout(me))));
-        (threads.all[me.0].baton, host.next_turn())
+        threads.alarms.extend(deadline.map(|deadline| (deadline, TimerEvent::Timeout(me))));
+        (threads.all[me.0].permit, host.next_turn())
     });
     if !std::ptr::eq(mine, next) {
         next.give();
@@ -78,7 +78,7 @@ pub fn wait(event: Event, deadline: Option<Duration>) -> bool {
 }
 
 pub fn sleep(time: Duration) {
-    wait(Event::Never, Some(with(|host| host.now.saturating_add(time))));
+    wait(WaitCondition::Never, Some(with(|host| host.now.saturating_add(time))));
 }
 
 /// What a real scheduler may do to a thread that has just made work for another.
@@ -94,29 +94,29 @@ pub fn maybe_give_way() {
 pub fn end(handle: libc::pthread_t) {
     let next = with(|host| {
         host.threads.handles.remove(&handle);
-        host.wake(Event::End(ThreadId::current()), usize::MAX);
+        host.wake(WaitCondition::End(ThreadId::current()), usize::MAX);
         host.next_turn()
     });
     CURRENT.set(None);
     next.give();
 }
 
-impl Threads {
-    pub fn with_first(process: ProcessId) -> Threads {
+impl ThreadScheduler {
+    pub fn with_first(process: ProcessId) -> ThreadScheduler {
         let (all, ready, waiting, alarms, handles) = Default::default();
-        let mut threads = Threads { all, ready, waiting, alarms, handles };
+        let mut threads = ThreadScheduler { all, ready, waiting, alarms, handles };
         threads.add(process);
         threads.ready.clear();
         threads
     }
 
     /// A thread that is ready to run.
-    pub fn add(&mut self, process: ProcessId) -> (ThreadId, &'static Baton) {
+    pub fn add(&mut self, process: ProcessId) -> (ThreadId, &'static RunPermit) {
         let thread = ThreadId(self.all.len());
-        let baton = &*Box::leak(Box::default());
-        self.all.push(Thread { process, baton, wait: None, was_woken: false });
+        let permit = &*Box::leak(Box::default());
+        self.all.push(Thread { process, permit, wait: None, was_woken: false });
         self.ready.push(thread);
-        (thread, baton)
+        (thread, permit)
     }
 
     pub fn give_newest_to(&mut self, process: ProcessId) {
@@ -142,42 +142,42 @@ impl Threads {
         self.ready.push(thread);
     }
 
-    pub fn set_alarm(&mut self, at: Duration, alarm: Alarm) {
+    pub fn set_alarm(&mut self, at: Duration, alarm: TimerEvent) {
         self.alarms.insert((at, alarm));
     }
 
     fn end_wait(&mut self, thread: ThreadId, was_woken: bool) {
         let Some((event, deadline)) = self.all[thread.0].wait.take() else { return };
         self.waiting.remove(&(event, thread));
-        deadline.map(|deadline| self.alarms.remove(&(deadline, Alarm::Timeout(thread))));
+        deadline.map(|deadline| self.alarms.remove(&(deadline, TimerEvent::Timeout(thread))));
         self.all[thread.0].was_woken = was_woken;
         self.ready.push(thread);
     }
 }
 
-impl Host {
+impl SimulatedOs {
     pub(super) fn current_process(&self) -> ProcessId {
         self.threads.all[ThreadId::current().0].process
     }
 
     /// Wakes up to `most` live threads that wait for `event`, and returns how many there were.
-    pub(super) fn wake(&mut self, event: Event, most: usize) -> usize {
+    pub(super) fn wake(&mut self, event: WaitCondition, most: usize) -> usize {
         let waiters = (event, ThreadId(0))..=(event, ThreadId(usize::MAX));
         let mut woken = 0;
         while woken < most
             && let Some(&(_, thread)) = self.threads.waiting.range(waiters.clone()).next()
         {
             self.threads.end_wait(thread, true);
-            woken += usize::from(!matches!(self.life_of(thread), Life::Dead));
+            woken += usize::from(!matches!(self.life_of(thread), ProcessState::Dead));
         }
         woken
     }
 
-    fn life_of(&mut self, thread: ThreadId) -> &mut Life {
+    fn life_of(&mut self, thread: ThreadId) -> &mut ProcessState {
         &mut self.processes[self.threads.all[thread.0].process.0].life
     }
 
-    fn next_turn(&mut self) -> &'static Baton {
+    fn next_turn(&mut self) -> &'static RunPermit {
         let turn = self.draw_micros(TURN_MICROS);
         self.now += turn;
         loop {
@@ -185,12 +185,12 @@ impl Host {
             let drawn = self.random.random_range(0..self.threads.ready.len());
             let thread = self.threads.ready.swap_remove(drawn);
             match self.life_of(thread) {
-                Life::Running => {
+                ProcessState::Running => {
                     self.imprint(thread.0 as u64 ^ self.now.as_nanos() as u64);
-                    return self.threads.all[thread.0].baton;
+                    return self.threads.all[thread.0].permit;
                 }
-                Life::Paused(held) => held.push(thread),
-                Life::Dead => {}
+                ProcessState::Paused(held) => held.push(thread),
+                ProcessState::Dead => {}
             }
         }
     }
@@ -203,8 +203,8 @@ impl Host {
             self.threads.alarms.pop_first();
             self.now = self.now.max(at);
             match alarm {
-                Alarm::Timeout(thread) => self.threads.end_wait(thread, false),
-                Alarm::Arrival(from) => self.carry(from),
+                TimerEvent::Timeout(thread) => self.threads.end_wait(thread, false),
+                TimerEvent::Arrival(from) => self.carry(from),
             }
         }
         if self.threads.ready.is_empty() {

@@ -2,21 +2,23 @@
 
 use snapdex_consensus::rejoin_rule::{LogId, PairingPromise};
 
-use super::member::{Entry, HeldPledge, Log, MAX_MEMBERS, Member, Part, Set, changes};
-use super::rule::Rule;
-use super::{Guard, Scope};
+use super::member::{
+    Entry, HeldPairingPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
+};
+use super::rule::InternedRejoinState;
+use super::{ModelBounds, Safeguard};
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Group {
     members: Vec<Member>,
-    used: Used,
+    used: ActionCounts,
     /// Those that have lost something since all who did were last whole.
-    damaged: Set,
+    damaged: MemberSet,
     /// The longest log that was ever committed, and the term in which it was.
     committed: (Log, u8),
     has_forked: bool,
     /// The terms that have had a leader.
-    led: Set,
+    led: MemberSet,
     has_led_twice: bool,
     /// The founding voters from this one on have had no part in any step. They are all alike, so the
     /// next to have one may as well be the first of them.
@@ -24,7 +26,7 @@ pub struct Group {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Used {
+struct ActionCounts {
     proposals: u8,
     changes: u8,
     restarts: u8,
@@ -51,8 +53,8 @@ pub enum Action {
     Delete(usize),
     HearOfRestart(usize, usize),
     AskReport(usize, usize),
-    PledgeTo(usize, usize),
-    DropPledge(usize),
+    PromiseTo(usize, usize),
+    DropPromise(usize),
 }
 
 impl Action {
@@ -60,20 +62,21 @@ impl Action {
         use Action::*;
         match self {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
-            Restart(at, _) | RollBack(at, _) | DropPledge(at) => [at; 2],
+            Restart(at, _) | RollBack(at, _) | DropPromise(at) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
-            HearOfRestart(at, peer) | AskReport(at, peer) | PledgeTo(at, peer) => [at, peer],
+            HearOfRestart(at, peer) | AskReport(at, peer) | PromiseTo(at, peer) => [at, peer],
         }
     }
 }
 
 impl Group {
-    pub fn new(scope: &Scope) -> Group {
+    pub fn new(scope: &ModelBounds) -> Group {
         let [voters, learners, spares] =
             [scope.voters, scope.learners, scope.spares].map(usize::from);
-        let founders = Entry { term: 1, voters: Set::of(0..voters), learners: Set::default() };
-        let entry = |added| Entry { learners: Set::of(voters..voters + added), ..founders };
+        let founders =
+            Entry { term: 1, voters: MemberSet::of(0..voters), learners: MemberSet::default() };
+        let entry = |added| Entry { learners: MemberSet::of(voters..voters + added), ..founders };
         let log: Log = (0..=learners).map(entry).collect();
         let member = |me| {
             let log = if me < voters + learners { log } else { Log::new() };
@@ -85,23 +88,23 @@ impl Group {
                 log,
                 given: founding(scope),
                 part: if me == 0 {
-                    Part::Leader { matched: [0; MAX_MEMBERS] }
+                    RaftRole::Leader { matched: [0; MAX_MEMBERS] }
                 } else {
-                    Part::Follower
+                    RaftRole::Follower
                 },
-                unheard: Set::default(),
-                rejoin: Rule::WHOLE,
+                unheard: MemberSet::default(),
+                rejoin: InternedRejoinState::WHOLE,
                 partner: None,
                 held: None,
             }
         };
         Group {
             members: (0..voters + learners + spares).map(member).collect(),
-            used: Used::default(),
-            damaged: Set::default(),
+            used: ActionCounts::default(),
+            damaged: MemberSet::default(),
             committed: (log, 1),
             has_forked: false,
-            led: Set::of([1]),
+            led: MemberSet::of([1]),
             has_led_twice: false,
             untouched: 1,
         }
@@ -112,7 +115,7 @@ impl Group {
         let mut later = self
             .members
             .iter()
-            .filter(|m| matches!(m.part, Part::Leader { .. }) && m.term >= *term);
+            .filter(|m| matches!(m.part, RaftRole::Leader { .. }) && m.term >= *term);
         !self.has_forked && later.all(|leader| leader.log.starts_with(log))
     }
 
@@ -121,32 +124,34 @@ impl Group {
     }
 
     /// Whether everything that may happen has, and the last term has committed on whole voters.
-    pub fn has_recovered(&self, scope: &Scope) -> bool {
-        let (Used { changes, restarts, losses, deletions, .. }, (log, term)) =
+    pub fn has_recovered(&self, scope: &ModelBounds) -> bool {
+        let (ActionCounts { changes, restarts, losses, deletions, .. }, (log, term)) =
             (self.used, &self.committed);
         [changes, restarts, losses, deletions, *term]
             == [scope.changes, scope.restarts, scope.losses, scope.deletions, scope.terms]
             && log[log.len() - 1].voters.iter().all(|at| self.members[at].rejoin.is_recovered())
     }
 
-    pub fn actions(&self, scope: &Scope, actions: &mut Vec<Action>) {
+    pub fn actions(&self, scope: &ModelBounds, actions: &mut Vec<Action>) {
         for member in &self.members {
             let at = member.me;
             self.faults(scope, member, actions);
             self.pairing(scope, member, actions);
             actions.extend(member.unheard.iter().map(|peer| Action::HearOfRestart(at, peer)));
             match member.part {
-                Part::Leader { .. } => self.leading(scope, member, actions),
-                Part::Candidate { granted, counted } => {
+                RaftRole::Leader { .. } => self.leading(scope, member, actions),
+                RaftRole::Candidate { granted, counted } => {
                     self.standing(scope, member, granted, counted, actions)
                 }
-                Part::Follower if member.rejoin.is_recovered() => {}
-                Part::Follower => {
+                RaftRole::Follower if member.rejoin.is_recovered() => {}
+                RaftRole::Follower => {
                     actions.extend(self.peers(member).map(|peer| Action::AskReport(at, peer.me)))
                 }
             }
             let may_stand = member.rejoin.is_recovered() && member.newest().voters.has(at);
-            if may_stand && member.term < scope.terms && !matches!(member.part, Part::Leader { .. })
+            if may_stand
+                && member.term < scope.terms
+                && !matches!(member.part, RaftRole::Leader { .. })
             {
                 actions.push(Action::Stand(at));
             }
@@ -163,7 +168,7 @@ impl Group {
     }
 
     /// Those of them from whom it may ask a vote, or to whom it may send its log if it leads.
-    fn raft_peers(&self, scope: &Scope, member: &Member) -> impl Iterator<Item = &Member> {
+    fn raft_peers(&self, scope: &ModelBounds, member: &Member) -> impl Iterator<Item = &Member> {
         self.peers(member).filter(|peer| {
             peer.talks_to(scope, member.me, false) && member.talks_to(scope, peer.me, true)
         })
@@ -171,23 +176,23 @@ impl Group {
 
     /// Giving a pledge is one step, and so is being released from it. In between the real messages,
     /// the member is bound while its partner holds nothing, which only rules histories out.
-    fn pairing(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
-        actions.extend(member.held.map(|_| Action::DropPledge(member.me)));
+    fn pairing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
+        actions.extend(member.held.map(|_| Action::DropPromise(member.me)));
         if self.used.promises < scope.promises && member.partner.is_none() && member.may_pair() {
             let agrees = |peer: &&Member| {
                 peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
             };
             let partners = self.peers(member).filter(agrees);
-            actions.extend(partners.map(|peer| Action::PledgeTo(member.me, peer.me)));
+            actions.extend(partners.map(|peer| Action::PromiseTo(member.me, peer.me)));
         }
     }
 
     fn standing(
         &self,
-        scope: &Scope,
+        scope: &ModelBounds,
         member: &Member,
-        granted: Set,
-        counted: Set,
+        granted: MemberSet,
+        counted: MemberSet,
         actions: &mut Vec<Action>,
     ) {
         let at = member.me;
@@ -206,7 +211,7 @@ impl Group {
         }
     }
 
-    fn leading(&self, scope: &Scope, leader: &Member, actions: &mut Vec<Action>) {
+    fn leading(&self, scope: &ModelBounds, leader: &Member, actions: &mut Vec<Action>) {
         let at = leader.me;
         let newest = leader.newest();
         actions.push(Action::Commit(at));
@@ -226,7 +231,7 @@ impl Group {
         let is_settled = changes(&leader.log).all(|index| index <= leader.commit);
         if self.used.changes < scope.changes
             && is_settled
-            && (has_own || !scope.has(Guard::OwnEntryFirst))
+            && (has_own || !scope.has(Safeguard::OwnEntryFirst))
         {
             for peer in (0..self.members.len()).filter(|&peer| peer != at) {
                 if !newest.includes(peer) {
@@ -240,12 +245,12 @@ impl Group {
         }
     }
 
-    fn faults(&self, scope: &Scope, member: &Member, actions: &mut Vec<Action>) {
+    fn faults(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
         let at = member.me;
         let length = member.log.len();
         if self.used.restarts < scope.restarts {
             let inherited = member.log.iter().filter(|entry| entry.term < member.term).count();
-            let is_leader = matches!(member.part, Part::Leader { .. });
+            let is_leader = matches!(member.part, RaftRole::Leader { .. });
             let synced = if is_leader { inherited.max(member.commit) } else { length };
             actions.extend((synced..=length).map(|kept| Action::Restart(at, kept)));
         }
@@ -266,24 +271,24 @@ impl Group {
         }
     }
 
-    pub fn take(&mut self, scope: &Scope, action: Action) {
+    pub fn take(&mut self, scope: &ModelBounds, action: Action) {
         match action {
             Action::Stand(at) => {
                 let member = &mut self.members[at];
-                let me = Set::of([at]);
+                let me = MemberSet::of([at]);
                 member.reach_term(member.term + 1);
                 (member.has_voted, member.part) =
-                    (true, Part::Candidate { granted: me, counted: me });
+                    (true, RaftRole::Candidate { granted: me, counted: me });
             }
             Action::AskVote(at, peer) => self.ask_vote(scope, at, peer),
             Action::Recount(at, peer) => {
-                if let Part::Candidate { counted, .. } = &mut self.members[at].part {
+                if let RaftRole::Candidate { counted, .. } = &mut self.members[at].part {
                     *counted = counted.with(peer);
                 }
             }
             Action::Win(at) => {
                 let leader = &mut self.members[at];
-                leader.part = Part::Leader { matched: [0; MAX_MEMBERS] };
+                leader.part = RaftRole::Leader { matched: [0; MAX_MEMBERS] };
                 leader.append(leader.newest());
                 self.has_led_twice |= self.led.has(leader.term.into());
                 self.led = self.led.with(leader.term.into());
@@ -293,9 +298,13 @@ impl Group {
                 self.members[at].append(newest);
                 self.used.proposals += 1;
             }
-            Action::AddLearner(at, peer) => self.change(at, peer, Set::without, Set::with),
-            Action::Promote(at, peer) => self.change(at, peer, Set::with, Set::without),
-            Action::Remove(at, peer) => self.change(at, peer, Set::without, Set::without),
+            Action::AddLearner(at, peer) => {
+                self.change(at, peer, MemberSet::without, MemberSet::with)
+            }
+            Action::Promote(at, peer) => self.change(at, peer, MemberSet::with, MemberSet::without),
+            Action::Remove(at, peer) => {
+                self.change(at, peer, MemberSet::without, MemberSet::without)
+            }
             Action::Replicate(at, peer) => self.replicate(scope, at, peer),
             Action::Commit(at) => self.commit(at),
             Action::Restart(at, kept) => {
@@ -308,7 +317,7 @@ impl Group {
             }
             Action::Delete(at) => {
                 let log = self.committed.0;
-                let why = changes(&log).next_back().filter(|_| scope.has(Guard::KnowingWhy));
+                let why = changes(&log).next_back().filter(|_| scope.has(Safeguard::KnowingWhy));
                 self.used.deletions += 1;
                 self.lose(
                     scope,
@@ -318,7 +327,7 @@ impl Group {
                 );
             }
             Action::HearOfRestart(at, peer) => {
-                if scope.has(Guard::Forgetting) {
+                if scope.has(Safeguard::Forgetting) {
                     self.members[at].forget(peer);
                 }
                 self.meet(at, peer);
@@ -327,18 +336,19 @@ impl Group {
                 let witness = self.members[peer].clone();
                 self.members[at].ask(scope, &witness);
             }
-            Action::PledgeTo(at, peer) => {
+            Action::PromiseTo(at, peer) => {
                 self.used.promises += 1;
                 let member = &mut self.members[at];
                 member.partner = Some(peer as u8);
-                let promise = match scope.has(Guard::PledgedBounds) {
+                let promise = match scope.has(Safeguard::PromisedBounds) {
                     true => PairingPromise { id: 0, term: member.term.into(), last: member.last() },
                     false => PairingPromise { id: 0, term: 0, last: LogId::default() },
                 };
                 let membership = member.membership();
-                self.members[peer].held = Some(HeldPledge { from: at, promise, membership });
+                self.members[peer].held =
+                    Some(HeldPairingPromise { from: at, promise, membership });
             }
-            Action::DropPledge(at) => self.members[at].held = None,
+            Action::DropPromise(at) => self.members[at].held = None,
         }
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
@@ -369,7 +379,7 @@ impl Group {
             }
         }
         if self.damaged.iter().all(|at| self.members[at].rejoin.is_recovered()) {
-            self.damaged = Set::default();
+            self.damaged = MemberSet::default();
         }
     }
 
@@ -378,20 +388,20 @@ impl Group {
         self.members[restarted].hear_from(at);
     }
 
-    fn ask_vote(&mut self, scope: &Scope, at: usize, peer: usize) {
+    fn ask_vote(&mut self, scope: &ModelBounds, at: usize, peer: usize) {
         let Ok([candidate, voter]) = self.members.get_disjoint_mut([at, peer]) else { return };
         voter.reach_term(candidate.term);
-        let recounts = candidate.newest().voters.len() > 3 && scope.has(Guard::Recounting);
+        let recounts = candidate.newest().voters.len() > 3 && scope.has(Safeguard::Recounting);
         if !voter.has_voted
             && candidate.last() >= voter.last()
-            && let Part::Candidate { granted, counted } = &mut candidate.part
+            && let RaftRole::Candidate { granted, counted } = &mut candidate.part
         {
             (voter.has_voted, *granted) = (true, granted.with(peer));
             *counted = if recounts { *counted } else { *granted };
         }
     }
 
-    fn change(&mut self, at: usize, peer: usize, voters: Edit, learners: Edit) {
+    fn change(&mut self, at: usize, peer: usize, voters: MembershipEdit, learners: MembershipEdit) {
         let leader = &mut self.members[at];
         let now = leader.newest();
         leader.append(Entry {
@@ -405,14 +415,14 @@ impl Group {
         self.used.changes += 1;
     }
 
-    fn replicate(&mut self, scope: &Scope, at: usize, peer: usize) {
+    fn replicate(&mut self, scope: &ModelBounds, at: usize, peer: usize) {
         let Ok([leader, follower]) = self.members.get_disjoint_mut([at, peer]) else { return };
         follower.reach_term(leader.term);
         follower.log = leader.log;
         follower.commit = follower.commit.max(leader.commit);
         follower.follow();
         follower.obey(scope);
-        if let Part::Leader { matched } = &mut leader.part
+        if let RaftRole::Leader { matched } = &mut leader.part
             && leader.log.len() > leader.commit
         {
             matched[peer] = leader.log.len() as u8;
@@ -422,9 +432,11 @@ impl Group {
     fn commit(&mut self, at: usize) {
         let leader = &mut self.members[at];
         let voters = leader.newest().voters;
-        let Part::Leader { matched } = &mut leader.part else { return };
+        let RaftRole::Leader { matched } = &mut leader.part else { return };
         let holders = |index| {
-            Set::of(voters.iter().filter(|&peer| peer == at || usize::from(matched[peer]) >= index))
+            MemberSet::of(
+                voters.iter().filter(|&peer| peer == at || usize::from(matched[peer]) >= index),
+            )
         };
         let commits = |&index: &usize| {
             leader.log[index - 1].term == leader.term && holders(index).is_majority_of(voters)
@@ -442,34 +454,34 @@ impl Group {
     }
 
     /// Leaves a member with the first entries of its log, and nothing that it learnt after them.
-    fn lose(&mut self, scope: &Scope, at: usize, kept: usize, given: (Entry, usize)) {
+    fn lose(&mut self, scope: &ModelBounds, at: usize, kept: usize, given: (Entry, usize)) {
         let member = &mut self.members[at];
         member.term = member.log[..kept].last().map_or(0, |entry| entry.term);
         (member.has_voted, member.commit, member.given) = (false, kept.min(1), given);
         self.restart(scope, at, kept);
     }
 
-    fn restart(&mut self, scope: &Scope, at: usize, kept: usize) {
+    fn restart(&mut self, scope: &ModelBounds, at: usize, kept: usize) {
         let member = &mut self.members[at];
         member.log.truncate(kept);
         member.boot(scope);
         member.obey(scope);
         for peer in (0..self.members.len()).filter(|&peer| peer != at) {
             self.members[peer].unheard = self.members[peer].unheard.with(at);
-            if !scope.has(Guard::SecondRound) {
+            if !scope.has(Safeguard::SecondRound) {
                 self.members[at].hear_from(peer);
             }
         }
     }
 }
 
-type Edit = fn(Set, usize) -> Set;
+type MembershipEdit = fn(MemberSet, usize) -> MemberSet;
 
-fn founding(scope: &Scope) -> (Entry, usize) {
-    (Entry { voters: Set::of(0..scope.voters.into()), ..Entry::default() }, 0)
+fn founding(scope: &ModelBounds) -> (Entry, usize) {
+    (Entry { voters: MemberSet::of(0..scope.voters.into()), ..Entry::default() }, 0)
 }
 
 /// A group that may lose disks keeps its size, so that a minority of it stays one.
-fn fewest_voters(scope: &Scope) -> usize {
+fn fewest_voters(scope: &ModelBounds) -> usize {
     if scope.losses > 0 { scope.voters.into() } else { 1 }
 }

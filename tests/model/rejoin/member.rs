@@ -7,21 +7,21 @@ use snapdex_protocol::{MemberId, Membership};
 
 use tinyvec::ArrayVec;
 
-use super::rule::Rule;
-use super::{Guard, Scope};
+use super::rule::InternedRejoinState;
+use super::{ModelBounds, Safeguard};
 
 pub const MAX_MEMBERS: usize = 5;
 
 /// Some of the members, a bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Set(u8);
+pub struct MemberSet(u8);
 
 /// An entry has no data, since its term and its index name it. It has the membership in force.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u8,
-    pub voters: Set,
-    pub learners: Set,
+    pub voters: MemberSet,
+    pub learners: MemberSet,
 }
 
 pub type Log = ArrayVec<[Entry; 10]>;
@@ -36,18 +36,18 @@ pub struct Member {
     pub commit: usize,
     /// The membership that its caller gives it when it starts, and the index of its entry.
     pub given: (Entry, usize),
-    pub part: Part,
+    pub part: RaftRole,
     /// The peers that have restarted without its having heard.
-    pub unheard: Set,
-    pub rejoin: Rule,
+    pub unheard: MemberSet,
+    pub rejoin: InternedRejoinState,
     /// The partner that it has pledged itself to.
     pub partner: Option<u8>,
-    pub held: Option<HeldPledge>,
+    pub held: Option<HeldPairingPromise>,
 }
 
 /// A pledge that a member holds from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct HeldPledge {
+pub struct HeldPairingPromise {
     pub from: usize,
     pub promise: PairingPromise,
     /// The membership that it was given under, and the index of its entry.
@@ -55,23 +55,23 @@ pub struct HeldPledge {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Part {
+pub enum RaftRole {
     Follower,
-    Candidate { granted: Set, counted: Set },
+    Candidate { granted: MemberSet, counted: MemberSet },
     Leader { matched: [u8; MAX_MEMBERS] },
 }
 
-impl Set {
-    pub fn of(members: impl IntoIterator<Item = usize>) -> Set {
-        members.into_iter().fold(Set(0), Set::with)
+impl MemberSet {
+    pub fn of(members: impl IntoIterator<Item = usize>) -> MemberSet {
+        members.into_iter().fold(MemberSet(0), MemberSet::with)
     }
 
-    pub fn with(self, at: usize) -> Set {
-        Set(self.0 | 1 << at)
+    pub fn with(self, at: usize) -> MemberSet {
+        MemberSet(self.0 | 1 << at)
     }
 
-    pub fn without(self, at: usize) -> Set {
-        Set(self.0 & !(1 << at))
+    pub fn without(self, at: usize) -> MemberSet {
+        MemberSet(self.0 & !(1 << at))
     }
 
     pub fn has(self, at: usize) -> bool {
@@ -86,8 +86,8 @@ impl Set {
         (0..MAX_MEMBERS).filter(move |&at| self.has(at))
     }
 
-    pub fn is_majority_of(self, voters: Set) -> bool {
-        2 * Set(self.0 & voters.0).len() > voters.len()
+    pub fn is_majority_of(self, voters: MemberSet) -> bool {
+        2 * MemberSet(self.0 & voters.0).len() > voters.len()
     }
 }
 
@@ -135,33 +135,33 @@ impl Member {
 
     /// A follower's commit index matters only for the membership, so no more of it is kept.
     pub fn follow(&mut self) {
-        self.part = Part::Follower;
+        self.part = RaftRole::Follower;
         self.commit = changes(&self.log).rfind(|&index| index <= self.commit).unwrap_or(0);
     }
 
     /// Whether it is counting on something that `peer` said.
     pub fn relies_on(&self, peer: usize) -> bool {
         match self.part {
-            Part::Follower => false,
-            Part::Candidate { granted, .. } => granted.has(peer),
-            Part::Leader { matched } => matched[peer] > 0,
+            RaftRole::Follower => false,
+            RaftRole::Candidate { granted, .. } => granted.has(peer),
+            RaftRole::Leader { matched } => matched[peer] > 0,
         }
     }
 
     pub fn forget(&mut self, peer: usize) {
         match &mut self.part {
-            Part::Leader { matched } => matched[peer] = 0,
-            Part::Candidate { .. } | Part::Follower => self.follow(),
+            RaftRole::Leader { matched } => matched[peer] = 0,
+            RaftRole::Candidate { .. } | RaftRole::Follower => self.follow(),
         }
     }
 
     /// Whether it takes part in Raft with `peer`. A pledge lets a leader send its log to its learners.
-    pub fn talks_to(&self, scope: &Scope, peer: usize, is_replicating: bool) -> bool {
+    pub fn talks_to(&self, scope: &ModelBounds, peer: usize, is_replicating: bool) -> bool {
         let is_its_learner =
-            matches!(self.part, Part::Leader { .. }) && self.newest().learners.has(peer);
+            matches!(self.part, RaftRole::Leader { .. }) && self.newest().learners.has(peer);
         self.partner.is_none_or(|partner| usize::from(partner) == peer)
             || is_its_learner && is_replicating
-            || !scope.has(Guard::KeepingPledge)
+            || !scope.has(Safeguard::KeepingPromise)
     }
 
     /// The membership in force, and the index of its entry.
@@ -178,28 +178,32 @@ impl Member {
             && changes(&self.log).all(|index| index <= self.commit)
     }
 
-    pub fn may_vote(&self, scope: &Scope, candidate: &Member) -> bool {
-        let term = if scope.has(Guard::Floor) { candidate.term.into() } else { u64::MAX };
-        let last =
-            if scope.has(Guard::Bar) { candidate.last() } else { LogId { term, index: u64::MAX } };
+    pub fn may_vote(&self, scope: &ModelBounds, candidate: &Member) -> bool {
+        let term = if scope.has(Safeguard::Floor) { candidate.term.into() } else { u64::MAX };
+        let last = if scope.has(Safeguard::Bar) {
+            candidate.last()
+        } else {
+            LogId { term, index: u64::MAX }
+        };
         candidate.term >= self.term && self.rejoin.may_vote(term, last)
     }
 
-    pub fn known_membership(&self, scope: &Scope) -> KnownMembership {
+    pub fn known_membership(&self, scope: &ModelBounds) -> KnownMembership {
         let logged = changes(&self.log).map(|index| membership((self.log[index - 1], index)));
         let mut known_membership = rejoin_rule::known_membership(
             &Vec::from_iter(logged),
             self.commit as u64,
             &membership(self.given),
         );
-        if !scope.has(Guard::AskingLearners) {
+        if !scope.has(Safeguard::AskingLearners) {
             known_membership
                 .pending
                 .iter_mut()
                 .chain([&mut known_membership.settled])
                 .for_each(|m| m.learners.clear());
         }
-        if !scope.has(Guard::FollowingPending) && !matches!(self.part, Part::Leader { .. }) {
+        if !scope.has(Safeguard::FollowingPending) && !matches!(self.part, RaftRole::Leader { .. })
+        {
             known_membership.pending = None;
         }
         known_membership
@@ -207,17 +211,17 @@ impl Member {
 
     fn role(&self) -> RejoinRole {
         match (self.part, self.rejoin.min_term()) {
-            (Part::Leader { .. }, _) => RejoinRole::Leader,
+            (RaftRole::Leader { .. }, _) => RejoinRole::Leader,
             (_, Some(_)) => RejoinRole::Follower,
             (_, None) => RejoinRole::Recovering,
         }
     }
 
-    pub fn boot(&mut self, scope: &Scope) {
+    pub fn boot(&mut self, scope: &ModelBounds) {
         self.follow();
         self.partner = None;
         self.held = None;
-        self.rejoin = Rule::of(match scope.has(Guard::Suspicion) {
+        self.rejoin = InternedRejoinState::of(match scope.has(Safeguard::Suspicion) {
             true => RejoinState::recovering(id(self.me), self.known_membership(scope)),
             false => RejoinState::recovered(),
         });
@@ -227,16 +231,16 @@ impl Member {
         self.rejoin = self.rejoin.after(peer, |rejoin| rejoin.heard(id(peer)));
     }
 
-    pub fn ask(&mut self, scope: &Scope, witness: &Member) {
+    pub fn ask(&mut self, scope: &ModelBounds, witness: &Member) {
         let term = witness.term.into();
         let last = witness.last();
         let role = witness.role();
         let is_voter = witness.newest().voters.has(witness.me);
         let promise = witness.held.filter(|held| held.from == self.me).map(|held| held.promise);
-        if promise.is_some() && scope.has(Guard::InheritingPledge) {
+        if promise.is_some() && scope.has(Safeguard::InheritingPromise) {
             self.partner.get_or_insert(witness.me as u8);
         }
-        let source = if scope.has(Guard::FollowingReports) { witness } else { &*self };
+        let source = if scope.has(Safeguard::FollowingReports) { witness } else { &*self };
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
         self.rejoin = self.rejoin.after((news, promise), |rejoin| {
@@ -251,11 +255,11 @@ impl Member {
     }
 
     /// Does what follows from the rule.
-    pub fn obey(&mut self, scope: &Scope) {
+    pub fn obey(&mut self, scope: &ModelBounds) {
         let Some(min_term) = self.rejoin.min_term().filter(|_| !self.rejoin.is_recovered()) else {
             return;
         };
-        if scope.has(Guard::Floor) {
+        if scope.has(Safeguard::Floor) {
             self.reach_term(min_term as u8);
             self.has_voted |= u64::from(self.term) == min_term;
         }

@@ -23,7 +23,7 @@ const ONE_LEADER: &str = "a term has one leader";
 
 /// What bounds the histories.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Scope {
+pub struct ModelBounds {
     voters: u8,
     learners: u8,
     /// Machines that are not members at first.
@@ -41,11 +41,11 @@ pub struct Scope {
     promises: u8,
     /// The steps with which every history begins.
     opening: &'static [Action],
-    without: Option<Guard>,
+    without: Option<Safeguard>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Guard {
+pub enum Safeguard {
     /// A member that starts is a suspect.
     Suspicion,
     /// It moves up to the floor, and votes only above it.
@@ -69,24 +69,24 @@ pub enum Guard {
     /// A leader commits an entry of its own before it changes the membership.
     OwnEntryFirst,
     /// A member that has given a pledge takes part with its partner only.
-    KeepingPledge,
+    KeepingPromise,
     /// So does a later boot of it, once the partner has reported the pledge.
-    InheritingPledge,
+    InheritingPromise,
     /// The pledge's own term and log count towards the floor and the bar.
-    PledgedBounds,
+    PromisedBounds,
 }
 
-impl Scope {
-    fn has(&self, guard: Guard) -> bool {
+impl ModelBounds {
+    fn has(&self, guard: Safeguard) -> bool {
         self.without != Some(guard)
     }
 
-    fn without(self, guard: Guard) -> Scope {
-        Scope { without: Some(guard), ..self }
+    fn without(self, guard: Safeguard) -> ModelBounds {
+        ModelBounds { without: Some(guard), ..self }
     }
 }
 
-impl Model for Scope {
+impl Model for ModelBounds {
     type State = Group;
     type Action = Action;
 

@@ -14,31 +14,35 @@ use snapdex_consensus::rejoin_rule::RejoinState;
 const REMEMBERED: usize = 1 << 16;
 
 thread_local! {
-    static OUTCOMES: RefCell<HashMap<(u64, u64), Rule>> = RefCell::default();
+    static OUTCOMES: RefCell<HashMap<(u64, u64), InternedRejoinState>> = RefCell::default();
 }
 
 #[derive(Clone, Debug)]
-pub struct Rule {
+pub struct InternedRejoinState {
     hash: u64,
     /// None for a member that is whole.
     rejoin: Option<Arc<RejoinState>>,
 }
 
-impl Rule {
+impl InternedRejoinState {
     /// A member whose term has reached its floor has no more use for that, so all are alike.
-    pub const WHOLE: Rule = Rule { hash: 0, rejoin: None };
+    pub const WHOLE: InternedRejoinState = InternedRejoinState { hash: 0, rejoin: None };
 
-    pub fn of(rejoin: RejoinState) -> Rule {
+    pub fn of(rejoin: RejoinState) -> InternedRejoinState {
         if rejoin.is_recovered() {
-            Rule::WHOLE
+            InternedRejoinState::WHOLE
         } else {
-            Rule { hash: hash(&rejoin), rejoin: Some(rejoin.into()) }
+            InternedRejoinState { hash: hash(&rejoin), rejoin: Some(rejoin.into()) }
         }
     }
 
     /// The rule after `update`, which must depend on nothing but `news`.
-    pub fn after(&self, news: impl Hash, update: impl FnOnce(&mut RejoinState)) -> Rule {
-        let Some(rejoin) = &self.rejoin else { return Rule::WHOLE };
+    pub fn after(
+        &self,
+        news: impl Hash,
+        update: impl FnOnce(&mut RejoinState),
+    ) -> InternedRejoinState {
+        let Some(rejoin) = &self.rejoin else { return InternedRejoinState::WHOLE };
         OUTCOMES.with_borrow_mut(|outcomes| {
             if outcomes.len() == REMEMBERED {
                 outcomes.clear();
@@ -46,7 +50,7 @@ impl Rule {
             let work_out = || {
                 let mut rejoin = RejoinState::clone(rejoin);
                 update(&mut rejoin);
-                Rule::of(rejoin)
+                InternedRejoinState::of(rejoin)
             };
             outcomes.entry((self.hash, hash(news))).or_insert_with(work_out).clone()
         })
@@ -57,7 +61,7 @@ fn hash(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }
 
-impl Deref for Rule {
+impl Deref for InternedRejoinState {
     type Target = RejoinState;
 
     fn deref(&self) -> &RejoinState {
@@ -66,13 +70,13 @@ impl Deref for Rule {
     }
 }
 
-impl PartialEq for Rule {
-    fn eq(&self, other: &Rule) -> bool {
+impl PartialEq for InternedRejoinState {
+    fn eq(&self, other: &InternedRejoinState) -> bool {
         self.hash == other.hash
     }
 }
 
-impl Hash for Rule {
+impl Hash for InternedRejoinState {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.hash.hash(hasher);
     }

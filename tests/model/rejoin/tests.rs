@@ -3,29 +3,29 @@
 //! Some guards matter only twenty steps in, which is too far for a quick search. Their scopes begin
 //! with an opening, and the checker finds the rest. The same scopes must hold with the guard in.
 
-use super::Guard::*;
+use super::Safeguard::*;
 use super::group::Action::{self, *};
-use super::{KEPT, ONE_LEADER, Scope};
+use super::{KEPT, ModelBounds, ONE_LEADER};
 use crate::{breaks, holds};
 
-fn three() -> Scope {
-    Scope { voters: 3, terms: 2, proposals: 1, losses: 1, ..Scope::default() }
+fn three() -> ModelBounds {
+    ModelBounds { voters: 3, terms: 2, proposals: 1, losses: 1, ..ModelBounds::default() }
 }
 
-fn five(losses: u8, opening: &'static [Action]) -> Scope {
-    Scope { voters: 5, losses, opening, ..three() }
+fn five(losses: u8, opening: &'static [Action]) -> ModelBounds {
+    ModelBounds { voters: 5, losses, opening, ..three() }
 }
 
-fn three_and_a_learner() -> Scope {
-    Scope { learners: 1, proposals: 0, changes: 1, ..three() }
+fn three_and_a_learner() -> ModelBounds {
+    ModelBounds { learners: 1, proposals: 0, changes: 1, ..three() }
 }
 
-fn three_and_a_spare(terms: u8, changes: u8, opening: &'static [Action]) -> Scope {
-    Scope { spares: 1, terms, proposals: 0, changes, opening, ..three() }
+fn three_and_a_spare(terms: u8, changes: u8, opening: &'static [Action]) -> ModelBounds {
+    ModelBounds { spares: 1, terms, proposals: 0, changes, opening, ..three() }
 }
 
 /// 1 acknowledges an entry and loses it. 2 reports, and then gets the entry. The leader's disk goes.
-fn two_losses(hears: bool) -> Scope {
+fn two_losses(hears: bool) -> ModelBounds {
     const HEARS: &[Action] = &[
         Propose(0),
         Replicate(0, 1),
@@ -53,12 +53,12 @@ fn two_losses(hears: bool) -> Scope {
 }
 
 /// 2 votes for 1, forgets, and asks the old leader and others.
-fn a_forgotten_vote() -> Scope {
+fn a_forgotten_vote() -> ModelBounds {
     five(1, &[Stand(1), AskVote(1, 2), RollBack(2, 1), AskReport(2, 0), AskReport(2, 3)])
 }
 
 /// 3 becomes a voter, and 2 hears nothing of it.
-fn a_move_that_one_misses() -> Scope {
+fn a_move_that_one_misses() -> ModelBounds {
     three_and_a_spare(
         2,
         3,
@@ -78,7 +78,7 @@ fn a_move_that_one_misses() -> Scope {
 }
 
 /// 3 leads under a promotion that only it and 0 have.
-fn a_learner_leads() -> Scope {
+fn a_learner_leads() -> ModelBounds {
     three_and_a_spare(
         3,
         2,
@@ -99,29 +99,35 @@ fn a_learner_leads() -> Scope {
     )
 }
 
-fn three_that_pair() -> Scope {
-    Scope { promises: 1, ..three() }
+fn three_that_pair() -> ModelBounds {
+    ModelBounds { promises: 1, ..three() }
 }
 
 /// 1 pledges itself to 0, restarts, and rejoins on the word of 0 alone.
-fn a_pledge_outlives_a_boot() -> Scope {
-    const OPENING: &[Action] = &[PledgeTo(1, 0), Restart(1, 1), AskReport(1, 0)];
-    Scope { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
+fn a_pairing_promise_outlives_a_boot() -> ModelBounds {
+    const OPENING: &[Action] = &[PromiseTo(1, 0), Restart(1, 1), AskReport(1, 0)];
+    ModelBounds { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
 }
 
 /// 0 pledges itself to 1, and goes on leading them and the learner 3.
-fn a_pledged_leader_with_a_learner(terms: u8, changes: u8) -> Scope {
-    Scope { terms, changes, promises: 1, opening: &[PledgeTo(0, 1)], ..three_and_a_learner() }
+fn a_paired_leader_with_a_learner(terms: u8, changes: u8) -> ModelBounds {
+    ModelBounds {
+        terms,
+        changes,
+        promises: 1,
+        opening: &[PromiseTo(0, 1)],
+        ..three_and_a_learner()
+    }
 }
 
-fn four_that_shrink() -> Scope {
-    Scope { voters: 4, terms: 3, changes: 2, ..Scope::default() }
+fn four_that_shrink() -> ModelBounds {
+    ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
 
 #[test]
 fn three_members_lose_nothing() {
-    holds(Scope { terms: 3, ..three() });
-    holds(Scope { restarts: 1, ..three() });
+    holds(ModelBounds { terms: 3, ..three() });
+    holds(ModelBounds { restarts: 1, ..three() });
 }
 
 #[test]
@@ -132,8 +138,8 @@ fn nor_does_a_group_that_changes() {
 
 #[test]
 fn nor_do_two_members_that_pair_up() {
-    holds(Scope { promises: 2, ..three() });
-    holds(a_pledge_outlives_a_boot());
+    holds(ModelBounds { promises: 2, ..three() });
+    holds(a_pairing_promise_outlives_a_boot());
 }
 
 #[test]
@@ -146,13 +152,13 @@ fn every_guard_is_needed() {
         (two_losses(false), SecondRound, KEPT),
         (a_forgotten_vote(), Recounting, KEPT),
         (a_move_that_one_misses(), FollowingReports, KEPT),
-        (Scope { deletions: 1, ..a_move_that_one_misses() }, KnowingWhy, KEPT),
+        (ModelBounds { deletions: 1, ..a_move_that_one_misses() }, KnowingWhy, KEPT),
         (a_learner_leads(), FollowingPending, KEPT),
         (a_learner_leads(), AskingLearners, KEPT),
         (four_that_shrink(), OwnEntryFirst, KEPT),
-        (three_that_pair(), KeepingPledge, KEPT),
-        (a_pledge_outlives_a_boot(), InheritingPledge, KEPT),
-        (three_that_pair(), PledgedBounds, KEPT),
+        (three_that_pair(), KeepingPromise, KEPT),
+        (a_pairing_promise_outlives_a_boot(), InheritingPromise, KEPT),
+        (three_that_pair(), PromisedBounds, KEPT),
     ] {
         breaks(scope.without(guard), promise);
     }
@@ -161,7 +167,7 @@ fn every_guard_is_needed() {
 #[test]
 #[ignore = "takes a minute"]
 fn the_openings_are_harmless_with_every_guard_in() {
-    let deleting = Scope { deletions: 1, ..a_move_that_one_misses() };
+    let deleting = ModelBounds { deletions: 1, ..a_move_that_one_misses() };
     for scope in
         [two_losses(true), two_losses(false), a_forgotten_vote(), deleting, a_learner_leads()]
     {
@@ -172,24 +178,24 @@ fn the_openings_are_harmless_with_every_guard_in() {
 #[test]
 #[ignore = "takes minutes, and gigabytes"]
 fn larger_groups_and_longer_histories_lose_nothing() {
-    let unchanging = Scope { terms: 3, ..three() };
-    holds(Scope { losses: 2, ..unchanging });
-    holds(Scope { restarts: 1, ..unchanging });
-    holds(Scope { voters: 5, proposals: 0, ..three() });
-    holds(Scope { changes: 2, ..three_and_a_learner() });
-    holds(Scope { terms: 3, ..three_and_a_learner() });
+    let unchanging = ModelBounds { terms: 3, ..three() };
+    holds(ModelBounds { losses: 2, ..unchanging });
+    holds(ModelBounds { restarts: 1, ..unchanging });
+    holds(ModelBounds { voters: 5, proposals: 0, ..three() });
+    holds(ModelBounds { changes: 2, ..three_and_a_learner() });
+    holds(ModelBounds { terms: 3, ..three_and_a_learner() });
 }
 
 #[test]
 #[ignore = "takes minutes, and gigabytes"]
-fn longer_histories_with_pledges_lose_nothing() {
-    holds(Scope { terms: 3, ..three_that_pair() });
-    holds(Scope { restarts: 1, promises: 2, ..three() });
-    holds(Scope { promises: 1, ..three_and_a_spare(2, 2, &[]) });
-    holds(a_pledged_leader_with_a_learner(2, 1));
-    holds(Scope { promises: 1, ..three_and_a_learner() });
-    holds(a_pledged_leader_with_a_learner(2, 2));
-    holds(a_pledged_leader_with_a_learner(3, 1));
-    holds(Scope { terms: 3, losses: 2, ..three_that_pair() });
-    holds(Scope { terms: 3, promises: 2, ..three() });
+fn longer_histories_with_pairing_promises_lose_nothing() {
+    holds(ModelBounds { terms: 3, ..three_that_pair() });
+    holds(ModelBounds { restarts: 1, promises: 2, ..three() });
+    holds(ModelBounds { promises: 1, ..three_and_a_spare(2, 2, &[]) });
+    holds(a_paired_leader_with_a_learner(2, 1));
+    holds(ModelBounds { promises: 1, ..three_and_a_learner() });
+    holds(a_paired_leader_with_a_learner(2, 2));
+    holds(a_paired_leader_with_a_learner(3, 1));
+    holds(ModelBounds { terms: 3, losses: 2, ..three_that_pair() });
+    holds(ModelBounds { terms: 3, promises: 2, ..three() });
 }

@@ -8,17 +8,17 @@ use snapdex_mvcc::{
     Stamp, Writer,
 };
 
-use super::{Guard, Scope};
+use super::{ModelBounds, Safeguard};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Database {
     /// One for each command, after one for each key's first row.
-    pub stream: Vec<Change>,
+    pub stream: Vec<RowChange>,
     /// How much of it is durable on a majority of the shard's replicas.
     pub durable: usize,
     /// The record at each position from 1.
-    pub feed: Vec<Record>,
-    pub open: Option<View>,
+    pub feed: Vec<FeedRecord>,
+    pub open: Option<ModelSnapshot>,
     pub writers: Vec<Transaction>,
     /// The version that each key has, at each position from 0.
     tables: Vec<Table>,
@@ -31,7 +31,7 @@ type Table = [Option<u8>; 2];
 /// A command's version and side record. The stream could part them, but never ends between them at
 /// a mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Change {
+pub struct RowChange {
     /// None for a first row.
     pub writer: Option<u8>,
     pub key: u8,
@@ -42,7 +42,7 @@ pub struct Change {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Record {
+pub enum FeedRecord {
     Commit(u8),
     Incarnation(u8),
     /// With the first and last position of the snapshot that was open.
@@ -61,7 +61,7 @@ pub struct Transaction {
 
 /// A snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct View {
+pub struct ModelSnapshot {
     pub position: u8,
     /// The position of a commit that it treats as running.
     hidden: Option<u8>,
@@ -85,15 +85,15 @@ pub enum Action {
     /// Or its client dies. No replica is told.
     Abort(u8),
     MakeDurable,
-    Open(View),
+    Open(ModelSnapshot),
     Close,
     Horizon,
     Crash,
 }
 
 impl Database {
-    pub fn new(scope: &Scope) -> Database {
-        let row = |key| Change { writer: None, key, creates: true, ends: None, is_lost: false };
+    pub fn new(scope: &ModelBounds) -> Database {
+        let row = |key| RowChange { writer: None, key, creates: true, ends: None, is_lost: false };
         Database {
             stream: (0..scope.keys).map(row).collect(),
             durable: scope.keys.into(),
@@ -106,7 +106,7 @@ impl Database {
         }
     }
 
-    pub fn actions(&self, scope: &Scope) -> Vec<Action> {
+    pub fn actions(&self, scope: &ModelBounds) -> Vec<Action> {
         let mut actions = Vec::new();
         let next = Some(self.writers.len() as u8).filter(|&next| next < scope.writers);
         let may_write = self.stream.len() < usize::from(scope.keys + scope.commands);
@@ -123,17 +123,19 @@ impl Database {
         for writer in self.running() {
             let Transaction { mark, undone, .. } = self.writers[usize::from(writer)];
             let may_commit =
-                usize::from(mark) < self.durable || !scope.has(Guard::CommitAwaitsMark);
+                usize::from(mark) < self.durable || !scope.has(Safeguard::CommitAwaitsMark);
             actions.push(Action::Abort(writer));
             actions.extend(may_commit.then_some(Action::Commit(writer)));
             actions.extend((undone >> mark & 1 == 0).then_some(Action::RollBack(writer)));
         }
         let horizons =
-            self.feed.iter().filter(|record| matches!(record, Record::Horizon(_))).count();
+            self.feed.iter().filter(|record| matches!(record, FeedRecord::Horizon(_))).count();
         // A commit is treated as running only until the next horizon, which would have to list it.
-        let is_recent = |view: &View| {
+        let is_recent = |view: &ModelSnapshot| {
             view.hidden.is_none_or(|hidden| {
-                self.feed[hidden.into()..].iter().all(|record| matches!(record, Record::Commit(_)))
+                self.feed[hidden.into()..]
+                    .iter()
+                    .all(|record| matches!(record, FeedRecord::Commit(_)))
             })
         };
         if self.open.is_none() && self.opened < scope.snapshots {
@@ -147,7 +149,7 @@ impl Database {
         actions
     }
 
-    pub fn take(&mut self, scope: &Scope, action: Action) {
+    pub fn take(&mut self, scope: &ModelBounds, action: Action) {
         match action {
             Action::Write { writer, key } => self.change(writer, key, true),
             Action::Delete { writer, key } => self.change(writer, key, false),
@@ -157,7 +159,7 @@ impl Database {
             }
             Action::Commit(writer) => {
                 self.tables.push(self.table_of(writer));
-                self.feed.push(Record::Commit(writer));
+                self.feed.push(FeedRecord::Commit(writer));
                 self.writers[usize::from(writer)].is_running = false;
             }
             Action::Abort(writer) => self.writers[usize::from(writer)].is_running = false,
@@ -165,12 +167,12 @@ impl Database {
             Action::Open(view) => (self.open, self.opened) = (Some(view), self.opened + 1),
             Action::Close => self.open = None,
             Action::Horizon => {
-                let open = self.open.filter(|_| scope.has(Guard::HorizonListsOpen));
+                let open = self.open.filter(|_| scope.has(Safeguard::HorizonListsOpen));
                 let span = open.map(|view| self.snapshot(scope, view).span());
                 let first = |span: &std::ops::RangeInclusive<Position>| {
-                    *if scope.has(Guard::HorizonListsSpans) { span.start() } else { span.end() }
+                    *if scope.has(Safeguard::HorizonListsSpans) { span.start() } else { span.end() }
                 };
-                self.log(Record::Horizon(
+                self.log(FeedRecord::Horizon(
                     span.map(|span| (first(&span).0 as u8, span.end().0 as u8)),
                 ));
             }
@@ -178,28 +180,29 @@ impl Database {
                 self.stream[self.durable..].iter_mut().for_each(|change| change.is_lost = true);
                 self.writers.iter_mut().for_each(|writer| writer.is_running = false);
                 (self.durable, self.incarnation) = (self.stream.len(), self.incarnation + 1);
-                self.log(Record::Incarnation(self.incarnation));
+                self.log(FeedRecord::Incarnation(self.incarnation));
             }
         }
     }
 
     pub fn commits_are_durable(&self) -> bool {
-        let has_committed = |writer| self.feed.contains(&Record::Commit(writer));
+        let has_committed = |writer| self.feed.contains(&FeedRecord::Commit(writer));
         !self.stream.iter().any(|change| change.is_lost && change.writer.is_some_and(has_committed))
     }
 
-    pub fn fresh(&self) -> View {
-        View { position: self.feed.len() as u8, hidden: None, caller: None }
+    pub fn fresh(&self) -> ModelSnapshot {
+        ModelSnapshot { position: self.feed.len() as u8, hidden: None, caller: None }
     }
 
     /// Every snapshot that could have been granted, and what each running writer would ask now.
-    pub fn views(&self) -> impl Iterator<Item = View> {
-        let own = self.running().map(|writer| View { caller: Some(writer), ..self.fresh() });
+    pub fn views(&self) -> impl Iterator<Item = ModelSnapshot> {
+        let own =
+            self.running().map(|writer| ModelSnapshot { caller: Some(writer), ..self.fresh() });
         (0..=self.fresh().position).flat_map(|position| self.views_at(position)).chain(own)
     }
 
     /// The right answer: the versions that `view` sees, a bit each.
-    pub fn rows(&self, view: View) -> u16 {
+    pub fn rows(&self, view: ModelSnapshot) -> u16 {
         let mut table = view
             .caller
             .map_or(self.tables[usize::from(view.position)], |writer| self.table_of(writer));
@@ -213,7 +216,7 @@ impl Database {
         table.iter().flatten().map(|version| 1 << version).sum()
     }
 
-    pub fn snapshot(&self, scope: &Scope, view: View) -> Snapshot {
+    pub fn snapshot(&self, scope: &ModelBounds, view: ModelSnapshot) -> Snapshot {
         let running = view.hidden.and_then(|hidden| {
             let writers = vec![self.name(scope, self.committer(hidden)?)];
             let from = Writer { incarnation: Incarnation(u32::MAX), id: 0 };
@@ -229,15 +232,15 @@ impl Database {
     }
 
     /// Each incarnation numbers its writers from 0.
-    pub fn name(&self, scope: &Scope, writer: u8) -> Writer {
+    pub fn name(&self, scope: &ModelBounds, writer: u8) -> Writer {
         let incarnation = self.writers[usize::from(writer)].incarnation;
         let id =
             self.writers[..writer.into()].iter().filter(|w| w.incarnation == incarnation).count();
-        let incarnation = if scope.has(Guard::NamesAreUnique) { incarnation } else { 0 };
+        let incarnation = if scope.has(Safeguard::NamesAreUnique) { incarnation } else { 0 };
         Writer { incarnation: Incarnation(incarnation.into()), id: id as u64 }
     }
 
-    pub fn stamp(&self, scope: &Scope, change: usize) -> Stamp {
+    pub fn stamp(&self, scope: &ModelBounds, change: usize) -> Stamp {
         let writer = self.stream[change].writer.map_or(BASE, |writer| self.name(scope, writer));
         Stamp { writer, command: Command(change as u32) }
     }
@@ -253,13 +256,13 @@ impl Database {
 
     pub fn committer(&self, position: u8) -> Option<u8> {
         match self.feed[usize::from(position) - 1] {
-            Record::Commit(writer) => Some(writer),
-            Record::Incarnation(_) | Record::Horizon(_) => None,
+            FeedRecord::Commit(writer) => Some(writer),
+            FeedRecord::Incarnation(_) | FeedRecord::Horizon(_) => None,
         }
     }
 
     /// A writer that is treated as running still holds its locks, so no later commit has its keys.
-    fn views_at(&self, position: u8) -> impl Iterator<Item = View> {
+    fn views_at(&self, position: u8) -> impl Iterator<Item = ModelSnapshot> {
         let share_a_key =
             |a, b| (0..2).any(|key| self.has_changed(a, key) && self.has_changed(b, key));
         let can_hide = move |&hidden: &u8| {
@@ -268,7 +271,7 @@ impl Database {
                 .is_some_and(|writer| !later.any(|other| share_a_key(writer, other)))
         };
         let hidden = (1..=position).filter(can_hide).map(Some).chain([None]);
-        hidden.map(move |hidden| View { position, hidden, caller: None })
+        hidden.map(move |hidden| ModelSnapshot { position, hidden, caller: None })
     }
 
     fn running(&self) -> impl Iterator<Item = u8> {
@@ -276,7 +279,7 @@ impl Database {
     }
 
     /// The changes of `writer` that stand, with their places in the stream.
-    fn changes_of(&self, writer: u8) -> impl Iterator<Item = (u8, &Change)> {
+    fn changes_of(&self, writer: u8) -> impl Iterator<Item = (u8, &RowChange)> {
         let undone = self.writers.get(usize::from(writer)).map_or(0, |writer| writer.undone);
         (0..)
             .zip(&self.stream)
@@ -303,10 +306,10 @@ impl Database {
         }
         let ends = self.table_of(writer)[usize::from(key)];
         self.writers[usize::from(writer)].mark = self.stream.len() as u8;
-        self.stream.push(Change { writer: Some(writer), key, creates, ends, is_lost: false });
+        self.stream.push(RowChange { writer: Some(writer), key, creates, ends, is_lost: false });
     }
 
-    fn log(&mut self, record: Record) {
+    fn log(&mut self, record: FeedRecord) {
         self.tables.push(self.tables[self.feed.len()]);
         self.feed.push(record);
     }

@@ -16,8 +16,8 @@ mod replica;
 
 use stateright::{Model, Property};
 
-use self::database::{Database, View};
-use self::replica::{Answer, Replica};
+use self::database::{Database, ModelSnapshot};
+use self::replica::{Replica, ReplicaAnswer};
 use crate::{breaks, holds};
 
 const EXACT: &str = "an answer is the database's";
@@ -26,7 +26,7 @@ const KEPT: &str = "an open snapshot is not refused";
 
 /// What bounds the histories.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Scope {
+pub struct ModelBounds {
     keys: u8,
     writers: u8,
     /// Of all writers together.
@@ -36,11 +36,11 @@ pub struct Scope {
     horizons: u8,
     /// Of the database. The replica may crash as often as it likes.
     crashes: u8,
-    without: Option<Guard>,
+    without: Option<Safeguard>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Guard {
+pub enum Safeguard {
     /// A commit waits until the stream is durable up to its mark.
     CommitAwaitsMark,
     /// A commit's record names the commands that were rolled back.
@@ -73,44 +73,44 @@ pub enum Action {
     Replica(replica::Action),
 }
 
-type World = (Database, Replica);
+type ModelState = (Database, Replica);
 
-impl Scope {
-    fn has(&self, guard: Guard) -> bool {
+impl ModelBounds {
+    fn has(&self, guard: Safeguard) -> bool {
         self.without != Some(guard)
     }
 
-    fn without(self, guard: Guard) -> Scope {
-        Scope { without: Some(guard), ..self }
+    fn without(self, guard: Safeguard) -> ModelBounds {
+        ModelBounds { without: Some(guard), ..self }
     }
 
-    fn is_exact(&self, (database, replica): &World) -> bool {
+    fn is_exact(&self, (database, replica): &ModelState) -> bool {
         let answers = replica.answerer(self, database);
         database.views().all(|view| match answers(view) {
-            Answer::Rows(rows) => rows == database.rows(view),
-            Answer::Behind | Answer::Closed => true,
+            ReplicaAnswer::Rows(rows) => rows == database.rows(view),
+            ReplicaAnswer::Behind | ReplicaAnswer::Closed => true,
         })
     }
 
-    fn ask_open(&self, (database, replica): &World) -> Option<(View, Answer)> {
+    fn ask_open(&self, (database, replica): &ModelState) -> Option<(ModelSnapshot, ReplicaAnswer)> {
         database.open.map(|view| (view, replica.answerer(self, database)(view)))
     }
 }
 
-impl Model for Scope {
-    type State = World;
+impl Model for ModelBounds {
+    type State = ModelState;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<World> {
+    fn init_states(&self) -> Vec<ModelState> {
         vec![(Database::new(self), Replica::default())]
     }
 
-    fn actions(&self, (database, replica): &World, actions: &mut Vec<Action>) {
+    fn actions(&self, (database, replica): &ModelState, actions: &mut Vec<Action>) {
         actions.extend(database.actions(self).into_iter().map(Action::Database));
         actions.extend(replica.actions(self, database).into_iter().map(Action::Replica));
     }
 
-    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+    fn next_state(&self, world: &ModelState, action: Action) -> Option<ModelState> {
         let (mut database, mut replica) = world.clone();
         match action {
             Action::Database(action) => database.take(self, action),
@@ -121,25 +121,35 @@ impl Model for Scope {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(EXACT, Scope::is_exact),
-            Property::always(DURABLE, |_, (database, _): &World| database.commits_are_durable()),
-            Property::always(KEPT, |scope: &Scope, world: &World| {
-                !matches!(scope.ask_open(world), Some((_, Answer::Closed)))
+            Property::always(EXACT, ModelBounds::is_exact),
+            Property::always(DURABLE, |_, (database, _): &ModelState| {
+                database.commits_are_durable()
+            }),
+            Property::always(KEPT, |scope: &ModelBounds, world: &ModelState| {
+                !matches!(scope.ask_open(world), Some((_, ReplicaAnswer::Closed)))
             }),
             Property::sometimes(
                 "an old snapshot is answered after a cleanup",
-                |scope: &Scope, world: &World| {
+                |scope: &ModelBounds, world: &ModelState| {
                     let is_old = |view| world.0.rows(view) != world.0.rows(world.0.fresh());
                     world.1.has_cleaned()
-                        && matches!(scope.ask_open(world), Some((view, Answer::Rows(_))) if is_old(view))
+                        && matches!(scope.ask_open(world), Some((view, ReplicaAnswer::Rows(_))) if is_old(view))
                 },
             ),
         ]
     }
 }
 
-fn small() -> Scope {
-    Scope { keys: 2, writers: 2, commands: 2, snapshots: 1, horizons: 1, crashes: 1, without: None }
+fn small() -> ModelBounds {
+    ModelBounds {
+        keys: 2,
+        writers: 2,
+        commands: 2,
+        snapshots: 1,
+        horizons: 1,
+        crashes: 1,
+        without: None,
+    }
 }
 
 #[test]
@@ -149,7 +159,7 @@ fn every_answer_is_exact() {
 
 #[test]
 fn every_guard_is_needed() {
-    use Guard::*;
+    use Safeguard::*;
     for (guard, promise) in [
         (CommitAwaitsMark, DURABLE),
         (RolledBackIsLogged, EXACT),
@@ -171,7 +181,7 @@ fn every_guard_is_needed() {
 #[test]
 #[ignore = "takes minutes"]
 fn so_it_is_in_longer_histories() {
-    holds(Scope { commands: 3, crashes: 0, ..small() });
-    holds(Scope { keys: 1, writers: 3, commands: 3, ..small() });
-    holds(Scope { snapshots: 2, horizons: 2, ..small() });
+    holds(ModelBounds { commands: 3, crashes: 0, ..small() });
+    holds(ModelBounds { keys: 1, writers: 3, commands: 3, ..small() });
+    holds(ModelBounds { snapshots: 2, horizons: 2, ..small() });
 }

@@ -2,8 +2,8 @@
 
 use snapdex_mvcc::{Horizon, Position, RolledBackCommands, Stamp, Writer, WriterOutcome};
 
-use super::database::{BASE, Database, Record, View};
-use super::{Guard, Scope};
+use super::database::{BASE, Database, FeedRecord, ModelSnapshot};
+use super::{ModelBounds, Safeguard};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
@@ -33,7 +33,7 @@ pub enum Action {
     Crash,
 }
 
-pub enum Answer {
+pub enum ReplicaAnswer {
     /// The versions that it sees, a bit each.
     Rows(u16),
     Behind,
@@ -41,8 +41,8 @@ pub enum Answer {
 }
 
 /// What the applied records say.
-struct Knowledge<'a> {
-    scope: &'a Scope,
+struct AppliedFeedState<'a> {
+    scope: &'a ModelBounds,
     database: &'a Database,
     state: State,
     commits: Vec<(Writer, Position, RolledBackCommands)>,
@@ -51,18 +51,18 @@ struct Knowledge<'a> {
 }
 
 impl Replica {
-    pub fn actions(&self, scope: &Scope, database: &Database) -> Vec<Action> {
+    pub fn actions(&self, scope: &ModelBounds, database: &Database) -> Vec<Action> {
         let mut actions = Vec::new();
-        let known = Knowledge::of(scope, database, self.memory);
+        let known = AppliedFeedState::of(scope, database, self.memory);
         if known.changes() < database.durable {
             actions.push(Action::TakeChange);
         }
         let next = self.memory.position + 1;
-        let last = if scope.has(Guard::FeedHasNoGaps) { next } else { u8::MAX };
+        let last = if scope.has(Safeguard::FeedHasNoGaps) { next } else { u8::MAX };
         for position in next..=last.min(database.fresh().position) {
             let has_changes =
                 database.committer(position).is_none_or(|writer| known.reaches(writer));
-            if has_changes || !scope.has(Guard::FeedAwaitsMark) {
+            if has_changes || !scope.has(Safeguard::FeedAwaitsMark) {
                 actions.push(Action::TakeRecord(position));
             }
         }
@@ -78,7 +78,7 @@ impl Replica {
         actions
     }
 
-    pub fn take(&mut self, scope: &Scope, action: Action) {
+    pub fn take(&mut self, scope: &ModelBounds, action: Action) {
         let memory = &mut self.memory;
         match action {
             Action::TakeChange => memory.commands += 1,
@@ -87,7 +87,7 @@ impl Replica {
             }
             Action::CleanUp(version) => {
                 memory.removed |= 1 << version;
-                if !scope.has(Guard::ManifestHasHorizon) {
+                if !scope.has(Safeguard::ManifestHasHorizon) {
                     self.checkpoint.removed |= 1 << version;
                 }
             }
@@ -102,26 +102,28 @@ impl Replica {
 
     pub fn answerer<'a>(
         &self,
-        scope: &'a Scope,
+        scope: &'a ModelBounds,
         database: &'a Database,
-    ) -> impl Fn(View) -> Answer + 'a {
-        let known = Knowledge::of(scope, database, self.memory);
+    ) -> impl Fn(ModelSnapshot) -> ReplicaAnswer + 'a {
+        let known = AppliedFeedState::of(scope, database, self.memory);
         move |view| known.answer(view)
     }
 }
 
-impl<'a> Knowledge<'a> {
-    fn of(scope: &'a Scope, database: &'a Database, state: State) -> Self {
+impl<'a> AppliedFeedState<'a> {
+    fn of(scope: &'a ModelBounds, database: &'a Database, state: State) -> Self {
         let commits = vec![(BASE, Position(0), RolledBackCommands::default())];
         let horizon = Horizon::default();
-        let mut known = Knowledge { scope, database, state, commits, horizon, incarnation: 0 };
+        let mut known =
+            AppliedFeedState { scope, database, state, commits, horizon, incarnation: 0 };
         for (position, record) in
             (1u8..).zip(&database.feed).filter(|(at, _)| state.applied >> at & 1 == 1)
         {
             match *record {
-                Record::Commit(writer) => {
-                    let rolled_back =
-                        scope.has(Guard::RolledBackIsLogged).then(|| database.rolled_back(writer));
+                FeedRecord::Commit(writer) => {
+                    let rolled_back = scope
+                        .has(Safeguard::RolledBackIsLogged)
+                        .then(|| database.rolled_back(writer));
                     let name = database.name(scope, writer);
                     known.commits.push((
                         name,
@@ -129,8 +131,8 @@ impl<'a> Knowledge<'a> {
                         rolled_back.unwrap_or_default(),
                     ));
                 }
-                Record::Incarnation(incarnation) => known.incarnation = incarnation,
-                Record::Horizon(open) => {
+                FeedRecord::Incarnation(incarnation) => known.incarnation = incarnation,
+                FeedRecord::Horizon(open) => {
                     let span =
                         open.map(|(first, last)| Position(first.into())..=Position(last.into()));
                     known.horizon = known
@@ -142,23 +144,23 @@ impl<'a> Knowledge<'a> {
         known
     }
 
-    fn answer(&self, view: View) -> Answer {
+    fn answer(&self, view: ModelSnapshot) -> ReplicaAnswer {
         let scope = self.scope;
         let snapshot = self.database.snapshot(self.scope, view);
         let lacks_own = view.caller.is_some_and(|writer| !self.reaches(writer));
-        if !self.horizon.keeps(&snapshot) && scope.has(Guard::ProofOfHorizon) {
-            Answer::Closed
-        } else if self.state.position < view.position && scope.has(Guard::ProofOfPosition)
-            || lacks_own && scope.has(Guard::ProofOfOwnMark)
+        if !self.horizon.keeps(&snapshot) && scope.has(Safeguard::ProofOfHorizon) {
+            ReplicaAnswer::Closed
+        } else if self.state.position < view.position && scope.has(Safeguard::ProofOfPosition)
+            || lacks_own && scope.has(Safeguard::ProofOfOwnMark)
         {
-            Answer::Behind
+            ReplicaAnswer::Behind
         } else {
             let is_seen = |&at: &usize| {
                 snapshot.sees(self.database.stamp(scope, at), self.side_records(at), |writer| {
                     self.outcome(writer)
                 })
             };
-            Answer::Rows(self.versions().filter(is_seen).map(|at| 1 << at).sum())
+            ReplicaAnswer::Rows(self.versions().filter(is_seen).map(|at| 1 << at).sum())
         }
     }
 
@@ -167,7 +169,7 @@ impl<'a> Knowledge<'a> {
         match (self.outcome(created.writer), self.took_effect(created)) {
             (WriterOutcome::Uncommitted, _) => {
                 created.writer.incarnation.0 < self.incarnation.into()
-                    || !self.scope.has(Guard::SilenceIsNoAbort)
+                    || !self.scope.has(Safeguard::SilenceIsNoAbort)
             }
             (WriterOutcome::Committed(..), None) => true,
             (WriterOutcome::Committed(..), Some(began)) => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use snapdex_tests::promises::{self, Fault, Plan, Schedule, Tally};
+use snapdex_tests::promises::{self, Fault, FaultSchedule, RunPlan, RunStatistics};
 
 /// Runs clients against a cluster while faults strike it, and judges what they saw.
 #[derive(Parser)]
@@ -47,8 +47,8 @@ fn main() -> Result<ExitCode> {
         return judge_again(&path);
     }
     let schedule = match faults.is_empty() {
-        true => Schedule::Drawn(Duration::from_secs(seconds)),
-        false => Schedule::Listed(faults),
+        true => FaultSchedule::Drawn(Duration::from_secs(seconds)),
+        false => FaultSchedule::Listed(faults),
     };
     let (next, (sender, passes)) = (AtomicU64::new(seed), mpsc::channel());
     thread::scope(|scope| {
@@ -56,7 +56,7 @@ fn main() -> Result<ExitCode> {
             scope.spawn(|| {
                 let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
                 for seed in seeds.take_while(|next| *next < seed + runs) {
-                    let plan = Plan { seed, schedule: schedule.clone(), postgres };
+                    let plan = RunPlan { seed, schedule: schedule.clone(), postgres };
                     check(&plan, &keep).map(|tally| sender.send(tally));
                 }
             });
@@ -64,13 +64,16 @@ fn main() -> Result<ExitCode> {
     });
     let passes: Vec<_> = passes.try_iter().collect();
     let passed = passes.len() as u64;
-    println!("{passed} of {runs} runs passed. In those: {}", passes.into_iter().sum::<Tally>());
+    println!(
+        "{passed} of {runs} runs passed. In those: {}",
+        passes.into_iter().sum::<RunStatistics>()
+    );
     Ok(ExitCode::from(u8::from(passed < runs)))
 }
 
 /// Says how a run went, and returns what happened in it if it passed.
-fn check(plan: &Plan, keep: &Path) -> Option<Tally> {
-    let tally = promises::check(plan, keep).map(|record| Tally::of(&record));
+fn check(plan: &RunPlan, keep: &Path) -> Option<RunStatistics> {
+    let tally = promises::check(plan, keep).map(|record| RunStatistics::of(&record));
     match &tally {
         Ok(tally) => println!("ok: {plan}: {tally}"),
         Err(error) => println!("FAILED: {error:#}"),

@@ -1,7 +1,7 @@
 //! What one writer has tried and been told, and the judge of what others see of its rows.
 //!
 //! A writer's transactions follow one another, and each leaves its rows with a count and a sum that
-//! no other has, since amounts are random. So a [`Balance`] names one transaction, and it is enough
+//! no other has, since amounts are random. So a [`CountAndSum`] names one transaction, and it is enough
 //! to ask whether that one may have committed, and whether a later one was already known to have.
 //!
 //! A transaction is entered only as its commit is sent. So a balance of half a transaction, of one
@@ -13,50 +13,54 @@ use anyhow::{Context, Result, ensure};
 
 /// The count of a writer's rows, and the sum of their amounts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Balance {
+pub struct CountAndSum {
     pub rows: u64,
     pub sum: u64,
 }
 
 /// A transaction's number among its writer's. Turn 0 left the table empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Turn(pub u64);
+pub struct TransactionNumber(pub u64);
 
 /// The transactions of one writer that have committed, or still may.
 #[derive(Debug)]
-pub struct Ledger {
-    turns: HashMap<Balance, Turn>,
-    known: Turn,
+pub struct WriterLedger {
+    turns: HashMap<CountAndSum, TransactionNumber>,
+    known: TransactionNumber,
 }
 
-impl Ledger {
+impl WriterLedger {
     pub fn new() -> Self {
-        Ledger { turns: HashMap::from([Default::default()]), known: Turn(0) }
+        WriterLedger { turns: HashMap::from([Default::default()]), known: TransactionNumber(0) }
     }
 
     /// The last turn that was acknowledged or seen. A fresh snapshot may be no older.
-    pub fn known(&self) -> Turn {
+    pub fn known(&self) -> TransactionNumber {
         self.known
     }
 
     /// The commit of `turn` is about to be sent.
-    pub fn send(&mut self, turn: Turn, balance: Balance) {
+    pub fn send(&mut self, turn: TransactionNumber, balance: CountAndSum) {
         self.turns.insert(balance, turn);
     }
 
-    pub fn acknowledge(&mut self, turn: Turn) {
+    pub fn acknowledge(&mut self, turn: TransactionNumber) {
         self.known = self.known.max(turn);
     }
 
     /// The last commit that was sent has not happened, so nobody may see it, or have seen it.
-    pub fn abort(&mut self, balance: Balance) -> Result<()> {
+    pub fn abort(&mut self, balance: CountAndSum) -> Result<()> {
         let turn = self.turns.remove(&balance);
         ensure!(turn != Some(self.known), "{:?} was seen, and yet aborted", self.known);
         Ok(())
     }
 
     /// Judges the answer to a fresh question that was asked once `floor` was known.
-    pub fn see(&mut self, balance: Balance, floor: Turn) -> Result<Turn> {
+    pub fn see(
+        &mut self,
+        balance: CountAndSum,
+        floor: TransactionNumber,
+    ) -> Result<TransactionNumber> {
         let turn = *self
             .turns
             .get(&balance)
@@ -71,35 +75,35 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    const FIRST: Balance = Balance { rows: 2, sum: 17 };
+    const FIRST: CountAndSum = CountAndSum { rows: 2, sum: 17 };
 
-    fn with_a_commit_in_doubt() -> Ledger {
-        let mut ledger = Ledger::new();
-        ledger.send(Turn(1), FIRST);
+    fn with_a_commit_in_doubt() -> WriterLedger {
+        let mut ledger = WriterLedger::new();
+        ledger.send(TransactionNumber(1), FIRST);
         ledger
     }
 
     #[test]
     fn an_acknowledged_commit_must_be_seen() {
         let mut ledger = with_a_commit_in_doubt();
-        ledger.see(Balance::default(), ledger.known()).unwrap();
-        ledger.acknowledge(Turn(1));
-        assert!(ledger.see(Balance::default(), ledger.known()).is_err());
+        ledger.see(CountAndSum::default(), ledger.known()).unwrap();
+        ledger.acknowledge(TransactionNumber(1));
+        assert!(ledger.see(CountAndSum::default(), ledger.known()).is_err());
     }
 
     #[test]
     fn a_commit_that_was_seen_can_neither_vanish_nor_abort() {
         let mut ledger = with_a_commit_in_doubt();
         ledger.see(FIRST, ledger.known()).unwrap();
-        assert!(ledger.see(Balance::default(), ledger.known()).is_err());
+        assert!(ledger.see(CountAndSum::default(), ledger.known()).is_err());
         assert!(ledger.abort(FIRST).is_err());
     }
 
     #[test]
     fn nothing_aborted_or_partial_may_be_seen() {
         let mut ledger = with_a_commit_in_doubt();
-        assert!(ledger.see(Balance { rows: 1, sum: 9 }, Turn(0)).is_err());
+        assert!(ledger.see(CountAndSum { rows: 1, sum: 9 }, TransactionNumber(0)).is_err());
         ledger.abort(FIRST).unwrap();
-        assert!(ledger.see(FIRST, Turn(0)).is_err());
+        assert!(ledger.see(FIRST, TransactionNumber(0)).is_err());
     }
 }

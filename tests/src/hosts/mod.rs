@@ -19,10 +19,10 @@ use serde_json::json;
 
 use crate::{Http, wait_for};
 pub use run::{Counts, Event, Settings};
-use run::{REST, Run, unix_seconds};
+use run::{REST, SharedRunState, unix_seconds};
 use writer::Writer;
 
-const SEARCHERS_A_NODE: usize = 2;
+const SEARCHERS_PER_NODE: usize = 2;
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(20);
 const BETWEEN_READS_OF_THE_PIN: Duration = Duration::from_millis(200);
 const BETWEEN_VERIFIES: Duration = Duration::from_secs(2);
@@ -30,7 +30,7 @@ const BETWEEN_VERIFIES: Duration = Duration::from_secs(2);
 /// Loads the cluster, printing the counts every second, until `is_enough`; then audits it. An error
 /// means that the check could not be made. Violations are in the counts.
 pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result<Counts> {
-    let run = Run::new(settings)?;
+    let run = SharedRunState::new(settings)?;
     create_table(&run)?;
     let mut writers: Vec<_> = (0..settings.writers).map(|at| Writer::new(&run, at)).collect();
     thread::scope(|scope| {
@@ -38,7 +38,7 @@ pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result
             scope.spawn(|| writer.work());
         }
         start_readers(&run, scope);
-        let _ending = Ending(&run);
+        let _ending = StopClientsGuard(&run);
         while !is_enough(&run.counts()) {
             thread::sleep(Duration::from_secs(1));
             println!("{:.3}{}", unix_seconds(), run.counts());
@@ -51,15 +51,15 @@ pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result
 }
 
 /// Stops the clients when it is dropped, so that a panic does not wait for them for ever.
-struct Ending<'a>(&'a Run<'a>);
+struct StopClientsGuard<'a>(&'a SharedRunState<'a>);
 
-impl Drop for Ending<'_> {
+impl Drop for StopClientsGuard<'_> {
     fn drop(&mut self) {
         self.0.end();
     }
 }
 
-fn create_table(run: &Run) -> Result<()> {
+fn create_table(run: &SharedRunState) -> Result<()> {
     let Settings { table, shards, .. } = run.settings;
     wait_for_green(run)?;
     let mut sql = wait_for("a session", || run.connect())?;
@@ -72,9 +72,9 @@ fn create_table(run: &Run) -> Result<()> {
     sql.run(&format!("SELECT snapdex.create_index('{table}', '{body}')")).map(drop)
 }
 
-fn start_readers<'scope>(run: &'scope Run, scope: &'scope thread::Scope<'scope, '_>) {
+fn start_readers<'scope>(run: &'scope SharedRunState, scope: &'scope thread::Scope<'scope, '_>) {
     let addresses = &run.settings.http;
-    for address in addresses.iter().cycle().take(addresses.len() * SEARCHERS_A_NODE) {
+    for address in addresses.iter().cycle().take(addresses.len() * SEARCHERS_PER_NODE) {
         let node = client_of(address);
         scope.spawn(move || repeat(run, BETWEEN_SEARCHES, || readers::search(run, &node)));
     }
@@ -90,7 +90,7 @@ fn client_of(address: &str) -> Http {
     Http::with_timeout(address, Duration::from_secs(3))
 }
 
-fn repeat(run: &Run, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
+fn repeat(run: &SharedRunState, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
     while !run.is_over() {
         if let Err(error) = ask() {
             run.note(Event::Unanswered, error);
@@ -100,7 +100,7 @@ fn repeat(run: &Run, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
     }
 }
 
-fn audit(run: &Run, writers: &mut [Writer]) -> Result<()> {
+fn audit(run: &SharedRunState, writers: &mut [Writer]) -> Result<()> {
     // The table comes first, so that a cluster that stays red does not hide what it has lost.
     for writer in writers {
         writer.audit()?;
@@ -113,7 +113,7 @@ fn audit(run: &Run, writers: &mut [Writer]) -> Result<()> {
     Ok(())
 }
 
-fn wait_for_green(run: &Run) -> Result<()> {
+fn wait_for_green(run: &SharedRunState) -> Result<()> {
     let node = client_of(&run.settings.http[0]);
     wait_for("green", || node.get("/_cluster/health?wait_for_status=green&timeout=2s")?.ok())
         .map(drop)

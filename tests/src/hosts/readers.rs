@@ -9,15 +9,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value, json};
 
-use super::ledger::Balance;
-use super::run::{Event, Run};
+use super::ledger::CountAndSum;
+use super::run::{Event, SharedRunState};
 use crate::Http;
 
 /// How long a pin is read before another is taken. It is long enough to meet several faults.
 const PIN_LIFE: Duration = Duration::from_secs(45);
 
 /// Asks one node for every writer's balance at a fresh snapshot, and judges each.
-pub fn search(run: &Run, node: &Http) -> Result<()> {
+pub fn search(run: &SharedRunState, node: &Http) -> Result<()> {
     let writers = 0..run.settings.writers;
     let floors: Vec<_> = writers.clone().map(|writer| run.ledger(writer).known()).collect();
     let path = format!("/{}/_search?timeout=2s", run.settings.table);
@@ -32,14 +32,18 @@ pub fn search(run: &Run, node: &Http) -> Result<()> {
 }
 
 /// A pinned snapshot, and what it first answered.
-pub struct Pin {
+pub struct PinnedSnapshot {
     token: String,
     taken: Instant,
     first_answer: Option<Value>,
 }
 
 /// Reads the pin at one node, first taking a new one if it is time to.
-pub fn read_pin(run: &Run, node: &Http, held: &mut Option<Pin>) -> Result<()> {
+pub fn read_pin(
+    run: &SharedRunState,
+    node: &Http,
+    held: &mut Option<PinnedSnapshot>,
+) -> Result<()> {
     if let Some(old) = held.take_if(|pin| pin.taken.elapsed() > PIN_LIFE) {
         let body = json!({"pit_id": [old.token]}).to_string();
         node.request("DELETE", "/_search/point_in_time", &body)?;
@@ -48,7 +52,7 @@ pub fn read_pin(run: &Run, node: &Http, held: &mut Option<Pin>) -> Result<()> {
         Some(pin) => pin,
         None => {
             let token = node.pin(&run.settings.table)?;
-            held.insert(Pin { token, taken: Instant::now(), first_answer: None })
+            held.insert(PinnedSnapshot { token, taken: Instant::now(), first_answer: None })
         }
     };
     let mut body = question(run);
@@ -62,7 +66,7 @@ pub fn read_pin(run: &Run, node: &Http, held: &mut Option<Pin>) -> Result<()> {
 }
 
 /// Compares the index with the table, row by row, through the node at `address`.
-pub fn verify(run: &Run, address: &str) -> Result<()> {
+pub fn verify(run: &SharedRunState, address: &str) -> Result<()> {
     let settings = run.settings;
     let output = Command::new(&settings.snapdex)
         .args(["verify", &settings.table, "--http", address, "--sql", &settings.sql.join(",")])
@@ -78,7 +82,7 @@ pub fn verify(run: &Run, address: &str) -> Result<()> {
 }
 
 /// No fault excuses a 404: it says that the index or the pin is gone.
-fn ask(run: &Run, node: &Http, path: &str, body: &Value) -> Result<Value> {
+fn ask(run: &SharedRunState, node: &Http, path: &str, body: &Value) -> Result<Value> {
     let response = node.post(path, &body.to_string())?;
     if response.status == 404 {
         run.note(Event::Violation, &response.text);
@@ -86,20 +90,21 @@ fn ask(run: &Run, node: &Http, path: &str, body: &Value) -> Result<Value> {
     response.ok()
 }
 
-fn question(run: &Run) -> Value {
+fn question(run: &SharedRunState) -> Value {
     json!({"size": 0, "aggs": {"writers": {
         "terms": {"field": "writer", "size": run.settings.writers},
         "aggs": {"sum": {"sum": {"field": "amount"}}},
     }}})
 }
 
-fn balance_of(writer: u64, answer: &Value) -> Result<Balance> {
+fn balance_of(writer: u64, answer: &Value) -> Result<CountAndSum> {
     let buckets = answer["aggregations"]["writers"]["buckets"].as_array().context("no buckets")?;
     let Some(bucket) = buckets.iter().find(|bucket| bucket["key"] == writer) else {
-        return Ok(Balance::default());
+        return Ok(CountAndSum::default());
     };
     // As text, since a double would lose a large sum's last digits.
     let sum = bucket["sum"]["value"].to_string().trim_end_matches(".0").parse().ok();
-    let balance = bucket["doc_count"].as_u64().zip(sum).map(|(rows, sum)| Balance { rows, sum });
+    let balance =
+        bucket["doc_count"].as_u64().zip(sum).map(|(rows, sum)| CountAndSum { rows, sum });
     balance.ok_or_else(|| anyhow!("{bucket} has no whole count and sum"))
 }

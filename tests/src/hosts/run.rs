@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 
-use super::ledger::Ledger;
+use super::ledger::WriterLedger;
 use crate::Sql;
 
 /// How long a client rests after a failure, so that it does not spin while the cluster is down.
@@ -90,19 +90,19 @@ impl Display for Counts {
     }
 }
 
-pub struct Run<'a> {
+pub struct SharedRunState<'a> {
     pub settings: &'a Settings,
-    ledgers: Vec<Mutex<Ledger>>,
+    ledgers: Vec<Mutex<WriterLedger>>,
     record: Mutex<(BufWriter<File>, Counts)>,
     is_over: AtomicBool,
 }
 
-impl<'a> Run<'a> {
+impl<'a> SharedRunState<'a> {
     pub fn new(settings: &'a Settings) -> Result<Self> {
         let file = File::create(&settings.record).context("cannot create the record")?;
-        Ok(Run {
+        Ok(SharedRunState {
             settings,
-            ledgers: (0..settings.writers).map(|_| Mutex::new(Ledger::new())).collect(),
+            ledgers: (0..settings.writers).map(|_| Mutex::new(WriterLedger::new())).collect(),
             record: Mutex::new((BufWriter::new(file), Counts::default())),
             is_over: AtomicBool::new(false),
         })
@@ -120,7 +120,7 @@ impl<'a> Run<'a> {
         ))
     }
 
-    pub fn ledger(&self, writer: u64) -> MutexGuard<'_, Ledger> {
+    pub fn ledger(&self, writer: u64) -> MutexGuard<'_, WriterLedger> {
         self.ledgers[writer as usize].lock().unwrap()
     }
 

@@ -12,12 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rand::{random_bool, random_range};
 
-use super::ledger::{Balance, Turn};
-use super::run::{Event, REST, Run};
+use super::ledger::{CountAndSum, TransactionNumber};
+use super::run::{Event, REST, SharedRunState};
 use crate::{Sql, sqlstate, wait_for};
 
 /// Among a writer's ids, the head comes first, then the rows that change, and then the receipts.
-const IDS_A_WRITER: u64 = 1 << 32;
+const IDS_PER_WRITER: u64 = 1 << 32;
 const CHANGING_ROWS: u64 = 2_000;
 /// Small enough that sums stay in a `bigint`, and large enough that no two are equal by chance.
 const AMOUNTS: RangeInclusive<u64> = 1..=1 << 40;
@@ -26,23 +26,23 @@ const AMOUNTS: RangeInclusive<u64> = 1..=1 << 40;
 type Changes = BTreeMap<u64, Option<u64>>;
 
 /// A commit that was sent.
-struct Commit {
-    turn: Turn,
+struct SentCommit {
+    turn: TransactionNumber,
     changes: Changes,
-    balance: Balance,
+    balance: CountAndSum,
 }
 
 pub struct Writer<'a> {
-    run: &'a Run<'a>,
+    run: &'a SharedRunState<'a>,
     number: u64,
-    turn: Turn,
+    turn: TransactionNumber,
     amounts: BTreeMap<u64, u64>,
-    balance: Balance,
-    in_doubt: Option<Commit>,
+    balance: CountAndSum,
+    in_doubt: Option<SentCommit>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(run: &'a Run<'a>, number: u64) -> Self {
+    pub fn new(run: &'a SharedRunState<'a>, number: u64) -> Self {
         let (turn, amounts, balance) = Default::default();
         Writer { run, number, turn, amounts, balance, in_doubt: None }
     }
@@ -84,7 +84,7 @@ impl<'a> Writer<'a> {
         let floor = self.run.ledger(self.number).known();
         let query = format!("SELECT count(*), coalesce(sum(amount), 0) FROM {}", self.own_rows());
         let (rows, sum) = pair(sql.run(&query)?.first().context("no row came")?)?;
-        let found = Balance { rows, sum };
+        let found = CountAndSum { rows, sum };
         match self.in_doubt.take() {
             Some(commit) if commit.balance == found => self.keep(commit, Event::FoundCommitted),
             Some(commit) => self.discard(commit, Event::FoundAborted),
@@ -120,7 +120,7 @@ impl<'a> Writer<'a> {
     }
 
     fn commit(&mut self, sql: &mut Sql, statement: &str, changes: Changes) -> Result<()> {
-        let commit = Commit { turn: self.turn, balance: self.balance_after(&changes), changes };
+        let commit = SentCommit { turn: self.turn, balance: self.balance_after(&changes), changes };
         self.run.ledger(self.number).send(commit.turn, commit.balance);
         let outcome = sql.run(statement);
         if let Err(error) = &outcome {
@@ -137,7 +137,7 @@ impl<'a> Writer<'a> {
         outcome.map(drop)
     }
 
-    fn keep(&mut self, commit: Commit, event: Event) {
+    fn keep(&mut self, commit: SentCommit, event: Event) {
         self.run.ledger(self.number).acknowledge(commit.turn);
         self.note(event, commit.turn);
         self.balance = commit.balance;
@@ -149,16 +149,16 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn discard(&self, commit: Commit, event: Event) {
+    fn discard(&self, commit: SentCommit, event: Event) {
         let verdict = self.run.ledger(self.number).abort(commit.balance);
         self.run.uphold(format!("writer {}", self.number), verdict);
         self.note(event, commit.turn);
     }
 
-    fn balance_after(&self, changes: &Changes) -> Balance {
-        changes.iter().fold(self.balance, |Balance { rows, sum }, (id, new)| {
+    fn balance_after(&self, changes: &Changes) -> CountAndSum {
+        changes.iter().fold(self.balance, |CountAndSum { rows, sum }, (id, new)| {
             let old = self.amounts.get(id).copied();
-            Balance {
+            CountAndSum {
                 rows: rows + u64::from(new.is_some()) - u64::from(old.is_some()),
                 sum: sum + new.unwrap_or(0) - old.unwrap_or(0),
             }
@@ -186,16 +186,16 @@ impl<'a> Writer<'a> {
     }
 
     fn head(&self) -> u64 {
-        self.number * IDS_A_WRITER
+        self.number * IDS_PER_WRITER
     }
 
     fn own_rows(&self) -> String {
         let table = &self.run.settings.table;
         let head = self.head();
-        format!("{table} WHERE id >= {head} AND id < {}", head + IDS_A_WRITER)
+        format!("{table} WHERE id >= {head} AND id < {}", head + IDS_PER_WRITER)
     }
 
-    fn note(&self, event: Event, turn: Turn) {
+    fn note(&self, event: Event, turn: TransactionNumber) {
         self.run.note(event, format_args!("writer {} turn {}", self.number, turn.0));
     }
 }

@@ -1,7 +1,7 @@
 //! A check of Snapdex's promises from outside. `docs/promises.md` lists them.
 //!
-//! It has two halves, which share only the [`Record`]. [`run`] starts a cluster, sets clients on
-//! it, injects faults, and writes down what was sent and what came back. [`judge`] reads that
+//! It has two halves, which share only the [`RunHistory`]. [`run`] starts a cluster, sets clients on
+//! it, injects faults, and writes down what was sent and what came back. [`checker`] reads that
 //! record afterwards, and works out from the clients' own statements what each answer had to be.
 //! It trusts neither the index, nor the database, nor `snapdex.scan`.
 //!
@@ -17,13 +17,13 @@
 //! lane 1:  0 ── 5 ── 7 ──── 11        one with (3, 5), asked after 7's commit, is stale
 //! ```
 
-pub mod aside;
-mod judge;
-pub mod record;
-pub mod report;
+mod checker;
+pub mod extra_search;
+pub mod history;
+pub mod random_search;
 mod run;
+mod statistics;
 pub mod table;
-mod tally;
 mod timeline;
 
 use std::fs;
@@ -31,19 +31,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 
-use record::Blow;
+use history::FaultEvent;
 
-pub use judge::{Promise, Violation, judge};
-pub use record::Record;
-pub use run::{Fault, Plan, Schedule};
-pub use tally::Tally;
+pub use checker::{Promise, Violation, judge};
+pub use history::RunHistory;
+pub use run::{Fault, FaultSchedule, RunPlan};
+pub use statistics::RunStatistics;
 pub use timeline::timeline;
 
 const VIOLATIONS_SHOWN: usize = 12;
 
 /// Runs `plan` and judges its record. If a promise is broken, the record, a picture of it, the logs
 /// and the processes' folders are kept in a new folder under `keep`, and the error says where.
-pub fn check(plan: &Plan, keep: &Path) -> Result<Record> {
+pub fn check(plan: &RunPlan, keep: &Path) -> Result<RunHistory> {
     let (cluster, record) = run::run(plan).with_context(|| format!("{plan} could not begin"))?;
     let violations = judge(&record);
     if violations.is_empty() {
@@ -54,7 +54,8 @@ pub fn check(plan: &Plan, keep: &Path) -> Result<Record> {
     let lines: Vec<_> = violations.iter().map(Violation::to_string).collect();
     fs::write(kept.join("violations.txt"), lines.join("\n") + "\n")?;
     fs::write(kept.join("record.json"), serde_json::to_vec(&record)?)?;
-    let line = |it: &Blow| format!("{} ({} UTC) {} {}\n", it.at, it.clock, it.fault, it.details);
+    let line =
+        |it: &FaultEvent| format!("{} ({} UTC) {} {}\n", it.at, it.clock, it.fault, it.details);
     fs::write(kept.join("faults.txt"), String::from_iter(record.faults.iter().map(line)))?;
     fs::write(kept.join("timeline.svg"), timeline(&plan.to_string(), &record, &violations))?;
     run::copy_folder(cluster.dir(), &kept.join("cluster"))?;
@@ -63,6 +64,6 @@ pub fn check(plan: &Plan, keep: &Path) -> Result<Record> {
         lines.len(),
         kept.display(),
         lines[..lines.len().min(VIOLATIONS_SHOWN)].join("\n"),
-        Tally::of(&record),
+        RunStatistics::of(&record),
     )
 }

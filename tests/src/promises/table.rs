@@ -5,16 +5,16 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::record::Stamp;
+use super::history::TransactionNumber;
 
 /// A set of rows that transactions take turns to edit.
-pub type Lane = u64;
+pub type RowPartition = u64;
 
 /// One lane's rows, by key.
 pub type Rows = BTreeMap<u64, Row>;
 
 /// How many lanes there are.
-pub const LANES: Lane = 9;
+pub const LANES: RowPartition = 9;
 /// How many zones a row can be in, besides none.
 pub const ZONES: u8 = 12;
 /// What a title can be. A head has the first, which every search matches.
@@ -30,7 +30,7 @@ pub struct Row {
     /// The primary key, which also tells the lane.
     pub id: u64,
     /// In a head, the transaction that wrote it. Otherwise 0.
-    pub stamp: Stamp,
+    pub stamp: TransactionNumber,
     /// A random number.
     pub amount: u64,
     /// The routing column, in clusters that have one.
@@ -41,16 +41,16 @@ pub struct Row {
 
 /// A change to some keys of one lane, never to its head.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Edit {
+pub struct RowEdit {
     /// The keys, whether or not they have rows.
     pub keys: RangeInclusive<u64>,
     /// What is done to them.
-    pub change: Change,
+    pub change: EditKind,
 }
 
 /// What an edit does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Change {
+pub enum EditKind {
     /// Inserts or overwrites every key, with amounts near this one, this zone and this title.
     Put(u64, Option<u8>, u8),
     /// Raises amounts.
@@ -66,12 +66,12 @@ pub enum Change {
 }
 
 /// The key of a lane's head. Its other keys follow.
-pub fn head_key(lane: Lane) -> u64 {
+pub fn head_key(lane: RowPartition) -> u64 {
     lane * KEYS_PER_LANE
 }
 
 /// The lane that a key is in.
-pub fn lane_of(key: u64) -> Lane {
+pub fn lane_of(key: u64) -> RowPartition {
     key / KEYS_PER_LANE
 }
 
@@ -101,14 +101,14 @@ pub fn insert(rows: impl Iterator<Item = Row>) -> String {
 
 impl Row {
     /// A lane's head, as the transaction `stamp` leaves it.
-    pub fn head(lane: Lane, stamp: Stamp) -> Row {
+    pub fn head(lane: RowPartition, stamp: TransactionNumber) -> Row {
         Row { id: head_key(lane), stamp, amount: 0, zone: None, title: 0 }
     }
 }
 
-impl Edit {
+impl RowEdit {
     /// The lane that it changes.
-    pub fn lane(&self) -> Lane {
+    pub fn lane(&self) -> RowPartition {
         lane_of(*self.keys.start())
     }
 
@@ -119,18 +119,18 @@ impl Edit {
         let keys = format!("WHERE id BETWEEN {first} AND {last}");
         let set = |assignment: String| format!("UPDATE items SET {assignment} {keys}");
         match self.change {
-            Change::Put(..) => format!(
+            EditKind::Put(..) => format!(
                 "{} ON CONFLICT (id) DO UPDATE \
                  SET amount = EXCLUDED.amount, zone = EXCLUDED.zone, title = EXCLUDED.title",
                 insert(self.new_rows().into_iter())
             ),
-            Change::Add(more) => set(format!("amount = amount + {more}")),
-            Change::Move(zone) => set(format!("zone = {}", zone_literal(zone))),
-            Change::Retitle(title) => set(format!("title = '{}'", TITLES[title as usize])),
-            Change::Rekey(key) => format!(
+            EditKind::Add(more) => set(format!("amount = amount + {more}")),
+            EditKind::Move(zone) => set(format!("zone = {}", zone_literal(zone))),
+            EditKind::Retitle(title) => set(format!("title = '{}'", TITLES[title as usize])),
+            EditKind::Rekey(key) => format!(
                 "DELETE FROM items WHERE id = {key}; UPDATE items SET id = {key} WHERE id = {first}"
             ),
-            Change::Delete => format!("DELETE FROM items {keys}"),
+            EditKind::Delete => format!("DELETE FROM items {keys}"),
         }
     }
 
@@ -140,26 +140,28 @@ impl Edit {
             rows.range_mut(self.keys.clone()).map(|(_, row)| change(row)).count() as u64
         };
         match self.change {
-            Change::Add(more) => update(&|row| row.amount += more),
-            Change::Move(zone) => update(&|row| row.zone = zone),
-            Change::Retitle(title) => update(&|row| row.title = title),
-            Change::Put(..) => {
+            EditKind::Add(more) => update(&|row| row.amount += more),
+            EditKind::Move(zone) => update(&|row| row.zone = zone),
+            EditKind::Retitle(title) => update(&|row| row.title = title),
+            EditKind::Put(..) => {
                 rows.extend(self.new_rows().into_iter().map(|row| (row.id, row)));
                 self.keys.clone().count() as u64
             }
-            Change::Rekey(id) => {
+            EditKind::Rekey(id) => {
                 let displaced = rows.remove(&id);
                 let moved = rows.remove(self.keys.start());
                 rows.extend(moved.map(|row| (id, Row { id, ..row })));
                 u64::from(displaced.is_some()) + u64::from(moved.is_some())
             }
-            Change::Delete => self.keys.clone().filter_map(|key| rows.remove(&key)).count() as u64,
+            EditKind::Delete => {
+                self.keys.clone().filter_map(|key| rows.remove(&key)).count() as u64
+            }
         }
     }
 
     /// The rows of a `Put`. Some share an amount, so that sorts have ties to break.
     fn new_rows(&self) -> Vec<Row> {
-        let Change::Put(amount, zone, title) = self.change else { return Vec::new() };
+        let EditKind::Put(amount, zone, title) = self.change else { return Vec::new() };
         let row = |id| {
             let zone = zone.map(|zone| ((u64::from(zone) + id % 5) % u64::from(ZONES)) as u8);
             Row { id, stamp: 0, amount: amount + id % 3, zone, title }

@@ -4,10 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::judge::Violation;
-use super::record::{Condition, Micros, Outcome, Record, Refusal, Span, Via};
+use super::checker::Violation;
+use super::history::{
+    Micros, ProcessCondition, ReadChannel, RequestError, RunHistory, TimeSpan, TransactionOutcome,
+};
 
-const PIXELS_A_SECOND: f64 = 16.0;
+const PIXELS_PER_SECOND: f64 = 16.0;
 const MARGIN: f64 = 130.0;
 const ROW: f64 = 22.0;
 /// Each bar of commits or answers counts this long.
@@ -19,26 +21,26 @@ const GOOD: &str = "#4c9a6a";
 const REFUSED: &str = "#e0a030";
 const SILENT: &str = "#9aa0a6";
 const BROKEN: &str = "#d81b1b";
-const CONDITIONS: [(Condition, &str, &str); 5] = [
-    (Condition::Sound, "#e3efe6", "running"),
-    (Condition::Down, "#333333", "down"),
-    (Condition::Paused, "#5b8fd6", "paused"),
-    (Condition::BadNetwork, "#a070c8", "bad network"),
-    (Condition::BadDisk, "#b06a30", "bad disk"),
+const CONDITIONS: [(ProcessCondition, &str, &str); 5] = [
+    (ProcessCondition::Sound, "#e3efe6", "running"),
+    (ProcessCondition::Down, "#333333", "down"),
+    (ProcessCondition::Paused, "#5b8fd6", "paused"),
+    (ProcessCondition::BadNetwork, "#a070c8", "bad network"),
+    (ProcessCondition::BadDisk, "#b06a30", "bad disk"),
 ];
 
 /// The shapes so far, and the top of the next row.
 #[derive(Default)]
-struct Picture {
+struct SvgTimeline {
     shapes: String,
     y: f64,
 }
 
 /// Draws `record`, with `violations` marked.
-pub fn timeline(title: &str, record: &Record, violations: &[Violation]) -> String {
+pub fn timeline(title: &str, record: &RunHistory, violations: &[Violation]) -> String {
     let ends = record.reads.iter().map(|read| read.span.until);
     let end = ends.chain(record.conditions.iter().map(|it| it.0)).max().unwrap_or(0);
-    let mut picture = Picture { y: 8.0, ..Picture::default() };
+    let mut picture = SvgTimeline { y: 8.0, ..SvgTimeline::default() };
     picture.heading(title, violations);
     let top = picture.y;
     picture.faults(record);
@@ -58,7 +60,7 @@ pub fn timeline(title: &str, record: &Record, violations: &[Violation]) -> Strin
     )
 }
 
-impl Picture {
+impl SvgTimeline {
     fn heading(&mut self, title: &str, violations: &[Violation]) {
         self.text(8.0, "black", &format!("{title}: {} violations", violations.len()), "");
         self.y += ROW;
@@ -78,66 +80,66 @@ impl Picture {
     }
 
     /// Names each fault, unless one just before had the same name, in the first row that has room.
-    fn faults(&mut self, record: &Record) {
+    fn faults(&mut self, record: &RunHistory) {
         self.text(8.0, "black", "faults", "");
         let (top, mut taken, mut last) = (self.y, [0.0; LABEL_ROWS], ("", 0.0));
-        for blow in &record.faults {
-            let left = x(blow.at);
-            let tip = format!("{} {}", blow.fault, blow.details);
+        for fault_event in &record.faults {
+            let left = x(fault_event.at);
+            let tip = format!("{} {}", fault_event.fault, fault_event.details);
             let row = taken.iter().position(|right| *right < left).unwrap_or(LABEL_ROWS - 1);
-            let again = blow.fault == last.0 && left < last.1;
+            let again = fault_event.fault == last.0 && left < last.1;
             let drop = if again { LABEL_ROWS as f64 } else { row as f64 } * 12.0;
             self.y = top + drop;
             self.rectangle([left, self.y + 6.0, 1.0, 58.0 - drop], "#666666", &tip);
             if !again {
-                self.text(left + 3.0, "black", &blow.fault, &tip);
-                taken[row] = left + 6.0 + 6.5 * blow.fault.len() as f64;
+                self.text(left + 3.0, "black", &fault_event.fault, &tip);
+                taken[row] = left + 6.0 + 6.5 * fault_event.fault.len() as f64;
             }
-            last = (&blow.fault, left + 4.0 * PIXELS_A_SECOND);
+            last = (&fault_event.fault, left + 4.0 * PIXELS_PER_SECOND);
         }
         self.y = top + 3.0 * ROW;
     }
 
-    fn processes(&mut self, record: &Record, end: Micros) {
+    fn processes(&mut self, record: &RunHistory, end: Micros) {
         for name in BTreeSet::from_iter(record.conditions.iter().map(|(_, name, _)| name)) {
             self.text(8.0, "black", name, "");
             let changes: Vec<_> = record.conditions.iter().filter(|it| it.1 == *name).collect();
             let ends = changes.iter().skip(1).map(|next| next.0).chain([end]);
             let mut stretches: Vec<_> = changes.iter().zip(ends).collect();
             // A short ailment is drawn wider than it was, and must not be painted over.
-            stretches.sort_by_key(|((_, _, condition), _)| *condition != Condition::Sound);
+            stretches.sort_by_key(|((_, _, condition), _)| *condition != ProcessCondition::Sound);
             for ((from, _, condition), until) in stretches {
                 for (_, colour, tip) in CONDITIONS.iter().filter(|it| it.0 == *condition) {
-                    self.band(Span { from: *from, until }, colour, tip);
+                    self.band(TimeSpan { from: *from, until }, colour, tip);
                 }
             }
             self.y += ROW;
         }
     }
 
-    fn spans(&mut self, name: &str, spans: &[Span]) {
+    fn spans(&mut self, name: &str, spans: &[TimeSpan]) {
         self.text(8.0, "black", name, "");
         spans.iter().for_each(|span| self.band(*span, "#c9ccd1", name));
         self.y += ROW;
     }
 
-    fn clients(&mut self, record: &Record) {
+    fn clients(&mut self, record: &RunHistory) {
         let commits = record.transactions.iter().map(|it| match it.outcome {
-            Outcome::Acknowledged => (it.end.until, 0),
-            Outcome::Aborted => (it.end.until, 1),
-            Outcome::Died | Outcome::Unknown => (it.end.until, 2),
+            TransactionOutcome::Acknowledged => (it.end.until, 0),
+            TransactionOutcome::Aborted => (it.end.until, 1),
+            TransactionOutcome::Died | TransactionOutcome::Unknown => (it.end.until, 2),
         });
         self.bars("commits", commits);
         let mut asked: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for read in &record.reads {
             let name = match read.via {
-                Via::Http(node) => format!("answers of node-{}", node + 1),
-                Via::Search | Via::Select => "answers in SQL".into(),
+                ReadChannel::Http(node) => format!("answers of node-{}", node + 1),
+                ReadChannel::Search | ReadChannel::Select => "answers in SQL".into(),
             };
             let kind = read
                 .reply
                 .as_ref()
-                .map_or_else(|it| 1 + usize::from(*it == Refusal::Silence), |_| 0);
+                .map_or_else(|it| 1 + usize::from(*it == RequestError::Silence), |_| 0);
             asked.entry(name).or_default().push((read.span.until, kind));
         }
         asked.into_iter().for_each(|(name, replies)| self.bars(&name, replies.into_iter()));
@@ -187,7 +189,7 @@ impl Picture {
         }
     }
 
-    fn band(&mut self, span: Span, colour: &str, tip: &str) {
+    fn band(&mut self, span: TimeSpan, colour: &str, tip: &str) {
         let width = (x(span.until) - x(span.from)).max(1.5);
         self.rectangle([x(span.from), self.y + 3.0, width, ROW - 6.0], colour, tip);
     }
@@ -207,7 +209,7 @@ impl Picture {
 }
 
 fn x(at: Micros) -> f64 {
-    MARGIN + at as f64 / 1e6 * PIXELS_A_SECOND
+    MARGIN + at as f64 / 1e6 * PIXELS_PER_SECOND
 }
 
 fn tooltip(tip: &str) -> String {

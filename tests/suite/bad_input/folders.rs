@@ -9,12 +9,12 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, Process, ProcessGroup, wait_for};
 
-use crate::shop;
+use crate::sample_table;
 
 #[test]
 fn a_folder_or_port_that_is_not_its_own_is_refused() -> Result<()> {
     let cluster = Cluster::options().nodes(2).stores(1).start()?;
-    shop::create(&cluster, 1)?;
+    sample_table::create(&cluster, 1)?;
     cluster.kill_all()?;
     let foreign = tempfile::tempdir()?;
     fs::write(foreign.path().join("thesis.tex"), "")?;
@@ -45,7 +45,7 @@ fn a_folder_or_port_that_is_not_its_own_is_refused() -> Result<()> {
     }
 
     cluster.restart_all()?;
-    assert_eq!(shop::total(&cluster.http(0).search("shop", "{}")?), shop::ROWS);
+    assert_eq!(sample_table::total(&cluster.http(0).search("shop", "{}")?), sample_table::ROWS);
     cluster.verify("shop")
 }
 

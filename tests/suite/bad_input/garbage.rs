@@ -8,7 +8,7 @@ use std::net::{Shutdown, TcpStream};
 
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::random::Random;
-use snapdex_tests::{Cluster, PATIENCE};
+use snapdex_tests::{Cluster, TIMEOUT};
 
 use super::survives;
 
@@ -57,7 +57,7 @@ fn broken_http() -> Result<()> {
     survives(|cluster, _| {
         for request in requests {
             let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
-            stream.set_read_timeout(Some(PATIENCE))?;
+            stream.set_read_timeout(Some(TIMEOUT))?;
             stream.write_all(&request)?;
             let mut reply = [0; 10];
             stream.read_exact(&mut reply)?;
@@ -161,8 +161,8 @@ fn noise(random: &mut Random, length: usize) -> Vec<u8> {
 
 /// Sends the bytes and no more, and returns what comes back before the other side hangs up.
 fn exchange(mut stream: TcpStream, bytes: &[u8]) -> Result<Vec<u8>> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     let mut reply = Vec::new();
     let sent = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
     for error in [sent.err(), stream.read_to_end(&mut reply).err()].into_iter().flatten() {

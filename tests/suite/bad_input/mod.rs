@@ -9,14 +9,14 @@ use std::fs;
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql};
 
-use crate::shop::{self, ROWS, total};
+use crate::sample_table::{self, ROWS, total};
 
 /// Runs `abuse` on a cluster, and fails unless the cluster is none the worse for it.
 ///
 /// A transaction is open throughout, so it would show if the database had changed its leader.
 fn survives(abuse: impl FnOnce(&Cluster, &mut Sql) -> Result<()>) -> Result<()> {
     let cluster = Cluster::start()?;
-    let mut bystander = shop::create(&cluster, 2)?;
+    let mut bystander = sample_table::create(&cluster, 2)?;
     bystander.run("BEGIN; INSERT INTO shop VALUES (0, 'hat', 0)")?;
     abuse(&cluster, &mut cluster.sql()?)?;
     for process in cluster.processes() {

@@ -9,7 +9,7 @@ use snapdex_tests::random::Random;
 use snapdex_tests::{Sql, sqlstate};
 
 use super::survives;
-use crate::shop::{expect_error, expect_state};
+use crate::sample_table::{expect_error, expect_state};
 
 fn nested(open: &str, core: &str, close: &str, depth: usize) -> String {
     [&open.repeat(depth), core, &close.repeat(depth)].concat()

@@ -14,7 +14,7 @@ const SEARCH: &str = r#"{"query": {"match": {"title": "boots"}}}"#;
 const INDEX: &str = r#"{"settings": {"number_of_shards": 2, "number_of_replicas": 0},
     "mappings": {"properties": {"title": {"type": "text"}, "n": {"type": "long"}}}}"#;
 
-struct Stage {
+struct StalledSearchFixture {
     cluster: Cluster,
     sql: Sql,
     coordinator: String,
@@ -22,8 +22,8 @@ struct Stage {
     stalled: String,
 }
 
-impl Stage {
-    fn set() -> Result<Stage> {
+impl StalledSearchFixture {
+    fn set() -> Result<StalledSearchFixture> {
         let cluster = Cluster::options().stores(1).start()?;
         let mut sql = cluster.sql()?;
         sql.run("CREATE TABLE t (id bigint PRIMARY KEY, title text, n bigint)")?;
@@ -45,7 +45,7 @@ impl Stage {
         let coordinator = names.find(|name| ![&with_the_row, &stalled].contains(&name));
         let coordinator = coordinator.context("every node has a shard")?;
         cluster.pause(&stalled)?;
-        Ok(Stage { cluster, sql, coordinator, with_the_row, stalled })
+        Ok(StalledSearchFixture { cluster, sql, coordinator, with_the_row, stalled })
     }
 
     fn node(&self, name: &str) -> Result<Http> {
@@ -98,7 +98,7 @@ fn value_in(response: Response) -> Result<u64> {
 
 #[test]
 fn cleanup_waits_for_a_long_fresh_search() -> Result<()> {
-    let mut stage = Stage::set()?;
+    let mut stage = StalledSearchFixture::set()?;
     let search = stage.start_search(SEARCH.into())?;
     let latest_seen = stage.update_until_held()?;
     let (_, left) = stage.update_and_clean()?;
@@ -110,7 +110,7 @@ fn cleanup_waits_for_a_long_fresh_search() -> Result<()> {
 
 #[test]
 fn a_fresh_search_whose_lease_ran_out_starts_again() -> Result<()> {
-    let mut stage = Stage::set()?;
+    let mut stage = StalledSearchFixture::set()?;
     let search = stage.start_search(SEARCH.into())?;
     stage.update_until_held()?;
     stage.cluster.pause(&stage.coordinator)?;
@@ -127,7 +127,7 @@ fn a_fresh_search_whose_lease_ran_out_starts_again() -> Result<()> {
 
 #[test]
 fn a_search_whose_pin_is_released_under_it_is_refused() -> Result<()> {
-    let mut stage = Stage::set()?;
+    let mut stage = StalledSearchFixture::set()?;
     let node = stage.node(&stage.coordinator)?;
     let pit = json!({"id": node.pin("t")?, "keep_alive": "10h"});
     let search = stage.start_search(format!(r#"{{"pit": {pit}, {}"#, &SEARCH[1..]))?;

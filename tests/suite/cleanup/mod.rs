@@ -2,7 +2,7 @@
 
 mod in_flight;
 mod operators;
-mod orphans;
+mod orphaned_side_records;
 mod space;
 
 use anyhow::{Context, Result, ensure};

@@ -19,18 +19,18 @@ const RESTING_LOG_BYTES: u64 = 256 << 10;
 
 /// What a process takes up.
 #[derive(Clone, Copy, Debug)]
-struct Footprint {
+struct ResourceFootprint {
     disk_bytes: u64,
     memory_bytes: u64,
 }
 
-impl Footprint {
-    fn of(process: &Process) -> Result<Footprint> {
+impl ResourceFootprint {
+    fn of(process: &Process) -> Result<ResourceFootprint> {
         let status = fs::read_to_string(format!("/proc/{}/status", process.pid()?))?;
         let line = status.lines().find(|line| line.starts_with("VmRSS:"));
         let kibibytes = line.and_then(|line| line.split_whitespace().nth(1)).context("no VmRSS")?;
         let disk_bytes = size_bytes(&process.dir)?;
-        Ok(Footprint { disk_bytes, memory_bytes: kibibytes.parse::<u64>()? << 10 })
+        Ok(ResourceFootprint { disk_bytes, memory_bytes: kibibytes.parse::<u64>()? << 10 })
     }
 }
 
@@ -44,7 +44,7 @@ fn size_bytes(path: &Path) -> Result<u64> {
 
 /// The footprints of the node and the store, once everything is sealed and their logs have shrunk.
 /// So a fresh one holds nothing that is left from the load, which would flatter the comparison.
-fn at_rest(cluster: &Cluster) -> Result<[Footprint; 2]> {
+fn at_rest(cluster: &Cluster) -> Result<[ResourceFootprint; 2]> {
     let status = cluster.status()?;
     ensure!(total(&status, "durable_position")? == total(&status, "position")?);
     ensure!(total(&status, "segments")? > 0);
@@ -52,7 +52,7 @@ fn at_rest(cluster: &Cluster) -> Result<[Footprint; 2]> {
         let log_bytes = size_bytes(&process.dir.join("log"))?;
         ensure!(log_bytes < RESTING_LOG_BYTES, "{}'s log has {log_bytes} bytes", process.name);
     }
-    Ok([Footprint::of(cluster.nodes()[0])?, Footprint::of(cluster.stores()[0])?])
+    Ok([ResourceFootprint::of(cluster.nodes()[0])?, ResourceFootprint::of(cluster.stores()[0])?])
 }
 
 #[test]

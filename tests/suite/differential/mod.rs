@@ -25,46 +25,46 @@ use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, Database, wait_for};
 
 use self::reader::Reader;
-use self::run::{Event, Run, TABLE};
+use self::run::{CoverageEvent, SharedRunState, TABLE};
 use self::writer::Writer;
 use crate::status::{replicas, sum};
 
 const WRITERS: usize = 4;
 const CLEANUPS: usize = 5;
 /// Each is done once when the index has stopped changing, and again after a merge.
-const QUOTAS: [(Event, u64); 18] = [
-    (Event::Commit, 150),
-    (Event::Rollback, 20),
-    (Event::DroppedClient, 10),
-    (Event::Conflict, 5),
-    (Event::DuplicateKey, 5),
-    (Event::RollbackToSavepoint, 30),
-    (Event::Upsert, 30),
-    (Event::Copy, 10),
-    (Event::KeyChange, 10),
-    (Event::RoutingChange, 20),
-    (Event::RoutingToNull, 10),
-    (Event::SqlAnswer, 100),
-    (Event::OwnAnswer, 50),
-    (Event::TokenAnswer, 30),
-    (Event::TokenRolledBack, 3),
-    (Event::ImportedAnswer, 5),
-    (Event::PinAnswer, 30),
-    (Event::OldPinAnswer, 30),
+const QUOTAS: [(CoverageEvent, u64); 18] = [
+    (CoverageEvent::Commit, 150),
+    (CoverageEvent::Rollback, 20),
+    (CoverageEvent::DroppedClient, 10),
+    (CoverageEvent::Conflict, 5),
+    (CoverageEvent::DuplicateKey, 5),
+    (CoverageEvent::RollbackToSavepoint, 30),
+    (CoverageEvent::Upsert, 30),
+    (CoverageEvent::Copy, 10),
+    (CoverageEvent::KeyChange, 10),
+    (CoverageEvent::RoutingChange, 20),
+    (CoverageEvent::RoutingToNull, 10),
+    (CoverageEvent::SqlAnswer, 100),
+    (CoverageEvent::OwnAnswer, 50),
+    (CoverageEvent::TokenAnswer, 30),
+    (CoverageEvent::TokenRolledBack, 3),
+    (CoverageEvent::ImportedAnswer, 5),
+    (CoverageEvent::PinAnswer, 30),
+    (CoverageEvent::OldPinAnswer, 30),
 ];
 
 /// The same for what only PostgreSQL can do.
-const POSTGRES_QUOTAS: [(Event, u64); 5] = [
-    (Event::Merge, 10),
-    (Event::Reinsert, 10),
-    (Event::CaughtError, 20),
-    (Event::Prepare, 10),
-    (Event::CursorAnswer, 10),
+const POSTGRES_QUOTAS: [(CoverageEvent, u64); 5] = [
+    (CoverageEvent::Merge, 10),
+    (CoverageEvent::Reinsert, 10),
+    (CoverageEvent::CaughtError, 20),
+    (CoverageEvent::Prepare, 10),
+    (CoverageEvent::CursorAnswer, 10),
 ];
 
 /// What one run is made of.
 #[derive(Clone, Copy, Debug)]
-struct Shape {
+struct RunConfig {
     database: Database,
     seed: u64,
     nodes: usize,
@@ -78,13 +78,13 @@ struct Shape {
     builds: usize,
 }
 
-impl Shape {
+impl RunConfig {
     fn is_postgres(&self) -> bool {
         self.database != Database::StandIn
     }
 }
 
-const PLAIN: Shape = Shape {
+const PLAIN: RunConfig = RunConfig {
     database: Database::StandIn,
     seed: 0,
     nodes: 3,
@@ -98,30 +98,30 @@ const PLAIN: Shape = Shape {
 
 #[test]
 fn one_shard() -> Result<()> {
-    check(Shape { seed: 1, key_count: 150, ..PLAIN })
+    check(RunConfig { seed: 1, key_count: 150, ..PLAIN })
 }
 
 #[test]
 fn six_shards_rebuilt_under_writers() -> Result<()> {
     let keys = KeyType::Text;
     let routing_column = "brand";
-    check(Shape { seed: 2, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
+    check(RunConfig { seed: 2, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
 }
 
 #[test]
 fn six_shards_without_copies_on_four_nodes() -> Result<()> {
-    check(Shape { seed: 3, nodes: 4, shards: 6, replicas: 0, keys: KeyType::Text, ..PLAIN })
+    check(RunConfig { seed: 3, nodes: 4, shards: 6, replicas: 0, keys: KeyType::Text, ..PLAIN })
 }
 
 #[test]
 fn sixty_shards_on_seven_nodes() -> Result<()> {
     let routing_column = "views";
-    check(Shape { seed: 4, nodes: 7, shards: 60, routing_column, builds: 2, ..PLAIN })
+    check(RunConfig { seed: 4, nodes: 7, shards: 60, routing_column, builds: 2, ..PLAIN })
 }
 
 #[test]
 fn postgres_one_shard() -> Result<()> {
-    check(Shape { database: Database::POSTGRES[0], seed: 5, key_count: 150, ..PLAIN })
+    check(RunConfig { database: Database::POSTGRES[0], seed: 5, key_count: 150, ..PLAIN })
 }
 
 #[test]
@@ -129,23 +129,32 @@ fn postgres_asynchronous_six_shards_rebuilt_under_writers() -> Result<()> {
     let database = Database::POSTGRES[3];
     let keys = KeyType::Text;
     let routing_column = "brand";
-    check(Shape { database, seed: 6, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
+    check(RunConfig { database, seed: 6, shards: 6, keys, routing_column, builds: 12, ..PLAIN })
 }
 
 #[test]
 fn postgres_asynchronous_repeatable_read_without_copies() -> Result<()> {
     let database = Database::POSTGRES[1];
     let routing_column = "views";
-    check(Shape { database, seed: 7, nodes: 4, shards: 6, replicas: 0, routing_column, ..PLAIN })
+    check(RunConfig {
+        database,
+        seed: 7,
+        nodes: 4,
+        shards: 6,
+        replicas: 0,
+        routing_column,
+        ..PLAIN
+    })
 }
 
-fn check(mut shape: Shape) -> Result<()> {
+fn check(mut shape: RunConfig) -> Result<()> {
     if let Ok(seed) = std::env::var("SNAPDEX_SEED") {
         shape.seed += 10 * seed.parse::<u64>().context("SNAPDEX_SEED must be a number")?;
     }
     println!("SNAPDEX_SEED={}: {shape:?}", shape.seed / 10);
     let mut random = Random::new(shape.seed).with_keys(shape.keys);
-    let run = Run::new(shape.database.start(Cluster::options().nodes(shape.nodes))?, shape);
+    let run =
+        SharedRunState::new(shape.database.start(Cluster::options().nodes(shape.nodes))?, shape);
     let mut sql = run.cluster.sql()?;
     sql.run(&random.create_table(TABLE))?;
     sql.run(&statements::fill(&mut random, &shape))?;
@@ -178,15 +187,15 @@ fn check(mut shape: Shape) -> Result<()> {
 }
 
 /// Takes a run through its stages, while the others work.
-fn conduct(run: &Run, random: &mut Random) -> Result<()> {
+fn conduct(run: &SharedRunState, random: &mut Random) -> Result<()> {
     let mut sql = run.cluster.sql()?;
     for _ in 0..run.shape.builds {
-        run.wait_for_more(&[(Event::Commit, 20)])?;
+        run.wait_for_more(&[(CoverageEvent::Commit, 20)])?;
         run.build_index(&mut sql, random)?;
     }
     let quotas = QUOTAS.iter().copied().filter(|(event, _)| {
         run.shape.routing_column != "id"
-            || !matches!(event, Event::RoutingChange | Event::RoutingToNull)
+            || !matches!(event, CoverageEvent::RoutingChange | CoverageEvent::RoutingToNull)
     });
     let quotas: Vec<_> =
         quotas.chain(POSTGRES_QUOTAS.into_iter().filter(|_| run.shape.is_postgres())).collect();
@@ -200,7 +209,7 @@ fn conduct(run: &Run, random: &mut Random) -> Result<()> {
         }
         let output = run.cluster.command(&["cleanup"])?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        run.wait_for_more(&[(Event::Commit, 30), (Event::OldPinAnswer, 30)])?;
+        run.wait_for_more(&[(CoverageEvent::Commit, 30), (CoverageEvent::OldPinAnswer, 30)])?;
     }
     Ok(())
 }

@@ -5,28 +5,28 @@ use serde_json::{Value, json};
 use snapdex_tests::Sql;
 use snapdex_tests::random::{Random, next_page};
 
-use super::run::{Era, Event, Outcome, Run, TABLE};
+use super::run::{CoverageEvent, IndexChangeCount, SearchOutcome, SharedRunState, TABLE};
 
 const PINS_KEPT: usize = 60;
 
 pub struct Reader<'a> {
-    run: &'a Run,
+    run: &'a SharedRunState,
     random: Random,
     sql: Sql,
-    pins: Vec<Pin>,
+    pins: Vec<PinnedSnapshot>,
 }
 
 /// A pin, and the first answer that it gave.
 #[derive(Clone)]
-struct Pin {
+struct PinnedSnapshot {
     id: String,
-    era: Era,
+    era: IndexChangeCount,
     body: Value,
-    scan: Outcome,
+    scan: SearchOutcome,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(run: &'a Run, random: Random) -> Result<Self> {
+    pub fn new(run: &'a SharedRunState, random: Random) -> Result<Self> {
         Ok(Reader { run, random, sql: run.cluster.sql()?, pins: Vec::new() })
     }
 
@@ -39,9 +39,9 @@ impl<'a> Reader<'a> {
             id => id?,
         };
         let body = self.random.search();
-        let scan = self.compare_at(Event::PinAnswer, &id, era, &body)?;
+        let scan = self.compare_at(CoverageEvent::PinAnswer, &id, era, &body)?;
         self.pins.retain(|pin| pin.era == era);
-        self.pins.push(Pin { id, era, body, scan });
+        self.pins.push(PinnedSnapshot { id, era, body, scan });
         if self.pins.len() > PINS_KEPT {
             // The first few stay to the end, and the others are of all ages.
             let released = self.pins.remove(5 + self.random.below(PINS_KEPT - 5)).id;
@@ -61,33 +61,39 @@ impl<'a> Reader<'a> {
         for node in 0..10 * self.run.shape.nodes {
             let body = self.random.search().to_string();
             let found = self.run.cluster.http(node).post(&format!("/{TABLE}/_search"), &body)?;
-            let scan = Outcome::of_sql(self.sql.scan(TABLE, &body))?;
+            let scan = SearchOutcome::of_sql(self.sql.scan(TABLE, &body))?;
             let era = self.run.era();
-            let found = Outcome::of_http(found)?;
-            self.run.compare(Event::PinAnswer, era, &found, &scan).context(body)?;
+            let found = SearchOutcome::of_http(found)?;
+            self.run.compare(CoverageEvent::PinAnswer, era, &found, &scan).context(body)?;
         }
         Ok(())
     }
 
     /// Asks the pin its first question again, and then a new one.
-    fn revisit(&mut self, Pin { id, era, body, scan }: &Pin) -> Result<()> {
+    fn revisit(&mut self, PinnedSnapshot { id, era, body, scan }: &PinnedSnapshot) -> Result<()> {
         let found = self.run.search_at(&mut self.random, id, body)?;
         self.run
-            .compare(Event::OldPinAnswer, *era, &found, scan)
+            .compare(CoverageEvent::OldPinAnswer, *era, &found, scan)
             .with_context(|| format!("searching again at the pin {id} for {body}"))?;
         let next = match scan {
-            Outcome::Answer(answer) if self.random.chance(0.3) => next_page(body, answer),
+            SearchOutcome::Answer(answer) if self.random.chance(0.3) => next_page(body, answer),
             _ => None,
         };
         let body = next.unwrap_or_else(|| self.random.search());
-        self.compare_at(Event::OldPinAnswer, id, *era, &body).map(drop)
+        self.compare_at(CoverageEvent::OldPinAnswer, id, *era, &body).map(drop)
     }
 
-    fn compare_at(&mut self, event: Event, id: &str, era: Era, body: &Value) -> Result<Outcome> {
+    fn compare_at(
+        &mut self,
+        event: CoverageEvent,
+        id: &str,
+        era: IndexChangeCount,
+        body: &Value,
+    ) -> Result<SearchOutcome> {
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         self.sql.run(&format!("{begin} '{id}'"))?;
-        let scan = Outcome::of_call(&mut self.sql, Sql::scan, body)?;
-        let by_sql = Outcome::of_call(&mut self.sql, Sql::search, body)?;
+        let scan = SearchOutcome::of_call(&mut self.sql, Sql::scan, body)?;
+        let by_sql = SearchOutcome::of_call(&mut self.sql, Sql::search, body)?;
         self.sql.run("COMMIT")?;
         for found in [by_sql, self.run.search_at(&mut self.random, id, body)?] {
             self.run

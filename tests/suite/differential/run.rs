@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::random::Random;
-use snapdex_tests::{Cluster, PATIENCE, Response, Sql, expect_same_answer, sqlstate};
+use snapdex_tests::{Cluster, Response, Sql, TIMEOUT, expect_same_answer, sqlstate};
 
-use super::Shape;
+use super::RunConfig;
 
 pub const TABLE: &str = "things";
 
 /// Something that a run must do often. An answer counts only if it had a hit, and a write only if
 /// it changed a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Event {
+pub enum CoverageEvent {
     Commit,
     Rollback,
     DroppedClient,
@@ -53,28 +53,34 @@ pub enum Event {
 
 /// How often the index had begun or finished changing. It is odd while there may be none.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Era(u64);
+pub struct IndexChangeCount(u64);
 
 /// What a search came to.
 #[derive(Clone, Debug)]
-pub enum Outcome {
+pub enum SearchOutcome {
     Answer(Value),
     TooManyBuckets,
     NoIndex,
     Closed,
 }
 
-pub struct Run {
+pub struct SharedRunState {
     pub cluster: Cluster,
-    pub shape: Shape,
+    pub shape: RunConfig,
     era: AtomicU64,
-    counts: Mutex<BTreeMap<Event, u64>>,
+    counts: Mutex<BTreeMap<CoverageEvent, u64>>,
     verdict: OnceLock<Result<()>>,
 }
 
-impl Run {
-    pub fn new(cluster: Cluster, shape: Shape) -> Run {
-        Run { cluster, shape, era: 1.into(), counts: Mutex::default(), verdict: OnceLock::new() }
+impl SharedRunState {
+    pub fn new(cluster: Cluster, shape: RunConfig) -> SharedRunState {
+        SharedRunState {
+            cluster,
+            shape,
+            era: 1.into(),
+            counts: Mutex::default(),
+            verdict: OnceLock::new(),
+        }
     }
 
     /// Creates the index, or replaces it: in one transaction, in two, or after a false start.
@@ -100,49 +106,61 @@ impl Run {
     }
 
     /// To be read before a snapshot is taken.
-    pub fn era(&self) -> Era {
-        Era(self.era.load(SeqCst))
+    pub fn era(&self) -> IndexChangeCount {
+        IndexChangeCount(self.era.load(SeqCst))
     }
 
     /// Whether a snapshot from `era` may find that it has no index.
-    pub fn may_lack_index(&self, era: Era) -> bool {
+    pub fn may_lack_index(&self, era: IndexChangeCount) -> bool {
         era.0 % 2 == 1 || era != self.era()
     }
 
     /// Fails unless the index came to what the scan did, at a snapshot from `era`.
-    pub fn compare(&self, event: Event, era: Era, found: &Outcome, scan: &Outcome) -> Result<()> {
+    pub fn compare(
+        &self,
+        event: CoverageEvent,
+        era: IndexChangeCount,
+        found: &SearchOutcome,
+        scan: &SearchOutcome,
+    ) -> Result<()> {
         match (found, scan) {
-            (Outcome::Answer(found), Outcome::Answer(scan)) => {
+            (SearchOutcome::Answer(found), SearchOutcome::Answer(scan)) => {
                 expect_same_answer(found, scan)?;
                 if found["hits"]["total"]["value"] != 0 {
                     self.count(event);
                 }
             }
-            (Outcome::TooManyBuckets, Outcome::TooManyBuckets) => {}
-            (Outcome::NoIndex, _) | (_, Outcome::NoIndex) if self.may_lack_index(era) => {}
+            (SearchOutcome::TooManyBuckets, SearchOutcome::TooManyBuckets) => {}
+            (SearchOutcome::NoIndex, _) | (_, SearchOutcome::NoIndex)
+                if self.may_lack_index(era) => {}
             _ => bail!("the index came to {found:?}, and the scan to {scan:?}"),
         }
         Ok(())
     }
 
     /// Searches at a token, on any node.
-    pub fn search_at(&self, random: &mut Random, token: &str, body: &Value) -> Result<Outcome> {
+    pub fn search_at(
+        &self,
+        random: &mut Random,
+        token: &str,
+        body: &Value,
+    ) -> Result<SearchOutcome> {
         let mut body = body.clone();
         body["pit"] = json!({"id": token});
         let http = self.cluster.http(random.below(self.shape.nodes));
-        Outcome::of_http(http.post(&format!("/{TABLE}/_search"), &body.to_string())?)
+        SearchOutcome::of_http(http.post(&format!("/{TABLE}/_search"), &body.to_string())?)
     }
 
-    pub fn count(&self, event: Event) {
+    pub fn count(&self, event: CoverageEvent) {
         *self.counts.lock().unwrap().entry(event).or_default() += 1;
     }
 
-    pub fn counts(&self) -> BTreeMap<Event, u64> {
+    pub fn counts(&self) -> BTreeMap<CoverageEvent, u64> {
         self.counts.lock().unwrap().clone()
     }
 
     /// Waits until each event has happened so many more times.
-    pub fn wait_for_more(&self, quotas: &[(Event, u64)]) -> Result<()> {
+    pub fn wait_for_more(&self, quotas: &[(CoverageEvent, u64)]) -> Result<()> {
         let count = |event| self.counts().get(event).copied().unwrap_or(0);
         let goals: Vec<_> = quotas.iter().map(|(event, n)| (event, count(event) + n)).collect();
         goals.into_iter().try_for_each(|(event, goal)| {
@@ -152,7 +170,7 @@ impl Run {
 
     /// Waits for a condition, unless some session fails first.
     pub fn wait_until(&self, what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
-        let deadline = Instant::now() + 3 * PATIENCE;
+        let deadline = Instant::now() + 3 * TIMEOUT;
         while self.verdict.get().is_none() && !holds()? {
             ensure!(Instant::now() < deadline, "gave up waiting for {what}");
             thread::sleep(Duration::from_millis(250));
@@ -184,21 +202,21 @@ impl Run {
     }
 }
 
-impl Outcome {
-    pub fn of_sql(result: Result<Value>) -> Result<Outcome> {
-        result.map(Outcome::Answer).or_else(|error| match sqlstate(&error) {
+impl SearchOutcome {
+    pub fn of_sql(result: Result<Value>) -> Result<SearchOutcome> {
+        result.map(SearchOutcome::Answer).or_else(|error| match sqlstate(&error) {
             Some("22023") if format!("{error:#}").contains("buckets") => Ok(Self::TooManyBuckets),
-            Some("42P01") => Ok(Outcome::NoIndex),
+            Some("42P01") => Ok(SearchOutcome::NoIndex),
             _ => Err(error),
         })
     }
 
-    pub fn of_http(response: Response) -> Result<Outcome> {
+    pub fn of_http(response: Response) -> Result<SearchOutcome> {
         Ok(match response.status {
-            400 if response.text.contains("buckets") => Outcome::TooManyBuckets,
-            404 if response.text.contains("index_not_found") => Outcome::NoIndex,
-            404 => Outcome::Closed,
-            _ => Outcome::Answer(response.ok()?),
+            400 if response.text.contains("buckets") => SearchOutcome::TooManyBuckets,
+            404 if response.text.contains("index_not_found") => SearchOutcome::NoIndex,
+            404 => SearchOutcome::Closed,
+            _ => SearchOutcome::Answer(response.ok()?),
         })
     }
 
@@ -207,9 +225,9 @@ impl Outcome {
         sql: &mut Sql,
         function: fn(&mut Sql, &str, &str) -> Result<Value>,
         body: &Value,
-    ) -> Result<Outcome> {
+    ) -> Result<SearchOutcome> {
         sql.run("SAVEPOINT call")?;
-        let outcome = Outcome::of_sql(function(sql, TABLE, &body.to_string()))?;
+        let outcome = SearchOutcome::of_sql(function(sql, TABLE, &body.to_string()))?;
         sql.run("ROLLBACK TO call")?;
         Ok(outcome)
     }

@@ -2,12 +2,12 @@
 
 use snapdex_tests::random::{COLUMNS, Random, copy_line, sql_key, sql_row, sql_value};
 
-use super::Shape;
-use super::run::{Event, TABLE};
+use super::RunConfig;
+use super::run::{CoverageEvent, TABLE};
 
 /// A statement, and the lines that follow it if it is a `COPY`.
-pub struct Write {
-    pub event: Event,
+pub struct WriteStatement {
+    pub event: CoverageEvent,
     pub statement: String,
     pub lines: Option<String>,
 }
@@ -22,12 +22,12 @@ pub const ATTEMPT: &str = "CREATE FUNCTION attempt(undone text, kept text) RETUR
     END $$";
 
 /// Gives every other key a row.
-pub fn fill(random: &mut Random, shape: &Shape) -> String {
+pub fn fill(random: &mut Random, shape: &RunConfig) -> String {
     let rows: Vec<_> = (0..shape.key_count).step_by(2).map(|n| sql_row(&random.row(n))).collect();
     format!("INSERT INTO {TABLE} VALUES {}", rows.join(", "))
 }
 
-pub fn write(random: &mut Random, shape: &Shape) -> Write {
+pub fn write(random: &mut Random, shape: &RunConfig) -> WriteStatement {
     let first = key_number(random, shape);
     let rows = random.pick(&[1, 1, 1, 2, 3, 12]);
     let numbers = (first..first + rows).map(|n| n % shape.key_count);
@@ -42,29 +42,40 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
 
     let kinds = if shape.is_postgres() { 24 } else { 20 };
     let (event, statement) = match random.below(kinds) {
-        0 => (Event::Insert, insert),
-        1..=3 => (Event::Insert, format!("{insert} ON CONFLICT DO NOTHING")),
+        0 => (CoverageEvent::Insert, insert),
+        1..=3 => (CoverageEvent::Insert, format!("{insert} ON CONFLICT DO NOTHING")),
         4..=6 => {
             let set = format!("{column} = EXCLUDED.{column}");
-            (Event::Upsert, format!("{insert} ON CONFLICT (id) DO UPDATE SET {set}"))
+            (CoverageEvent::Upsert, format!("{insert} ON CONFLICT (id) DO UPDATE SET {set}"))
         }
         7 => {
             let statement = format!("COPY {TABLE} FROM STDIN");
             let lines = rows.iter().map(copy_line);
-            return Write { event: Event::Copy, statement, lines: Some(lines.collect()) };
+            return WriteStatement {
+                event: CoverageEvent::Copy,
+                statement,
+                lines: Some(lines.collect()),
+            };
         }
         8..=9 => {
             let other = key_number(random, shape);
             let new = sql_key(&random.key(other));
             let old = &keys[0];
-            (Event::KeyChange, format!("UPDATE {TABLE} SET id = {new} WHERE id = {old}"))
+            (CoverageEvent::KeyChange, format!("UPDATE {TABLE} SET id = {new} WHERE id = {old}"))
         }
-        10..=11 if routing != "id" => (Event::RoutingChange, update(&assignment(random, routing))),
-        12 if routing != "id" => (Event::RoutingToNull, update(&format!("{routing} = NULL"))),
-        13..=16 => (Event::Delete, format!("DELETE FROM {TABLE} WHERE {chosen}")),
+        10..=11 if routing != "id" => {
+            (CoverageEvent::RoutingChange, update(&assignment(random, routing)))
+        }
+        12 if routing != "id" => {
+            (CoverageEvent::RoutingToNull, update(&format!("{routing} = NULL")))
+        }
+        13..=16 => (CoverageEvent::Delete, format!("DELETE FROM {TABLE} WHERE {chosen}")),
         17 if random.chance(0.2) => {
             let set = "stock = (stock + 1) % 10, sold = NOT sold";
-            (Event::Update, format!("UPDATE {TABLE} SET {set} WHERE stock = {}", random.below(10)))
+            (
+                CoverageEvent::Update,
+                format!("UPDATE {TABLE} SET {set} WHERE stock = {}", random.below(10)),
+            )
         }
         20 => {
             let source = keys.join("), (");
@@ -74,23 +85,26 @@ pub fn write(random: &mut Random, shape: &Shape) -> Write {
                  WHEN MATCHED AND sold THEN DELETE WHEN MATCHED THEN UPDATE SET {set}
                  WHEN NOT MATCHED THEN INSERT (id) VALUES (key)"
             );
-            (Event::Merge, merge)
+            (CoverageEvent::Merge, merge)
         }
         21 => {
             let gone = format!("DELETE FROM {TABLE} WHERE {chosen} RETURNING *");
-            (Event::Reinsert, format!("WITH gone AS ({gone}) INSERT INTO {TABLE} TABLE gone"))
+            (
+                CoverageEvent::Reinsert,
+                format!("WITH gone AS ({gone}) INSERT INTO {TABLE} TABLE gone"),
+            )
         }
         22..=23 => {
             let [undone, kept] = [(); 2].map(|()| update(&assignment(random, column)));
-            (Event::CaughtError, format!("SELECT attempt($u${undone}$u$, $k${kept}$k$)"))
+            (CoverageEvent::CaughtError, format!("SELECT attempt($u${undone}$u$, $k${kept}$k$)"))
         }
-        _ => (Event::Update, update(&assignment(random, column))),
+        _ => (CoverageEvent::Update, update(&assignment(random, column))),
     };
-    Write { event, statement, lines: None }
+    WriteStatement { event, statement, lines: None }
 }
 
 /// A few keys are hot, so that writers meet each other, and their own earlier versions.
-fn key_number(random: &mut Random, shape: &Shape) -> usize {
+fn key_number(random: &mut Random, shape: &RunConfig) -> usize {
     let end = random.pick(&[8, shape.key_count, shape.key_count]);
     random.below(end)
 }

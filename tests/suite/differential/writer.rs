@@ -7,11 +7,11 @@ use serde_json::Value;
 use snapdex_tests::random::{Random, next_page};
 use snapdex_tests::{Sql, finish_scan, sqlstate, wait_for};
 
-use super::run::{Era, Event, Outcome, Run, TABLE};
+use super::run::{CoverageEvent, IndexChangeCount, SearchOutcome, SharedRunState, TABLE};
 use super::statements;
 
 pub struct Writer<'a> {
-    run: &'a Run,
+    run: &'a SharedRunState,
     random: Random,
     sql: Sql,
     /// A second session, to import the first one's snapshots.
@@ -21,14 +21,14 @@ pub struct Writer<'a> {
 
 /// What is known of the open transaction.
 struct Transaction {
-    era: Era,
+    era: IndexChangeCount,
     /// For each write that has not been rolled back, whether it changed a row.
     writes: Vec<bool>,
     /// How many writes came before each savepoint.
     savepoints: Vec<usize>,
     tokens: Vec<Token>,
     /// Its statements, to explain a failure.
-    story: Vec<String>,
+    event_log: Vec<String>,
 }
 
 /// A token, and what the scan answered in the statement that made it.
@@ -36,11 +36,11 @@ struct Token {
     id: String,
     writes: usize,
     body: Value,
-    scan: Outcome,
+    scan: SearchOutcome,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(run: &'a Run, random: Random) -> Result<Self> {
+    pub fn new(run: &'a SharedRunState, random: Random) -> Result<Self> {
         let sql = run.cluster.sql()?;
         let importer = run.cluster.sql()?;
         Ok(Writer { run, random, sql, importer, open: Transaction::new(run.era()) })
@@ -48,7 +48,7 @@ impl<'a> Writer<'a> {
 
     pub fn transaction(&mut self) -> Result<()> {
         self.open = Transaction::new(self.run.era());
-        self.steps().with_context(|| format!("after\n{}\n", self.open.story.join(";\n")))
+        self.steps().with_context(|| format!("after\n{}\n", self.open.event_log.join(";\n")))
     }
 
     fn steps(&mut self) -> Result<()> {
@@ -61,16 +61,16 @@ impl<'a> Writer<'a> {
             if let Err(error) = self.step() {
                 self.excuse(error)?;
                 if self.open.savepoints.is_empty() {
-                    return self.end("COMMIT", Event::Rollback);
+                    return self.end("COMMIT", CoverageEvent::Rollback);
                 }
                 self.roll_back()?;
             }
         }
         match self.random.below(10) {
             0 => self.vanish(),
-            1 | 2 => self.end("ROLLBACK", Event::Rollback),
+            1 | 2 => self.end("ROLLBACK", CoverageEvent::Rollback),
             3 if self.run.shape.is_postgres() => self.prepare(),
-            _ => self.end("COMMIT", Event::Commit),
+            _ => self.end("COMMIT", CoverageEvent::Commit),
         }
     }
 
@@ -98,19 +98,19 @@ impl<'a> Writer<'a> {
 
     /// Passes on any error that a correct database could not have given.
     fn excuse(&mut self, error: anyhow::Error) -> Result<()> {
-        self.open.story.push(format!("-- {}", error.root_cause()));
+        self.open.event_log.push(format!("-- {}", error.root_cause()));
         match sqlstate(&error) {
-            Some("40001" | "40P01") => self.run.count(Event::Conflict),
-            Some("23505") => self.run.count(Event::DuplicateKey),
+            Some("40001" | "40P01") => self.run.count(CoverageEvent::Conflict),
+            Some("23505") => self.run.count(CoverageEvent::DuplicateKey),
             Some("42P01") if !self.run.may_lack_index(self.open.era) => return Err(error),
-            _ => drop(Outcome::of_sql(Err(error))?),
+            _ => drop(SearchOutcome::of_sql(Err(error))?),
         }
         Ok(())
     }
 
     fn write(&mut self) -> Result<()> {
         let write = statements::write(&mut self.random, &self.run.shape);
-        self.open.story.push(write.statement.clone());
+        self.open.event_log.push(write.statement.clone());
         let changed = match write.lines {
             None => self.sql.execute(&write.statement, &[])?,
             Some(lines) => {
@@ -131,7 +131,11 @@ impl<'a> Writer<'a> {
         let answer = self.sql.checked_search(TABLE, &body.to_string())?;
         if answer["hits"]["total"]["value"] != 0 {
             let has_changed = self.open.writes.contains(&true);
-            self.run.count(if has_changed { Event::OwnAnswer } else { Event::SqlAnswer });
+            self.run.count(if has_changed {
+                CoverageEvent::OwnAnswer
+            } else {
+                CoverageEvent::SqlAnswer
+            });
         }
         if let Some(next) = next_page(&body, &answer) {
             self.sql.checked_search(TABLE, &next.to_string())?;
@@ -146,15 +150,16 @@ impl<'a> Writer<'a> {
         self.say(format!("CLOSE ALL; DECLARE late CURSOR FOR SELECT {both}"))?;
         self.write()?;
         let answers = self.sql.run("FETCH late")?.into_iter().flatten().flatten();
-        let answers: Vec<_> =
-            answers.map(|text| text.parse().map(Outcome::Answer)).collect::<Result<_, _>>()?;
-        self.run.compare(Event::CursorAnswer, self.open.era, &answers[0], &answers[1])
+        let answers: Vec<_> = answers
+            .map(|text| text.parse().map(SearchOutcome::Answer))
+            .collect::<Result<_, _>>()?;
+        self.run.compare(CoverageEvent::CursorAnswer, self.open.era, &answers[0], &answers[1])
     }
 
     /// Ends in two phases, the second by another session.
     fn prepare(&mut self) -> Result<()> {
         let name = self.sql.value("SELECT pg_backend_pid()")?;
-        self.end(&format!("PREPARE TRANSACTION '{name}'"), Event::Prepare)?;
+        self.end(&format!("PREPARE TRANSACTION '{name}'"), CoverageEvent::Prepare)?;
         let verdict = self.random.pick(&["COMMIT", "COMMIT", "ROLLBACK"]);
         self.importer.run(&format!("{verdict} PREPARED '{name}'")).map(drop)
     }
@@ -164,8 +169,8 @@ impl<'a> Writer<'a> {
         let both = "SELECT snapdex.snapshot(), snapdex.scan($1, $2)::text";
         let row = self.sql.query_one(both, &[&TABLE, &body.to_string()])?;
         let id = row.get(0);
-        let scan = Outcome::Answer(finish_scan(row.get(1))?.parse()?);
-        self.open.story.push(format!("-- token {id}"));
+        let scan = SearchOutcome::Answer(finish_scan(row.get(1))?.parse()?);
+        self.open.event_log.push(format!("-- token {id}"));
         self.open.tokens.push(Token { id, writes: self.open.writes.len(), body, scan });
         Ok(())
     }
@@ -176,7 +181,7 @@ impl<'a> Writer<'a> {
             &self.open.tokens[self.random.below(self.open.tokens.len())];
         let found = self.run.search_at(&mut self.random, id, body)?;
         self.run
-            .compare(Event::TokenAnswer, self.open.era, &found, scan)
+            .compare(CoverageEvent::TokenAnswer, self.open.era, &found, scan)
             .with_context(|| format!("searching at {id} for {body}"))
     }
 
@@ -190,15 +195,15 @@ impl<'a> Writer<'a> {
         if self.run.shape.is_postgres() && self.importer.run(&lock).is_err() {
             return self.importer.run("ROLLBACK").map(drop);
         }
-        let found = Outcome::of_call(&mut self.importer, Sql::search, body)?;
+        let found = SearchOutcome::of_call(&mut self.importer, Sql::search, body)?;
         // The importer does not see the maker's writes, so it shares its answer only without any.
         let scan = match self.open.writes[..*writes].contains(&true) {
-            true => &Outcome::of_call(&mut self.importer, Sql::scan, body)?,
+            true => &SearchOutcome::of_call(&mut self.importer, Sql::scan, body)?,
             false => scan,
         };
         self.importer.run("COMMIT")?;
         self.run
-            .compare(Event::ImportedAnswer, self.open.era, &found, scan)
+            .compare(CoverageEvent::ImportedAnswer, self.open.era, &found, scan)
             .with_context(|| format!("searching at the imported {id} for {body}"))
     }
 
@@ -210,17 +215,17 @@ impl<'a> Writer<'a> {
         for token in undone {
             if self.open.writes[kept..token.writes].contains(&true) {
                 self.expect_closed(&token)?;
-                self.run.count(Event::TokenRolledBack);
+                self.run.count(CoverageEvent::TokenRolledBack);
             }
         }
         if self.open.writes.drain(kept..).any(|changed| changed) {
-            self.run.count(Event::RollbackToSavepoint);
+            self.run.count(CoverageEvent::RollbackToSavepoint);
         }
         self.open.savepoints.truncate(savepoint + 1);
         Ok(())
     }
 
-    fn end(&mut self, statement: &str, event: Event) -> Result<()> {
+    fn end(&mut self, statement: &str, event: CoverageEvent) -> Result<()> {
         self.say(statement.into())?;
         if self.open.writes.contains(&true) {
             self.run.count(event);
@@ -232,30 +237,36 @@ impl<'a> Writer<'a> {
     fn vanish(&mut self) -> Result<()> {
         self.sql = self.run.cluster.sql()?;
         if self.open.writes.contains(&true) {
-            self.run.count(Event::DroppedClient);
+            self.run.count(CoverageEvent::DroppedClient);
         }
         let Some(token) = self.open.tokens.pop() else { return Ok(()) };
         match self.run.search_at(&mut self.random, &token.id, &token.body)? {
-            Outcome::Closed => {}
-            found => self.run.compare(Event::TokenAnswer, self.open.era, &found, &token.scan)?,
+            SearchOutcome::Closed => {}
+            found => {
+                self.run.compare(CoverageEvent::TokenAnswer, self.open.era, &found, &token.scan)?
+            }
         }
         wait_for("a dropped client's token to close", || self.expect_closed(&token))
     }
 
     fn expect_closed(&mut self, token: &Token) -> Result<()> {
         let found = self.run.search_at(&mut self.random, &token.id, &token.body)?;
-        ensure!(matches!(found, Outcome::Closed), "the closed {} came to {found:?}", token.id);
+        ensure!(
+            matches!(found, SearchOutcome::Closed),
+            "the closed {} came to {found:?}",
+            token.id
+        );
         Ok(())
     }
 
     fn say(&mut self, statement: String) -> Result<()> {
-        self.open.story.push(statement.clone());
+        self.open.event_log.push(statement.clone());
         self.sql.run(&statement).map(drop)
     }
 }
 
 impl Transaction {
-    fn new(era: Era) -> Self {
-        Transaction { era, writes: vec![], savepoints: vec![], tokens: vec![], story: vec![] }
+    fn new(era: IndexChangeCount) -> Self {
+        Transaction { era, writes: vec![], savepoints: vec![], tokens: vec![], event_log: vec![] }
     }
 }

@@ -33,7 +33,7 @@ pub fn open(cluster: &Cluster) -> Result<()> {
 }
 
 #[derive(Default)]
-struct Traffic {
+struct BankTraffic {
     /// Payments whose commits have been acknowledged.
     paid: AtomicU64,
     audits: AtomicU64,
@@ -43,11 +43,11 @@ struct Traffic {
 /// Runs `work` while one client pays and another audits, by SQL and on each node that is up. Every
 /// commit must succeed, and every search that reaches a node must be answered, exactly.
 pub fn under_traffic(cluster: &Cluster, work: impl FnOnce() -> Result<()>) -> Result<()> {
-    let traffic = Traffic::default();
+    let traffic = BankTraffic::default();
     let mut sql = cluster.sql()?;
     traffic.paid.store(sql.value("SELECT sum(paid) FROM bank")?.parse()?, SeqCst);
     thread::scope(|scope| {
-        let _ending = Ending(&traffic);
+        let _ending = StopTrafficGuard(&traffic);
         let clients = [
             scope.spawn(|| traffic.pay(cluster.sql()?).context("a payment failed")),
             scope.spawn(|| traffic.audit(cluster).context("an audit failed")),
@@ -70,15 +70,15 @@ pub fn under_traffic(cluster: &Cluster, work: impl FnOnce() -> Result<()>) -> Re
 }
 
 /// Stops the traffic even if the test panics.
-struct Ending<'a>(&'a Traffic);
+struct StopTrafficGuard<'a>(&'a BankTraffic);
 
-impl Drop for Ending<'_> {
+impl Drop for StopTrafficGuard<'_> {
     fn drop(&mut self) {
         self.0.is_over.store(true, SeqCst);
     }
 }
 
-impl Traffic {
+impl BankTraffic {
     fn pay(&self, mut sql: Sql) -> Result<()> {
         while !self.is_over.load(SeqCst) {
             let number = self.paid.load(SeqCst);

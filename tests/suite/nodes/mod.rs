@@ -1,7 +1,7 @@
 //! Nodes are added, drained, lost and replaced, while clients commit and search.
 
 mod bank;
-mod shuffle;
+mod random_membership;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

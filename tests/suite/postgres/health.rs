@@ -1,11 +1,11 @@
 //! Health tells the truth about PostgreSQL's own disk.
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, Disk, Machines, wait_for};
+use snapdex_tests::{Cluster, Disk, FaultShim, wait_for};
 
 #[test]
 fn health_is_not_green_while_postgres_has_no_room() -> Result<()> {
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().postgres()).start()?;
     let store = &cluster.stores()[0].name;
     machines.set_disk(store, Disk::Low)?;

@@ -8,18 +8,20 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 use snapdex_larkspur::{HitOrder, Listing, MatchMode, SearchCriteria, names};
 
-use super::Question;
-use super::history::History;
-use super::tally::{FACETS, HITS, PRICE_BOUNDS, Profile, Tally, Titles};
+use super::SampledSearch;
+use super::history::RowHistory;
+use super::search_accumulator::{
+    FACETS, HITS, PRICE_BOUNDS, SearchAccumulator, TitleStatistics, TitleTermStats,
+};
 
 const K1: f32 = 1.2;
 const B: f32 = 0.75;
 
 pub fn compare(
-    question: &Question,
-    tally: &Tally,
-    titles: Titles,
-    history: &History,
+    question: &SampledSearch,
+    tally: &SearchAccumulator,
+    titles: TitleStatistics,
+    history: &RowHistory,
 ) -> Result<()> {
     let answer: Value = serde_json::from_slice(&question.answer)?;
     let criteria = &question.search.criteria;
@@ -52,7 +54,11 @@ fn same(what: &str, found: &Value, expected: Value) -> Result<()> {
 }
 
 /// The scores and ids of the hits.
-fn page(criteria: &SearchCriteria, tally: &Tally, titles: Titles) -> Vec<(f32, i64)> {
+fn page(
+    criteria: &SearchCriteria,
+    tally: &SearchAccumulator,
+    titles: TitleStatistics,
+) -> Vec<(f32, i64)> {
     let mut hits = Vec::new();
     for (profile, page) in &tally.pages {
         let score = score(criteria, profile, tally, titles);
@@ -63,7 +69,12 @@ fn page(criteria: &SearchCriteria, tally: &Tally, titles: Titles) -> Vec<(f32, i
 }
 
 /// Lucene's BM25, with its roundings. No title is long enough for its length to be rounded.
-fn score(criteria: &SearchCriteria, profile: &Profile, tally: &Tally, titles: Titles) -> f32 {
+fn score(
+    criteria: &SearchCriteria,
+    profile: &TitleTermStats,
+    tally: &SearchAccumulator,
+    titles: TitleStatistics,
+) -> f32 {
     let rows = titles.rows as f64;
     let idf = |&with: &u64| (1.0 + (rows - with as f64 + 0.5) / (with as f64 + 0.5)).ln() as f32;
     let mean_length = (titles.words as f64 / rows) as f32;
@@ -77,7 +88,7 @@ fn score(criteria: &SearchCriteria, profile: &Profile, tally: &Tally, titles: Ti
     clauses.map(clause).sum::<f64>() as f32
 }
 
-fn compare_source(mut source: Value, listing: &Listing, history: &History) -> Result<()> {
+fn compare_source(mut source: Value, listing: &Listing, history: &RowHistory) -> Result<()> {
     let listed_at: Timestamp = source["listed_at"].as_str().unwrap_or_default().parse()?;
     source["listed_at"] = listed_at.as_second().into();
     let expected = json!({
@@ -99,7 +110,7 @@ fn compare_facet(
     name: &str,
     found: &Value,
     counts: &HashMap<u32, u32>,
-    history: &History,
+    history: &RowHistory,
 ) -> Result<()> {
     let buckets = found["buckets"].as_array().with_context(|| format!("{name} is missing"))?;
     if name == "prices" {

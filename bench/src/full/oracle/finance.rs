@@ -11,15 +11,15 @@ use snapdex_larkspur::{Listing, names};
 
 /// How many rows there are, and the sum of their prices, for each category, year and month.
 #[derive(Default)]
-pub struct Finance(HashMap<(u32, (i16, i8)), (u64, u64)>);
+pub struct ExpectedFinanceReport(HashMap<(u32, (i16, i8)), (u64, u64)>);
 
-impl Finance {
+impl ExpectedFinanceReport {
     pub fn add(&mut self, listing: &Listing) {
         let sums = self.0.entry((listing.category, month(listing.listed_at_seconds))).or_default();
         *sums = (sums.0 + 1, sums.1 + listing.price_cents as u64);
     }
 
-    pub fn merge(&mut self, other: Finance) {
+    pub fn merge(&mut self, other: ExpectedFinanceReport) {
         for (key, (rows, cents)) in other.0 {
             let sums = self.0.entry(key).or_default();
             *sums = (sums.0 + rows, sums.1 + cents);

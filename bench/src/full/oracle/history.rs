@@ -6,18 +6,18 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use snapdex_larkspur::{Catalogue, Listing, names};
 
-use crate::full::record::Record;
-use crate::traffic::{Edit, Found};
+use crate::full::record::DriverRecord;
+use crate::traffic::{MutableColumns, RowEdit};
 
 /// The first rank that the catalogue gives to no tag.
 const FIRST_SALE: u32 = 5_000;
 /// The rank of a word or tag that nobody wrote.
 const UNKNOWN: u32 = u32::MAX;
 
-pub struct History<'a> {
+pub struct RowHistory<'a> {
     catalogue: &'a Catalogue,
     /// By id, and then in order, each with the first moment that sees it.
-    edits: Vec<(i64, u32, Edit)>,
+    edits: Vec<(i64, u32, RowEdit)>,
     moments: usize,
     /// The name of each tag by its rank, sales included, and the other way round.
     tags: Vec<String>,
@@ -25,9 +25,9 @@ pub struct History<'a> {
     word_ranks: HashMap<String, u32>,
 }
 
-impl<'a> History<'a> {
+impl<'a> RowHistory<'a> {
     /// Takes the edits out of the records.
-    pub fn new(catalogue: &'a Catalogue, rounds: &mut [Vec<Record>]) -> Self {
+    pub fn new(catalogue: &'a Catalogue, rounds: &mut [Vec<DriverRecord>]) -> Self {
         let mut tags: Vec<String> = (0..FIRST_SALE).map(|rank| names::tag(rank).into()).collect();
         let mut edits = Vec::new();
         let mut moments = 1;
@@ -37,7 +37,9 @@ impl<'a> History<'a> {
                     let first_sale = tags.len() as u32;
                     tags.append(&mut moment.sales);
                     edits.extend(moment.take_edits().map(|(id, edit)| match edit {
-                        Edit::PutOnSale(place) => (id, number, Edit::PutOnSale(first_sale + place)),
+                        RowEdit::PutOnSale(place) => {
+                            (id, number, RowEdit::PutOnSale(first_sale + place))
+                        }
                         edit => (id, number, edit),
                     }));
                 }
@@ -47,7 +49,7 @@ impl<'a> History<'a> {
         edits.par_sort_by_key(|&(id, moment, _)| (id, moment));
         let tag_ranks = tags.iter().cloned().zip(0..).collect();
         let word_ranks = (0..names::WORDS).map(|rank| (names::word(rank).into(), rank)).collect();
-        History { catalogue, edits, moments, tags, tag_ranks, word_ranks }
+        RowHistory { catalogue, edits, moments, tags, tag_ranks, word_ranks }
     }
 
     pub fn len(&self) -> usize {
@@ -96,25 +98,31 @@ impl<'a> History<'a> {
         found
     }
 
-    fn apply(&self, id: i64, row: Option<Listing>, edit: &Edit) -> Option<Listing> {
+    fn apply(&self, id: i64, row: Option<Listing>, edit: &RowEdit) -> Option<Listing> {
         Some(match (edit, row) {
-            (Edit::Inserted, _) => self.catalogue.listing(id),
-            (Edit::Found(found), _) => self.as_found(id, found),
-            (Edit::Deleted, _) | (_, None) => return None,
-            (Edit::Restocked(by), Some(row)) => {
+            (RowEdit::Inserted, _) => self.catalogue.listing(id),
+            (RowEdit::Found(found), _) => self.as_found(id, found),
+            (RowEdit::Deleted, _) | (_, None) => return None,
+            (RowEdit::Restocked(by), Some(row)) => {
                 Listing { stock: (row.stock + i32::from(*by)) % 10, ..row }
             }
-            (Edit::Priced(price_cents), Some(row)) => Listing { price_cents: *price_cents, ..row },
-            (Edit::Retitled(source), Some(row)) => {
+            (RowEdit::Priced(price_cents), Some(row)) => {
+                Listing { price_cents: *price_cents, ..row }
+            }
+            (RowEdit::Retitled(source), Some(row)) => {
                 Listing { words: self.catalogue.listing(*source).words, ..row }
             }
-            (Edit::PutOnSale(tag), Some(row)) => {
+            (RowEdit::PutOnSale(tag), Some(row)) => {
                 Listing { price_cents: row.price_cents + 1, tags: vec![*tag], ..row }
             }
         })
     }
 
-    fn as_found(&self, id: i64, Found { title, tags, price_cents, stock }: &Found) -> Listing {
+    fn as_found(
+        &self,
+        id: i64,
+        MutableColumns { title, tags, price_cents, stock }: &MutableColumns,
+    ) -> Listing {
         let rank = |ranks: &HashMap<String, u32>, name: &str| *ranks.get(name).unwrap_or(&UNKNOWN);
         Listing {
             words: title.split(' ').map(|word| rank(&self.word_ranks, word)).collect(),

@@ -11,7 +11,7 @@
 mod expected;
 mod finance;
 mod history;
-mod tally;
+mod search_accumulator;
 
 use std::ops::Range;
 use std::time::Instant;
@@ -23,17 +23,17 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 use snapdex_larkspur::{Catalogue, Listing, Random, Search};
 
-use self::finance::Finance;
-use self::history::History;
-use self::tally::{Tally, Titles};
-use super::record::{Record, Sample};
-use crate::check::{Evidence, Kind};
+use self::finance::ExpectedFinanceReport;
+use self::history::RowHistory;
+use self::search_accumulator::{SearchAccumulator, TitleStatistics};
+use super::record::{DriverRecord, SearchSample};
+use crate::check::{AnswerChecker, Kind};
 
 /// The most by which two drivers' clocks are taken to differ.
 const SKEW_SECONDS: f64 = 0.25;
 
 /// A sampled search.
-struct Question {
+struct SampledSearch {
     moment: usize,
     search: Search,
     answer: Bytes,
@@ -41,30 +41,34 @@ struct Question {
 
 /// What a listing must have for a question to hear of it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Cue {
+enum MatchTrigger {
     Word(u32),
     Category(u32),
     Seller(i64),
 }
 
 /// What has been counted of some of the rows.
-struct Pass {
-    tallies: Vec<Tally>,
+struct PartialCounts {
+    tallies: Vec<SearchAccumulator>,
     /// For each moment, the titles that were new in it, less those that had gone.
-    titles: Vec<Titles>,
-    finance: Finance,
+    titles: Vec<TitleStatistics>,
+    finance: ExpectedFinanceReport,
     cued: Vec<usize>,
 }
 
 /// The verdicts on at most so many samples, on every report, and the drivers' own.
-pub fn judge(catalogue: &Catalogue, mut rounds: Vec<Vec<Record>>, most: usize) -> Result<Value> {
+pub fn judge(
+    catalogue: &Catalogue,
+    mut rounds: Vec<Vec<DriverRecord>>,
+    most: usize,
+) -> Result<Value> {
     let began = Instant::now();
-    let evidence = Evidence::new(false);
-    let history = History::new(catalogue, &mut rounds);
+    let evidence = AnswerChecker::new(false);
+    let history = RowHistory::new(catalogue, &mut rounds);
     let (questions, unsure) = questions(catalogue, &rounds, most);
     if most > 0 {
         println!("checking {} searches against {} rows", questions.len(), catalogue.rows());
-        let pass = Pass::over(&history, &questions);
+        let pass = PartialCounts::over(&history, &questions);
         for (question, tally) in questions.iter().zip(&pass.tallies) {
             let titles = pass.titles[..=question.moment].iter().copied().sum();
             let verdict = expected::compare(question, tally, titles, &history);
@@ -89,9 +93,13 @@ pub fn judge(catalogue: &Catalogue, mut rounds: Vec<Vec<Record>>, most: usize) -
 }
 
 /// An even choice of the samples whose snapshot is sure, and how many others there were.
-fn questions(catalogue: &Catalogue, rounds: &[Vec<Record>], most: usize) -> (Vec<Question>, usize) {
+fn questions(
+    catalogue: &Catalogue,
+    rounds: &[Vec<DriverRecord>],
+    most: usize,
+) -> (Vec<SampledSearch>, usize) {
     let pinned = rounds.iter().flatten().flat_map(|record| &record.audit.samples);
-    let mut sure: Vec<(usize, &Sample)> = pinned.map(|sample| (0, sample)).collect();
+    let mut sure: Vec<(usize, &SearchSample)> = pinned.map(|sample| (0, sample)).collect();
     let mut moment = 0;
     let mut unsure = 0;
     for round in rounds {
@@ -111,8 +119,8 @@ fn questions(catalogue: &Catalogue, rounds: &[Vec<Record>], most: usize) -> (Vec
     }
     let count = most.min(sure.len());
     let question = |place: usize| {
-        let (moment, Sample { seed, answer, .. }) = sure[place * sure.len() / count];
-        Question {
+        let (moment, SearchSample { seed, answer, .. }) = sure[place * sure.len() / count];
+        SampledSearch {
             moment,
             search: catalogue.search(&mut Random::new(*seed)),
             answer: answer.clone(),
@@ -121,26 +129,29 @@ fn questions(catalogue: &Catalogue, rounds: &[Vec<Record>], most: usize) -> (Vec
     ((0..count).map(question).collect(), unsure)
 }
 
-impl Question {
+impl SampledSearch {
     /// A word's frequency counts every row that has it, so words come before any filter.
-    fn cues(&self) -> Vec<Cue> {
+    fn cues(&self) -> Vec<MatchTrigger> {
         let criteria = &self.search.criteria;
-        let other = criteria.category.map(Cue::Category).or(criteria.seller_id.map(Cue::Seller));
-        let words = criteria.words.iter().copied().map(Cue::Word);
+        let other = criteria
+            .category
+            .map(MatchTrigger::Category)
+            .or(criteria.seller_id.map(MatchTrigger::Seller));
+        let words = criteria.words.iter().copied().map(MatchTrigger::Word);
         words.chain(other.filter(|_| criteria.words.is_empty())).collect()
     }
 }
 
-impl Pass {
-    fn over(history: &History, questions: &[Question]) -> Pass {
-        let mut cues = HashMap::<Cue, Vec<usize>>::default();
+impl PartialCounts {
+    fn over(history: &RowHistory, questions: &[SampledSearch]) -> PartialCounts {
+        let mut cues = HashMap::<MatchTrigger, Vec<usize>>::default();
         for (place, question) in questions.iter().enumerate() {
             question.cues().into_iter().for_each(|cue| cues.entry(cue).or_default().push(place));
         }
-        let empty = || Pass {
-            tallies: questions.iter().map(|_| Tally::default()).collect(),
-            titles: vec![Titles::default(); history.moments() + 1],
-            finance: Finance::default(),
+        let empty = || PartialCounts {
+            tallies: questions.iter().map(|_| SearchAccumulator::default()).collect(),
+            titles: vec![TitleStatistics::default(); history.moments() + 1],
+            finance: ExpectedFinanceReport::default(),
             cued: Vec::new(),
         };
         let part = |ids| {
@@ -152,23 +163,26 @@ impl Pass {
             .split(rayon::current_num_threads())
             .into_par_iter()
             .map(part)
-            .reduce(empty, Pass::merge)
+            .reduce(empty, PartialCounts::merge)
     }
 
     fn add(
         &mut self,
         listing: &Listing,
         moments: Range<usize>,
-        questions: &[Question],
-        cues: &HashMap<Cue, Vec<usize>>,
+        questions: &[SampledSearch],
+        cues: &HashMap<MatchTrigger, Vec<usize>>,
     ) {
         self.titles[moments.start].count(listing, 1);
         self.titles[moments.end].count(listing, -1);
         if moments.start == 0 {
             self.finance.add(listing);
         }
-        let words = listing.words.iter().copied().map(Cue::Word);
-        let all = words.chain([Cue::Category(listing.category), Cue::Seller(listing.seller_id)]);
+        let words = listing.words.iter().copied().map(MatchTrigger::Word);
+        let all = words.chain([
+            MatchTrigger::Category(listing.category),
+            MatchTrigger::Seller(listing.seller_id),
+        ]);
         let cued = all.filter_map(|cue| cues.get(&cue)).flatten().copied();
         self.cued.extend(cued.filter(|&place| moments.contains(&questions[place].moment)));
         self.cued.sort_unstable();
@@ -178,7 +192,7 @@ impl Pass {
         }
     }
 
-    fn merge(mut self, other: Pass) -> Pass {
+    fn merge(mut self, other: PartialCounts) -> PartialCounts {
         self.tallies
             .par_iter_mut()
             .zip(other.tallies)

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use snapdex_larkspur::CopyRowSource;
 
 use super::OpenSearch;
-use crate::system::http::Http;
+use crate::system::http::HttpClient;
 use crate::system::table::Table;
 
 /// Enough to keep a node's write threads busy.
@@ -75,7 +75,7 @@ impl OpenSearch {
 }
 
 /// Sends a bulk request, and fails unless every action in it succeeds.
-pub async fn send(http: &Http, index: &str, actions: String) -> Result<()> {
+pub async fn send(http: &HttpClient, index: &str, actions: String) -> Result<()> {
     let path = format!("/{index}/_bulk?filter_path=errors,items.*.error");
     let outcome: Value = serde_json::from_slice(&http.post(&path, actions).await?)?;
     ensure!(outcome["errors"] == false, "a bulk request failed: {}", outcome["items"][0]);

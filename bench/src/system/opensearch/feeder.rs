@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_postgres::Client;
 
 use super::bulk;
-use crate::system::http::Http;
+use crate::system::http::HttpClient;
 use crate::system::postgres::Server;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ const TAKE: &str = r#"WITH taken AS (DELETE FROM outbox RETURNING id)
     FROM (SELECT DISTINCT id FROM taken) changed"#;
 
 /// Makes the outbox, and feeds from it until the run ends.
-pub async fn start(database: &Server, http: Arc<Http>) -> Result<()> {
+pub async fn start(database: &Server, http: Arc<HttpClient>) -> Result<()> {
     database.run(MAKE_OUTBOX).await?;
     let mut session = database.session().await?;
     let mut ticks = interval(PERIOD);
@@ -49,7 +49,7 @@ pub async fn start(database: &Server, http: Arc<Http>) -> Result<()> {
     Ok(())
 }
 
-async fn feed(session: &mut Client, http: &Http) -> Result<()> {
+async fn feed(session: &mut Client, http: &HttpClient) -> Result<()> {
     let transaction = session.transaction().await?;
     if let Some(actions) = transaction.query_one(TAKE, &[]).await?.get(0) {
         bulk::send(http, table::NAME, actions).await?;

@@ -22,18 +22,18 @@ use hyper::Method;
 use serde_json::{Value, json};
 use tokio_postgres::Client;
 
-use super::host::Host;
-use super::http::Http;
+use super::http::HttpClient;
 use super::postgres::Server;
-use super::table::{Indexing, Table, first_row};
-use super::{Counters, Pin, Processes, Shape, System};
-use crate::cores::Cores;
+use super::process_sandbox::ProcessSandbox;
+use super::table::{IndexOptions, Table, first_row};
+use super::{ClusterTopology, NodeCounters, PinnedSnapshot, ProcessIds, SystemUnderTest};
+use crate::core_assignment::CoreAssignment;
 use crate::options::Options;
 
 const EXACT_TOTAL: &str = r#""track_total_hits":true,"#;
 
 /// A way of running a search.
-struct Way {
+struct SearchMode {
     name: &'static str,
     /// Whether a search with facets is split among threads. That costs CPU, and shortens the slowest.
     concurrency: &'static str,
@@ -42,28 +42,32 @@ struct Way {
 }
 
 const LOCAL: &str = "&preference=_local";
-const WAYS: [Way; 4] = [
-    Way { name: "one_thread_local", concurrency: "none", routing: LOCAL },
-    Way { name: "one_thread_adaptive", concurrency: "none", routing: "" },
-    Way { name: "concurrent_local", concurrency: "auto", routing: LOCAL },
-    Way { name: "concurrent_adaptive", concurrency: "auto", routing: "" },
+const WAYS: [SearchMode; 4] = [
+    SearchMode { name: "one_thread_local", concurrency: "none", routing: LOCAL },
+    SearchMode { name: "one_thread_adaptive", concurrency: "none", routing: "" },
+    SearchMode { name: "concurrent_local", concurrency: "auto", routing: LOCAL },
+    SearchMode { name: "concurrent_adaptive", concurrency: "auto", routing: "" },
 ];
 
 pub struct OpenSearch {
-    host: Host,
+    host: ProcessSandbox,
     pids: Vec<u32>,
     /// There is none if the scenario has no writes, or sends them to OpenSearch itself.
     database: Option<Server>,
-    http: Arc<Http>,
+    http: Arc<HttpClient>,
     index: &'static str,
-    indexing: Indexing,
+    indexing: IndexOptions,
     uses_result_cache: AtomicBool,
     way: AtomicUsize,
 }
 
 impl OpenSearch {
-    pub fn start(options: &Options, shape: Shape, cores: &Cores) -> Result<OpenSearch> {
-        let host = Host::new(options)?;
+    pub fn start(
+        options: &Options,
+        shape: ClusterTopology,
+        cores: &CoreAssignment,
+    ) -> Result<OpenSearch> {
+        let host = ProcessSandbox::new(options)?;
         let home = std::path::absolute(options.dir.join("opensearch"))?;
         let nodes = nodes::start(&host, &home, &cores.nodes)?;
         let has_database = options.scenario.has_listings();
@@ -73,15 +77,15 @@ impl OpenSearch {
                 .transpose()?,
             host,
             pids: nodes.iter().map(|node| node.pid).collect(),
-            http: Arc::new(Http::new(nodes.into_iter().map(|node| node.address))),
+            http: Arc::new(HttpClient::new(nodes.into_iter().map(|node| node.address))),
             index: options.scenario.table_name(),
-            indexing: Indexing::new(options, shape),
+            indexing: IndexOptions::new(options, shape),
             uses_result_cache: AtomicBool::new(!options.no_result_cache),
             way: AtomicUsize::new(0),
         })
     }
 
-    pub fn http(&self) -> &Http {
+    pub fn http(&self) -> &HttpClient {
         &self.http
     }
 
@@ -105,7 +109,7 @@ impl OpenSearch {
 }
 
 #[async_trait]
-impl System for OpenSearch {
+impl SystemUnderTest for OpenSearch {
     async fn load(&self, table: &Table) -> Result<Value> {
         self.wait_until_ready().await?;
         let fill = async {
@@ -138,7 +142,7 @@ impl System for OpenSearch {
         self.database.as_ref().context("this scenario has no database")?.session().await
     }
 
-    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
+    async fn search(&self, body: &str, pin: Option<&PinnedSnapshot>) -> Result<Bytes> {
         // Unless it is asked to, OpenSearch caches no search that has hits.
         let caches = self.uses_result_cache.load(Ordering::Relaxed);
         let options = format!("request_cache={caches}&allow_partial_search_results=false");
@@ -147,7 +151,7 @@ impl System for OpenSearch {
             Some(_) => format!("/_search?{options}"),
             None => format!("/{}/_search?{options}{routing}", self.index),
         };
-        self.http.post(&path, Pin::put(pin, &body.replacen(EXACT_TOTAL, "", 1))).await
+        self.http.post(&path, PinnedSnapshot::put(pin, &body.replacen(EXACT_TOTAL, "", 1))).await
     }
 
     /// It knows nothing of transactions.
@@ -155,8 +159,8 @@ impl System for OpenSearch {
         self.search(body, None).await
     }
 
-    async fn pin(&self) -> Result<Pin> {
-        Pin::take(&self.http, self.index).await
+    async fn pin(&self) -> Result<PinnedSnapshot> {
+        PinnedSnapshot::take(&self.http, self.index).await
     }
 
     fn use_result_cache(&self, is_on: bool) {
@@ -188,20 +192,20 @@ impl System for OpenSearch {
         self.ask_index(Method::POST, "/_refresh", Value::Null).await.map(drop)
     }
 
-    async fn counters(&self) -> Result<Counters> {
+    async fn counters(&self) -> Result<NodeCounters> {
         let stats = self.ask_index(Method::GET, "/_stats/docs,store", Value::Null).await?;
         let figure = |path| stats["_all"]["total"].pointer(path).and_then(Value::as_f64);
-        Ok(Counters {
+        Ok(NodeCounters {
             index_bytes: figure("/store/size_in_bytes").context("the index has no size")?,
             live_versions: figure("/docs/count").context("the index has no count")?,
             dead_versions: figure("/docs/deleted").unwrap_or_default(),
-            ..Counters::default()
+            ..NodeCounters::default()
         })
     }
 
-    fn processes(&self) -> Result<Processes> {
+    fn processes(&self) -> Result<ProcessIds> {
         let stores = self.database.iter().map(|database| database.pid).collect();
-        Ok(Processes { nodes: self.pids.clone(), stores })
+        Ok(ProcessIds { nodes: self.pids.clone(), stores })
     }
 
     fn logs(&self) -> String {

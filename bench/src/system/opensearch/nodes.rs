@@ -10,7 +10,7 @@ use std::process::Command;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 
-use crate::system::host::{Host, finish};
+use crate::system::process_sandbox::{ProcessSandbox, finish};
 
 const INSTALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/opensearch/install");
 /// Where the nodes' ports begin, among the host's.
@@ -42,7 +42,7 @@ pub struct Node {
 }
 
 /// Installs OpenSearch in `home` unless it is there, and starts a node on each set of cores.
-pub fn start(host: &Host, home: &Path, cores: &[Vec<usize>]) -> Result<Vec<Node>> {
+pub fn start(host: &ProcessSandbox, home: &Path, cores: &[Vec<usize>]) -> Result<Vec<Node>> {
     finish(Command::new(INSTALL).arg(home))?;
     let start = |(number, own): (usize, &Vec<usize>)| {
         let name = format!("node-{number}");
@@ -63,7 +63,7 @@ pub fn start(host: &Host, home: &Path, cores: &[Vec<usize>]) -> Result<Vec<Node>
     cores.iter().enumerate().map(start).collect()
 }
 
-fn settings(host: &Host, folder: &Path, number: usize, nodes: usize) -> String {
+fn settings(host: &ProcessSandbox, folder: &Path, number: usize, nodes: usize) -> String {
     let names: Vec<_> = (0..nodes).map(|node| format!("node-{node}")).collect();
     let seed = |node| format!("127.0.0.1:{}", host.port(TRANSPORT_PORTS + node));
     let seeds: Vec<_> = (0..nodes).map(seed).collect();

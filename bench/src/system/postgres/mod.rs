@@ -21,17 +21,17 @@ use tokio_postgres::Client;
 
 pub use self::server::{Server, search};
 pub use self::translation::matching;
-use super::host::Host;
+use super::process_sandbox::ProcessSandbox;
 use super::table::{Table, first_row};
-use super::{Counters, Pin, Processes, System};
-use crate::cores::Cores;
+use super::{NodeCounters, PinnedSnapshot, ProcessIds, SystemUnderTest};
+use crate::core_assignment::CoreAssignment;
 use crate::options::Options;
 
 /// Enough that a short search need not wait for a long one, and few enough not to thrash.
-const SESSIONS_A_CORE: usize = 4;
+const SESSIONS_PER_CORE: usize = 4;
 
 pub struct Postgres {
-    host: Host,
+    host: ProcessSandbox,
     primary: Server,
     node_cores: Vec<Vec<usize>>,
     standbys: OnceLock<Vec<Standby>>,
@@ -47,8 +47,8 @@ struct Standby {
 }
 
 impl Postgres {
-    pub fn start(options: &Options, cores: &Cores) -> Result<Postgres> {
-        let host = Host::new(options)?;
+    pub fn start(options: &Options, cores: &CoreAssignment) -> Result<Postgres> {
+        let host = ProcessSandbox::new(options)?;
         Ok(Postgres {
             primary: Server::start_primary(&host, &cores.stores)?,
             host,
@@ -65,7 +65,7 @@ impl Postgres {
 }
 
 #[async_trait]
-impl System for Postgres {
+impl SystemUnderTest for Postgres {
     async fn load(&self, table: &Table) -> Result<Value> {
         self.primary.wait_until_ready(&self.host).await?;
         let mut figures = self.primary.load(table).await?;
@@ -84,7 +84,7 @@ impl System for Postgres {
         for (number, cores) in (1..).zip(&self.node_cores) {
             let server = self.primary.start_standby(&self.host, number, cores)?;
             server.wait_until_ready(&self.host).await?;
-            let places = Semaphore::new(SESSIONS_A_CORE * cores.len());
+            let places = Semaphore::new(SESSIONS_PER_CORE * cores.len());
             standbys.push(Standby { server, idle: Mutex::default(), places });
         }
         let majority = self.standbys.get_or_init(|| standbys).len() / 2 + 1;
@@ -97,7 +97,7 @@ impl System for Postgres {
         self.primary.session().await
     }
 
-    async fn search(&self, body: &str, pin: Option<&Pin>) -> Result<Bytes> {
+    async fn search(&self, body: &str, pin: Option<&PinnedSnapshot>) -> Result<Bytes> {
         if pin.is_some() {
             return search(self.pinned.get().context("nothing is pinned")?, body).await;
         }
@@ -118,11 +118,11 @@ impl System for Postgres {
         search(session, body).await
     }
 
-    async fn pin(&self) -> Result<Pin> {
+    async fn pin(&self) -> Result<PinnedSnapshot> {
         let session = self.standbys()[0].server.session().await?;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
         self.pinned.set(session).ok().context("PostgreSQL is given only the report's pin")?;
-        Ok(Pin(String::new()))
+        Ok(PinnedSnapshot(String::new()))
     }
 
     fn is_peer(&self) -> bool {
@@ -140,16 +140,20 @@ impl System for Postgres {
         self.host.wait_for(have_all).await
     }
 
-    async fn counters(&self) -> Result<Counters> {
+    async fn counters(&self) -> Result<NodeCounters> {
         const SIZES: &str = "SELECT pg_total_relation_size(oid)::float8, reltuples::float8 \
             FROM pg_class WHERE relname = 'listings'";
         let row = self.session().await?.query_one(SIZES, &[]).await?;
-        Ok(Counters { index_bytes: row.get(0), live_versions: row.get(1), ..Counters::default() })
+        Ok(NodeCounters {
+            index_bytes: row.get(0),
+            live_versions: row.get(1),
+            ..NodeCounters::default()
+        })
     }
 
-    fn processes(&self) -> Result<Processes> {
+    fn processes(&self) -> Result<ProcessIds> {
         let nodes = self.standbys().iter().map(|standby| standby.server.pid).collect();
-        Ok(Processes { nodes, stores: vec![self.primary.pid] })
+        Ok(ProcessIds { nodes, stores: vec![self.primary.pid] })
     }
 
     fn logs(&self) -> String {

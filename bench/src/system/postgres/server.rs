@@ -17,7 +17,7 @@ use tokio::task::block_in_place;
 use tokio_postgres::Client;
 
 use super::translation;
-use crate::system::host::{Host, finish};
+use crate::system::process_sandbox::{ProcessSandbox, finish};
 use crate::system::table::{Table, connect, first_row};
 
 /// Where Debian and Ubuntu put the programs. `PGBIN` names another place.
@@ -65,7 +65,7 @@ pub struct Server {
 
 impl Server {
     /// Starts the primary, making its folder unless the host has it.
-    pub fn start_primary(host: &Host, cores: &[usize]) -> Result<Server> {
+    pub fn start_primary(host: &ProcessSandbox, cores: &[usize]) -> Result<Server> {
         if !host.path("primary").exists() {
             let mut init = host.command(&program("initdb"), cores);
             finish(init.args(["--locale=C", "--encoding=UTF8", "--auth=trust"]).args([
@@ -78,7 +78,12 @@ impl Server {
     }
 
     /// Copies this server, and starts the copy as its standby. Numbers start at 1.
-    pub fn start_standby(&self, host: &Host, number: usize, cores: &[usize]) -> Result<Server> {
+    pub fn start_standby(
+        &self,
+        host: &ProcessSandbox,
+        number: usize,
+        cores: &[usize],
+    ) -> Result<Server> {
         let name = format!("standby-{number}");
         let mut copy = host.command(&program("pg_basebackup"), cores);
         copy.args(["--checkpoint=fast", "--write-recovery-conf", "--dbname", &self.connection]);
@@ -86,7 +91,7 @@ impl Server {
         Server::start(host, &name, number, cores)
     }
 
-    fn start(host: &Host, name: &str, number: usize, cores: &[usize]) -> Result<Server> {
+    fn start(host: &ProcessSandbox, name: &str, number: usize, cores: &[usize]) -> Result<Server> {
         let port = host.port(number).to_string();
         let mut command: Command = host.command(&program("postgres"), cores);
         command.args(["-D", name, "-p", &port]).args(SETTINGS.map(|each| format!("--{each}")));
@@ -94,7 +99,7 @@ impl Server {
         Ok(Server { pid, connection: format!("host=127.0.0.1 port={port} user=postgres") })
     }
 
-    pub async fn wait_until_ready(&self, host: &Host) -> Result<()> {
+    pub async fn wait_until_ready(&self, host: &ProcessSandbox) -> Result<()> {
         host.wait_for(|| async { self.session().await.map(drop) }).await
     }
 

@@ -20,7 +20,7 @@ const FINANCE_REPORT: &str = "SELECT json_agg(sums) FROM (SELECT category, \
 
 /// What the parts of a statement need of its matches.
 #[derive(Default)]
-struct Needs {
+struct RequiredColumns {
     columns: BTreeSet<String>,
     /// The text query that they are ranked by.
     words: Option<String>,
@@ -30,8 +30,8 @@ pub fn statement(search: &Value) -> Result<String> {
     if search["size"] == 0 {
         return Ok(FINANCE_REPORT.into());
     }
-    let mut of_query = Needs::default();
-    let mut needs = Needs::default();
+    let mut of_query = RequiredColumns::default();
+    let mut needs = RequiredColumns::default();
     let matching = condition(&search["query"], &mut of_query)?;
     let ticked = search.get("post_filter").map(|filter| condition(filter, &mut needs));
     let ticked = ticked.transpose()?.unwrap_or("true".into());
@@ -63,10 +63,10 @@ pub fn statement(search: &Value) -> Result<String> {
 
 /// The condition that the rows which match `query` meet.
 pub fn matching(query: &Value) -> Result<String> {
-    condition(query, &mut Needs::default())
+    condition(query, &mut RequiredColumns::default())
 }
 
-fn condition(query: &Value, needs: &mut Needs) -> Result<String> {
+fn condition(query: &Value, needs: &mut RequiredColumns) -> Result<String> {
     let (kind, inner) = only(query)?;
     if kind == "bool" {
         let clauses = ["must", "filter"].into_iter().flat_map(|role| members(&inner[role]));
@@ -96,7 +96,7 @@ fn condition(query: &Value, needs: &mut Needs) -> Result<String> {
     Ok(condition)
 }
 
-fn buckets(facet: &Value, needs: &mut Needs) -> Result<String> {
+fn buckets(facet: &Value, needs: &mut RequiredColumns) -> Result<String> {
     let (kind, inner) = only(facet)?;
     let field = text(&inner["field"]);
     needs.columns.insert(field.clone());

@@ -2,9 +2,9 @@
 
 use serde_json::{Value, json};
 
-use super::{Entry, top};
+use super::{KindDefinition, top};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("one_word", 2, |s| page(json!({"match": {"body": s.words("title", 1..=1)}}))),
     ("any_word", 3, |s| page(json!({"match": {"body": s.words("body", 2..=5)}}))),
     ("all_words", 2, |s| {

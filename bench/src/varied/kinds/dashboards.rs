@@ -2,9 +2,9 @@
 
 use serde_json::{Value, json};
 
-use super::{Entry, Sampler, all_of, metric, nest, top};
+use super::{KindDefinition, RequestSampler, all_of, metric, nest, top};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("discover", 4, |s| {
         let (query, over_time) = time_range(s);
         json!({
@@ -57,7 +57,7 @@ pub const KINDS: &[Entry] = &[
 ];
 
 /// A dashboard's query, and a `date_histogram` that suits its range of time.
-fn time_range(s: &mut Sampler) -> (Value, Value) {
+fn time_range(s: &mut RequestSampler) -> (Value, Value) {
     let (hours, interval) = s.pick(&[(6, "5m"), (24, "30m"), (168, "3h"), (720, "12h")]);
     let mut filter = vec![s.recent("timestamp", hours)];
     if s.random.percent(50) {

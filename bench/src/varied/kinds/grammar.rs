@@ -3,10 +3,10 @@
 
 use serde_json::{Value, json};
 
-use super::{Entry, Sampler, all_of, metric, nest};
-use crate::varied::column::{Column, LAST_DATE, MILLIS_PER_DAY, Values};
+use super::{KindDefinition, RequestSampler, all_of, metric, nest};
+use crate::varied::column::{Column, LAST_DATE, MILLIS_PER_DAY, ValueDistribution};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("count", 2, |s| json!({"query": all_of([query(s, 1)]), "size": 0, "track_total_hits": true})),
     ("deep_bool", 1, |s| json!({"query": all_of([query(s, 3)]), "track_total_hits": true})),
     ("scored_bool", 2, |s| json!({"query": query(s, 2)})),
@@ -29,7 +29,7 @@ pub const KINDS: &[Entry] = &[
     }),
 ];
 
-fn column<'a>(s: &mut Sampler<'a>, is_suitable: fn(&Column) -> bool) -> &'a Column {
+fn column<'a>(s: &mut RequestSampler<'a>, is_suitable: fn(&Column) -> bool) -> &'a Column {
     s.pick(&Vec::from_iter(s.schema.columns.iter().filter(|column| is_suitable(column))))
 }
 
@@ -38,11 +38,11 @@ fn is_group(column: &Column) -> bool {
 }
 
 fn is_number(column: &Column) -> bool {
-    matches!(column.values, Values::Number { .. })
+    matches!(column.values, ValueDistribution::Number { .. })
 }
 
 /// A tree of `bool` queries that is at most `depth` deep.
-fn query(s: &mut Sampler, depth: u32) -> Value {
+fn query(s: &mut RequestSampler, depth: u32) -> Value {
     if depth == 0 {
         return leaf(s);
     }
@@ -67,54 +67,61 @@ fn query(s: &mut Sampler, depth: u32) -> Value {
 }
 
 /// A query on one column.
-fn leaf(s: &mut Sampler) -> Value {
+fn leaf(s: &mut RequestSampler) -> Value {
     let column = column(s, |_| true);
     let field = column.name;
     match (&column.values, s.random.below(10)) {
         (_, 0) => json!({"exists": {"field": field}}),
-        (Values::Text { .. }, 1..=4) => json!({"match": {field: s.words(field, 1..=3)}}),
-        (Values::Text { .. }, 5..=6) => {
+        (ValueDistribution::Text { .. }, 1..=4) => json!({"match": {field: s.words(field, 1..=3)}}),
+        (ValueDistribution::Text { .. }, 5..=6) => {
             json!({"match": {field: {"query": s.words(field, 2..=3), "operator": "and"}}})
         }
-        (Values::Text { .. }, 7..=8) => json!({"match_phrase": {field: s.words(field, 2..=3)}}),
-        (Values::Text { .. }, _) | (Values::Keyword { .. } | Values::Keywords { .. }, 1) => {
+        (ValueDistribution::Text { .. }, 7..=8) => {
+            json!({"match_phrase": {field: s.words(field, 2..=3)}})
+        }
+        (ValueDistribution::Text { .. }, _)
+        | (ValueDistribution::Keyword { .. } | ValueDistribution::Keywords { .. }, 1) => {
             json!({"prefix": {field: s.prefix(field, 2..=4)}})
         }
-        (Values::Keyword { .. }, 2) => {
+        (ValueDistribution::Keyword { .. }, 2) => {
             let first = s.prefix(field, 1..=2);
             json!({"range": {field: {"gte": first, "lt": format!("{first}n")}}})
         }
-        (Values::Unique, 1..=2) => json!({"ids": {"values": [s.any_key(), s.any_key()]}}),
-        (Values::Number { .. }, 1..=2) => {
+        (ValueDistribution::Unique, 1..=2) => {
+            json!({"ids": {"values": [s.any_key(), s.any_key()]}})
+        }
+        (ValueDistribution::Number { .. }, 1..=2) => {
             json!({"range": {field: {s.pick(&["gt", "gte", "lt", "lte"]): s.value(field)}}})
         }
-        (Values::Number { .. }, _) => s.between(field),
-        (Values::Date { days, .. }, _) => s.period(field, 1..=*days as u64 * 12),
-        (Values::Boolean { .. }, _) | (_, 3..=6) => s.term(field),
+        (ValueDistribution::Number { .. }, _) => s.between(field),
+        (ValueDistribution::Date { days, .. }, _) => s.period(field, 1..=*days as u64 * 12),
+        (ValueDistribution::Boolean { .. }, _) | (_, 3..=6) => s.term(field),
         (_, 7) => json!({"constant_score": {"filter": s.terms(field, 20..=200), "boost": 2}}),
         _ => s.terms(field, 2..=8),
     }
 }
 
-fn sort_key(s: &mut Sampler) -> Value {
+fn sort_key(s: &mut RequestSampler) -> Value {
     // OpenSearch has ids as keywords, which sort differently.
-    let column = column(s, |it| !matches!(it.values, Values::Text { .. } | Values::Id { .. }));
+    let column = column(s, |it| {
+        !matches!(it.values, ValueDistribution::Text { .. } | ValueDistribution::Id { .. })
+    });
     let mut options = json!({"order": s.pick(&["asc", "desc"])});
     if s.random.percent(20) {
         options["missing"] = "_first".into();
     }
-    if matches!(column.values, Values::Keywords { .. }) {
+    if matches!(column.values, ValueDistribution::Keywords { .. }) {
         options["mode"] = s.pick(&["min", "max"]).into();
     }
     json!({column.name: options})
 }
 
-fn aggregate(s: &mut Sampler, depth: u32) -> Value {
+fn aggregate(s: &mut RequestSampler, depth: u32) -> Value {
     json!({"query": leaf(s), "size": 0, "aggs": aggregations(s, depth)})
 }
 
 /// Buckets that are nested `depth` deep, with up to two metrics in the innermost.
-fn aggregations(s: &mut Sampler, depth: u32) -> Value {
+fn aggregations(s: &mut RequestSampler, depth: u32) -> Value {
     if depth == 0 {
         return (0..s.random.within(1..=2)).map(|at| (format!("m{at}"), any_metric(s))).collect();
     }
@@ -125,17 +132,19 @@ fn aggregations(s: &mut Sampler, depth: u32) -> Value {
     json!({"buckets": nest(buckets, aggregations(s, depth - 1))})
 }
 
-fn any_metric(s: &mut Sampler) -> Value {
+fn any_metric(s: &mut RequestSampler) -> Value {
     match s.random.below(12) {
         0 => metric("cardinality", column(s, |it| it.distinct().is_some_and(|n| n < 5_000)).name),
         1 => metric("value_count", column(s, |it| is_group(it) || is_number(it)).name),
-        2 => metric("max", column(s, |it| matches!(it.values, Values::Date { .. })).name),
+        2 => {
+            metric("max", column(s, |it| matches!(it.values, ValueDistribution::Date { .. })).name)
+        }
         _ => metric(s.pick(&["min", "max", "sum", "avg", "stats"]), column(s, is_number).name),
     }
 }
 
 /// An aggregation with few enough buckets that two levels of them stay within the limit.
-fn buckets(s: &mut Sampler) -> Value {
+fn buckets(s: &mut RequestSampler) -> Value {
     if s.random.percent(15) {
         let filters = Vec::from_iter((0..s.random.within(1..=4)).map(|_| leaf(s)));
         return match &filters[..] {
@@ -143,23 +152,25 @@ fn buckets(s: &mut Sampler) -> Value {
             _ => json!({"filters": {"filters": filters}}),
         };
     }
-    let column = column(s, |it| !matches!(it.values, Values::Text { .. } | Values::Unique));
+    let column = column(s, |it| {
+        !matches!(it.values, ValueDistribution::Text { .. } | ValueDistribution::Unique)
+    });
     let field = column.name;
     match column.values {
-        Values::Number { median, sigma, .. } if sigma <= 1.0 && !column.has_outliers => {
+        ValueDistribution::Number { median, sigma, .. } if sigma <= 1.0 && !column.has_outliers => {
             let interval = (median * sigma * 2.0).ceil();
             json!({"histogram": {"field": field, "interval": interval, "min_doc_count": 1}})
         }
-        Values::Number { median, .. } => {
+        ValueDistribution::Number { median, .. } => {
             let [low, high] = [median / 2.0, median * 2.0].map(f64::ceil);
             let ranges = json!([{"to": low}, {"from": low, "to": high}, {"from": high}]);
             json!({"range": {"field": field, "ranges": ranges}})
         }
-        Values::Date { days, .. } if s.random.percent(20) => {
+        ValueDistribution::Date { days, .. } if s.random.percent(20) => {
             let middle = LAST_DATE - s.random.within(1..=days as u64) as i64 * MILLIS_PER_DAY;
             json!({"date_range": {"field": field, "ranges": [{"to": middle}, {"from": middle}]}})
         }
-        Values::Date { days, .. } => json!({"date_histogram": {
+        ValueDistribution::Date { days, .. } => json!({"date_histogram": {
             "field": field,
             "calendar_interval": if days <= 30 { "day" } else { s.pick(&["month", "quarter"]) },
             "time_zone": s.pick(&["UTC", "UTC", "America/New_York"]),

@@ -14,14 +14,14 @@ mod workloads;
 use serde_json::{Value, json};
 use snapdex_larkspur::Random;
 
-use super::sampler::Sampler;
+use super::sampler::RequestSampler;
 use super::schema::{Schema, TableName};
 
 /// A kind's name, its weight, and the function that draws its requests.
-type Entry = (&'static str, u32, fn(&mut Sampler) -> Value);
+type KindDefinition = (&'static str, u32, fn(&mut RequestSampler) -> Value);
 
 /// Each family of kinds, with the table that it searches, or `None` for all of them.
-const FAMILIES: [(&str, Option<TableName>, &[Entry]); 6] = [
+const FAMILIES: [(&str, Option<TableName>, &[KindDefinition]); 6] = [
     ("shop", Some(TableName::Products), shop::KINDS),
     ("dashboard", Some(TableName::Events), dashboards::KINDS),
     ("workload", Some(TableName::Events), workloads::KINDS),
@@ -31,13 +31,13 @@ const FAMILIES: [(&str, Option<TableName>, &[Entry]); 6] = [
 ];
 
 #[derive(Clone)]
-pub struct Kind {
+pub struct RequestKind {
     /// The family's name and the kind's own, such as `shop/autocomplete`.
     pub name: String,
     /// How common such requests are, from 1 to 5. This is our judgement, not a measurement.
     pub weight: u32,
     table: Option<TableName>,
-    draw: fn(&mut Sampler) -> Value,
+    draw: fn(&mut RequestSampler) -> Value,
 }
 
 /// One search.
@@ -46,10 +46,10 @@ pub struct Request {
     pub body: Value,
 }
 
-impl Kind {
-    pub fn all() -> impl Iterator<Item = Kind> {
+impl RequestKind {
+    pub fn all() -> impl Iterator<Item = RequestKind> {
         FAMILIES.into_iter().flat_map(|(family, table, entries)| {
-            entries.iter().map(move |&(name, weight, draw)| Kind {
+            entries.iter().map(move |&(name, weight, draw)| RequestKind {
                 name: format!("{family}/{name}"),
                 weight,
                 table,
@@ -67,7 +67,7 @@ impl Kind {
         let stream = self.name.bytes().fold(Random::new(!seed), |it, byte| it.fork(byte.into()));
         let position = self.table.map_or(number as usize % schemas.len(), |table| table as usize);
         let schema = &schemas[position];
-        let body = (self.draw)(&mut Sampler::new(schema, stream.fork(number)));
+        let body = (self.draw)(&mut RequestSampler::new(schema, stream.fork(number)));
         Request { index: schema.name(), body }
     }
 }

@@ -2,9 +2,9 @@
 
 use serde_json::{Value, json};
 
-use super::{Entry, Sampler, all_of, metric, nest, top};
+use super::{KindDefinition, RequestSampler, all_of, metric, nest, top};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("orders_of_a_customer", 4, |s| {
         let query = all_of([s.term("customer_id")]);
         json!({"query": query, "size": 20, "sort": [{"ordered_at": "desc"}]})
@@ -54,7 +54,7 @@ pub const KINDS: &[Entry] = &[
 ];
 
 /// An aggregation of the orders of one month to three years.
-fn report(s: &mut Sampler, aggregation: Value) -> Value {
+fn report(s: &mut RequestSampler, aggregation: Value) -> Value {
     let query = all_of([s.period("ordered_at", 720..=26_000)]);
     json!({"query": query, "size": 0, "aggs": {"report": aggregation}})
 }

@@ -3,9 +3,9 @@
 
 use serde_json::{Map, Value, json};
 
-use super::{Entry, Sampler, all_of, metric, nest, top};
+use super::{KindDefinition, RequestSampler, all_of, metric, nest, top};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("searchkit_listing", 5, searchkit_listing),
     ("searchkick_search", 5, searchkick_search),
     ("searchkick_facets", 3, searchkick_facets),
@@ -72,7 +72,7 @@ fn active() -> Value {
 }
 
 /// The facets that the shopper has ticked, each with its filter.
-fn ticked(s: &mut Sampler, facets: &[&'static str]) -> Vec<(&'static str, Value)> {
+fn ticked(s: &mut RequestSampler, facets: &[&'static str]) -> Vec<(&'static str, Value)> {
     let tick = |&field| s.random.percent(30).then(|| (field, s.terms(field, 1..=2)));
     facets.iter().filter_map(tick).collect()
 }
@@ -91,7 +91,7 @@ fn filtered_facets(ticked: &[(&str, Value)], facets: &[&str], size: u32) -> Valu
     Map::from_iter(facets.iter().map(facet)).into()
 }
 
-fn searchkit_listing(s: &mut Sampler) -> Value {
+fn searchkit_listing(s: &mut RequestSampler) -> Value {
     let words = s.words("name", 1..=3);
     let fields = ["name^3", "description"];
     let should = json!([
@@ -106,7 +106,7 @@ fn searchkit_listing(s: &mut Sampler) -> Value {
 }
 
 /// Searchkick fetches only ids, and loads the records from the database.
-fn searchkick_search(s: &mut Sampler) -> Value {
+fn searchkick_search(s: &mut RequestSampler) -> Value {
     let words = s.words("name", 1..=3);
     let clause = |field: &str, boost| json!({"match": {field: {"query": words, "operator": "and", "boost": boost}}});
     let text = json!({"bool": {"should": [clause("name", 10), clause("description", 1)]}});
@@ -114,7 +114,7 @@ fn searchkick_search(s: &mut Sampler) -> Value {
     json!({"query": {"bool": {"must": text, "filter": filter}}, "size": 30, "_source": false})
 }
 
-fn searchkick_facets(s: &mut Sampler) -> Value {
+fn searchkick_facets(s: &mut RequestSampler) -> Value {
     let ticked = ticked(s, &FACETS);
     json!({
         "query": {"match": {"name": {"query": s.words("name", 1..=2), "operator": "and"}}},
@@ -135,13 +135,13 @@ fn magento_page(query: Value, sort: Value) -> Value {
     })
 }
 
-fn magento_category(s: &mut Sampler) -> Value {
+fn magento_category(s: &mut RequestSampler) -> Value {
     let mut must = vec![s.term("category"), active()];
     must.extend(ticked(s, &FACETS[2..]).into_iter().map(|(_, filter)| filter));
     magento_page(json!({"bool": {"must": must}}), json!([{"sales": "desc"}]))
 }
 
-fn magento_search(s: &mut Sampler) -> Value {
+fn magento_search(s: &mut RequestSampler) -> Value {
     let words = s.words("name", 1..=3);
     let clause =
         |(field, boost): (&str, u32)| json!({"match": {field: {"query": words, "boost": boost}}});
@@ -150,7 +150,7 @@ fn magento_search(s: &mut Sampler) -> Value {
     magento_page(query, json!([{"_score": "desc"}]))
 }
 
-fn shopware_listing(s: &mut Sampler) -> Value {
+fn shopware_listing(s: &mut RequestSampler) -> Value {
     let facets = ["brand", "properties"];
     let ticked = ticked(s, &facets);
     let mut aggs = filtered_facets(&ticked, &facets, 10_000);
@@ -168,7 +168,7 @@ fn shopware_listing(s: &mut Sampler) -> Value {
 }
 
 /// Shopware tries each word whole and as a prefix, in each field.
-fn shopware_search(s: &mut Sampler) -> Value {
+fn shopware_search(s: &mut RequestSampler) -> Value {
     let word = |word: &str| {
         json!({"bool": {"should": [
             {"match": {"name": {"query": word, "boost": 700}}},

@@ -3,9 +3,9 @@
 
 use serde_json::{Value, json};
 
-use super::{Entry, Sampler, metric, nest};
+use super::{KindDefinition, RequestSampler, metric, nest};
 
-pub const KINDS: &[Entry] = &[
+pub const KINDS: &[KindDefinition] = &[
     ("match_all", 1, |_| json!({"query": {"match_all": {}}})),
     ("term", 2, |s| json!({"query": s.term("path")})),
     ("date_range", 2, |s| json!({"query": two_days(s)})),
@@ -64,6 +64,6 @@ pub const KINDS: &[Entry] = &[
     }),
 ];
 
-fn two_days(s: &mut Sampler) -> Value {
+fn two_days(s: &mut RequestSampler) -> Value {
     s.period("timestamp", 48..=48)
 }

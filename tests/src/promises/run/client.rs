@@ -14,14 +14,15 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::wire::{Reply, Wire};
-use super::{Plan, question};
-use crate::promises::aside::Aside;
-use crate::promises::record::{
-    Answer, Micros, Postgres, Question, Read, Record, Refusal, Request, Snapshot, Span, Via,
+use super::raw_pg_client::{RawPgClient, Reply};
+use super::{RunPlan, read_query};
+use crate::promises::extra_search::ExtraSearch;
+use crate::promises::history::{
+    Micros, PostgresEvents, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RequestError,
+    RequestKind, RunHistory, Snapshot, TimeSpan,
 };
-use crate::promises::report::Report;
-use crate::promises::table::{LANES, Lane};
+use crate::promises::random_search::RandomSearch;
+use crate::promises::table::{LANES, RowPartition};
 use crate::{Cluster, Http, Process, binary, wait_for};
 
 const TOKENS_OFFERED: usize = 8;
@@ -29,9 +30,9 @@ const TOKENS_OFFERED: usize = 8;
 const REPORT_CHANCE: f64 = 0.25;
 
 /// The state of a run.
-pub struct Shared<'a> {
+pub struct SharedRunState<'a> {
     pub cluster: &'a Cluster,
-    pub plan: &'a Plan,
+    pub plan: &'a RunPlan,
     /// The node that is switched off and out of the roster, if there is one.
     spare: Mutex<Option<String>>,
     /// Set once the index exists. Until then, clients only write.
@@ -44,15 +45,15 @@ pub struct Shared<'a> {
     /// While set, writers prepare their transactions and leave them so.
     pub doubting: AtomicBool,
     /// The latest tokens of transactions, for others to use while they end and afterwards.
-    offered: Mutex<VecDeque<Held>>,
-    record: Mutex<Record>,
+    offered: Mutex<VecDeque<HeldToken>>,
+    record: Mutex<RunHistory>,
     numbers: AtomicU64,
     start: Instant,
 }
 
 /// A token in a client's hands.
 #[derive(Clone)]
-pub struct Held {
+pub struct HeldToken {
     pub number: u64,
     pub text: String,
     pub snapshot: Snapshot,
@@ -60,20 +61,22 @@ pub struct Held {
 
 /// One thread's connections and dice.
 pub struct Client<'a> {
-    pub shared: &'a Shared<'a>,
-    pub dice: StdRng,
+    pub shared: &'a SharedRunState<'a>,
+    pub rng: StdRng,
     pub nodes: Vec<Http>,
-    pub session: Option<Wire>,
+    pub session: Option<RawPgClient>,
     /// Tells the latest session from every other.
     pub session_number: u64,
-    patience: Duration,
+    time_limit: Duration,
 }
 
-impl<'a> Shared<'a> {
-    pub fn new(cluster: &'a Cluster, plan: &'a Plan, spare: Option<String>) -> Self {
-        let record =
-            Record { postgres: plan.postgres.then(Postgres::default), ..Record::default() };
-        Shared {
+impl<'a> SharedRunState<'a> {
+    pub fn new(cluster: &'a Cluster, plan: &'a RunPlan, spare: Option<String>) -> Self {
+        let record = RunHistory {
+            postgres: plan.postgres.then(PostgresEvents::default),
+            ..RunHistory::default()
+        };
+        SharedRunState {
             cluster,
             plan,
             spare: Mutex::new(spare),
@@ -148,8 +151,8 @@ impl<'a> Shared<'a> {
         self.start.elapsed().as_micros() as Micros
     }
 
-    pub fn since(&self, from: Micros) -> Span {
-        Span { from, until: self.now() }
+    pub fn since(&self, from: Micros) -> TimeSpan {
+        TimeSpan { from, until: self.now() }
     }
 
     /// A number for a session, a transaction, a snapshot or a token, which nothing else has.
@@ -162,27 +165,27 @@ impl<'a> Shared<'a> {
         Snapshot { number: self.number(), taken: self.since(from), own: None }
     }
 
-    pub fn record(&self) -> MutexGuard<'_, Record> {
+    pub fn record(&self) -> MutexGuard<'_, RunHistory> {
         self.record.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Reads or adds to what is recorded of PostgreSQL, if that is the database.
-    pub fn postgres<T>(&self, note: impl FnOnce(&mut Postgres) -> T) -> Option<T> {
+    pub fn postgres<T>(&self, note: impl FnOnce(&mut PostgresEvents) -> T) -> Option<T> {
         self.record().postgres.as_mut().map(note)
     }
 
     /// Records a request for a snapshot or at one, which is judged as a read is.
     pub fn note_read(
         &self,
-        via: Via,
+        via: ReadChannel,
         from: Micros,
         snapshot: Snapshot,
         token: Option<u64>,
-        reply: Result<Answer, Refusal>,
+        reply: Result<ReadAnswer, RequestError>,
     ) {
-        let question = Question::Sorted;
+        let question = ReadQuery::Sorted;
         let span = self.since(from);
-        self.record().reads.push(Read {
+        self.record().reads.push(RecordedRead {
             via,
             snapshot,
             token,
@@ -190,61 +193,61 @@ impl<'a> Shared<'a> {
             lane: 0,
             span,
             reply,
-            aside: None,
+            extra_search: None,
             report: None,
         });
     }
 
-    pub fn offered(&self) -> MutexGuard<'_, VecDeque<Held>> {
+    pub fn offered(&self) -> MutexGuard<'_, VecDeque<HeldToken>> {
         self.offered.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn offer(&self, token: Held) {
+    pub fn offer(&self, token: HeldToken) {
         let mut offered = self.offered();
         offered.push_front(token);
         offered.truncate(TOKENS_OFFERED);
     }
 
-    pub fn note_error(&self, request: Request, refusal: &Refusal) {
-        if *refusal != Refusal::Silence && !refusal.is("57P03") {
+    pub fn note_error(&self, request: RequestKind, refusal: &RequestError) {
+        if *refusal != RequestError::Silence && !refusal.is("57P03") {
             self.record().errors.push((self.now(), request, refusal.clone()));
         }
     }
 }
 
 impl<'a> Client<'a> {
-    /// A client that gives up on a session after `patience` without a reply.
-    pub fn new(shared: &'a Shared<'a>, seed: u64, patience: Duration) -> Self {
+    /// A client that gives up on a session after `time_limit` without a reply.
+    pub fn new(shared: &'a SharedRunState<'a>, seed: u64, time_limit: Duration) -> Self {
         let nodes = (0..shared.cluster.nodes().len()).map(|at| shared.cluster.http(at)).collect();
         Client {
             shared,
-            dice: StdRng::seed_from_u64(seed),
+            rng: StdRng::seed_from_u64(seed),
             nodes,
             session: None,
             session_number: 0,
-            patience,
+            time_limit,
         }
     }
 
     pub fn any_node(&mut self) -> usize {
-        self.shared.serving().choose(&mut self.dice).map_or(0, |(node, _)| *node)
+        self.shared.serving().choose(&mut self.rng).map_or(0, |(node, _)| *node)
     }
 
     /// Idles for up to `most_ms`, as a client does between requests.
     pub fn think(&mut self, most_ms: u64) {
-        thread::sleep(Duration::from_micros(self.dice.random_range(0..=most_ms * 1000)));
+        thread::sleep(Duration::from_micros(self.rng.random_range(0..=most_ms * 1000)));
     }
 
     /// Makes sure of a session, with whichever store gives one, and says whether there is one.
     pub fn connect(&mut self) -> bool {
         let mut stores = self.shared.cluster.stores();
-        let first = self.dice.random_range(0..stores.len());
+        let first = self.rng.random_range(0..stores.len());
         stores.rotate_left(first);
         self.session = self.session.take().or_else(|| {
             self.session_number = self.shared.number();
             stores.iter().find_map(|store| {
-                let session = Wire::connect(&store.address, self.patience);
-                session.inspect_err(|it| self.shared.note_error(Request::Connect, it)).ok()
+                let session = RawPgClient::connect(&store.address, self.time_limit);
+                session.inspect_err(|it| self.shared.note_error(RequestKind::Connect, it)).ok()
             })
         });
         if self.session.is_none() {
@@ -254,16 +257,16 @@ impl<'a> Client<'a> {
     }
 
     /// Runs statements. A session that falls silent is dropped, and not replaced unasked.
-    pub fn try_sql(&mut self, statements: &str) -> Result<Reply, Refusal> {
-        let reply = self.session.as_mut().ok_or(Refusal::Silence)?.run(statements);
-        if matches!(reply, Err(Refusal::Silence | Refusal::Malformed(_))) {
+    pub fn try_sql(&mut self, statements: &str) -> Result<Reply, RequestError> {
+        let reply = self.session.as_mut().ok_or(RequestError::Silence)?.run(statements);
+        if matches!(reply, Err(RequestError::Silence | RequestError::Malformed(_))) {
             self.session = None;
         }
         reply
     }
 
     /// Runs statements, and records any error.
-    pub fn sql(&mut self, request: Request, statements: &str) -> Result<Reply, Refusal> {
+    pub fn sql(&mut self, request: RequestKind, statements: &str) -> Result<Reply, RequestError> {
         self.try_sql(statements).inspect_err(|refusal| self.shared.note_error(request, refusal))
     }
 
@@ -271,58 +274,62 @@ impl<'a> Client<'a> {
     /// should have been answered at.
     pub fn read(
         &mut self,
-        via: Via,
-        token: Option<&Held>,
+        via: ReadChannel,
+        token: Option<&HeldToken>,
         snapshot: impl FnOnce(Micros) -> Snapshot,
-    ) -> Result<Answer, Refusal> {
-        let lane = self.dice.random_range(0..LANES);
-        let ranked = via != Via::Select && self.shared.plan.is_wide() && self.dice.random();
-        let question = if ranked { Question::Ranked } else { Question::Sorted };
+    ) -> Result<ReadAnswer, RequestError> {
+        let lane = self.rng.random_range(0..LANES);
+        let ranked = via != ReadChannel::Select && self.shared.plan.is_wide() && self.rng.random();
+        let question = if ranked { ReadQuery::Ranked } else { ReadQuery::Sorted };
         self.ask(question, lane, via, token, snapshot)
     }
 
     /// Asks a node for the heads alone, at a fresh snapshot.
     pub fn read_heads(&mut self) {
         let shared = self.shared;
-        let lane = self.dice.random_range(0..LANES);
-        let via = Via::Http(self.any_node());
-        _ = self.ask(Question::Heads, lane, via, None, |from| shared.snapshot_since(from));
+        let lane = self.rng.random_range(0..LANES);
+        let via = ReadChannel::Http(self.any_node());
+        _ = self.ask(ReadQuery::Heads, lane, via, None, |from| shared.snapshot_since(from));
     }
 
     fn ask(
         &mut self,
-        question: Question,
-        lane: Lane,
-        via: Via,
-        token: Option<&Held>,
+        question: ReadQuery,
+        lane: RowPartition,
+        via: ReadChannel,
+        token: Option<&HeldToken>,
         snapshot: impl FnOnce(Micros) -> Snapshot,
-    ) -> Result<Answer, Refusal> {
-        let search = question::search(question, lane);
+    ) -> Result<ReadAnswer, RequestError> {
+        let search = read_query::search(question, lane);
         let from = self.shared.now();
         // Two requests share a snapshot only by a token, and two calls by being in one statement.
-        let shares = via == Via::Search || token.is_some();
-        let aside = (shares && self.shared.plan.is_varied()).then(|| Aside::draw(&mut self.dice));
+        let shares = via == ReadChannel::Search || token.is_some();
+        let extra_search =
+            (shares && self.shared.plan.is_varied()).then(|| ExtraSearch::draw(&mut self.rng));
         let reports = shares && self.shared.plan.has_reports();
-        let report = reports && self.dice.random_bool(REPORT_CHANCE);
-        let report = report.then(|| Report::draw(&mut self.dice));
-        let others = [aside.map(|aside| aside.body()), report.as_ref().map(Report::body)];
+        let report = reports && self.rng.random_bool(REPORT_CHANCE);
+        let report = report.then(|| RandomSearch::draw(&mut self.rng));
+        let others = [
+            extra_search.map(|extra_search| extra_search.body()),
+            report.as_ref().map(RandomSearch::body),
+        ];
         let searches = std::iter::once(search).chain(others.into_iter().flatten());
         let responses = match via {
-            Via::Http(node) => searches.map(|it| self.ask_node(node, it, token)).collect(),
-            Via::Search => self.ask_store(&Vec::from_iter(searches)),
-            Via::Select => Vec::new(),
+            ReadChannel::Http(node) => searches.map(|it| self.ask_node(node, it, token)).collect(),
+            ReadChannel::Search => self.ask_store(&Vec::from_iter(searches)),
+            ReadChannel::Select => Vec::new(),
         };
         let mut responses = responses.into_iter();
         let reply = match responses.next() {
-            Some(response) => response.and_then(|it| question::searched(&it)),
-            None => self.try_sql(question::SELECT).and_then(|it| question::selected(&it)),
+            Some(response) => response.and_then(|it| read_query::searched(&it)),
+            None => self.try_sql(read_query::SELECT).and_then(|it| read_query::selected(&it)),
         };
-        let aside = aside.zip(responses.next().map(|it| question::paged(&it?)));
-        let report = report.zip(responses.next().map(|it| question::reported(&it?)));
+        let extra_search = extra_search.zip(responses.next().map(|it| read_query::paged(&it?)));
+        let report = report.zip(responses.next().map(|it| read_query::reported(&it?)));
         let span = self.shared.since(from);
         let snapshot = snapshot(from);
         let token = token.map(|token| token.number);
-        let read = Read {
+        let read = RecordedRead {
             via,
             snapshot,
             token,
@@ -330,24 +337,28 @@ impl<'a> Client<'a> {
             lane,
             span,
             reply: reply.clone(),
-            aside,
+            extra_search,
             report,
         };
         self.shared.record().reads.push(read);
         reply
     }
 
-    pub fn read_fresh(&mut self, via: Via) -> Result<Answer, Refusal> {
+    pub fn read_fresh(&mut self, via: ReadChannel) -> Result<ReadAnswer, RequestError> {
         let shared = self.shared;
         self.read(via, None, |from| shared.snapshot_since(from))
     }
 
-    pub fn read_token(&mut self, node: usize, token: &Held) -> Result<Answer, Refusal> {
-        self.read(Via::Http(node), Some(token), |_| token.snapshot)
+    pub fn read_token(
+        &mut self,
+        node: usize,
+        token: &HeldToken,
+    ) -> Result<ReadAnswer, RequestError> {
+        self.read(ReadChannel::Http(node), Some(token), |_| token.snapshot)
     }
 
     /// A response for each search, or one refusal.
-    fn ask_store(&mut self, searches: &[Value]) -> Vec<Result<Value, Refusal>> {
+    fn ask_store(&mut self, searches: &[Value]) -> Vec<Result<Value, RequestError>> {
         let calls = searches.iter().map(|search| format!("snapdex.search('items', '{search}')"));
         match self.try_sql(&format!("SELECT {}", Vec::from_iter(calls).join(", "))) {
             Ok(reply) => {
@@ -362,21 +373,21 @@ impl<'a> Client<'a> {
         &mut self,
         node: usize,
         mut search: Value,
-        at: Option<&Held>,
-    ) -> Result<Value, Refusal> {
+        at: Option<&HeldToken>,
+    ) -> Result<Value, RequestError> {
         let node = &self.nodes[node];
         if let Some(token) = at {
             search["pit"] = json!({"id": token.text});
         }
-        if self.dice.random_bool(0.9) {
+        if self.rng.random_bool(0.9) {
             let path = "/items/_search?timeout=2s";
-            return question::body(node.post(path, &search.to_string()));
+            return read_query::body(node.post(path, &search.to_string()));
         }
         search["timeout"] = "2s".into();
         let lines = format!("{}\n{search}\n", json!({"index": "items"}));
-        let response = &question::body(node.post("/_msearch", &lines))?["responses"][0];
+        let response = &read_query::body(node.post("/_msearch", &lines))?["responses"][0];
         match response["status"].as_u64() {
-            Some(status @ 201..) => Err(question::error(status as u16, response)),
+            Some(status @ 201..) => Err(read_query::error(status as u16, response)),
             _ => Ok(response.clone()),
         }
     }

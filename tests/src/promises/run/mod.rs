@@ -11,12 +11,12 @@
 
 mod client;
 mod faults;
-mod janitor;
 mod network;
 mod plan;
-mod question;
+mod postgres_maintenance;
+mod raw_pg_client;
+mod read_query;
 mod readers;
-mod wire;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -28,31 +28,31 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::record::{Outcome, Record, Via};
-use super::table::{self, Lane};
-use super::tally::Tally;
-use crate::{Cluster, Machines, PATIENCE, wait_for};
-use client::{Client, Held, Shared};
-use faults::Saboteur;
-use network::Network;
-use writer::Habit;
+use super::history::{ReadChannel, RunHistory, TransactionOutcome};
+use super::statistics::RunStatistics;
+use super::table::{self, RowPartition};
+use crate::{Cluster, FaultShim, TIMEOUT, wait_for};
+use client::{Client, HeldToken, SharedRunState};
+use faults::FaultInjector;
+use network::ProxyNetwork;
+use writer::WriterProfile;
 
 pub use faults::copy_folder;
-pub use plan::{Fault, Plan, Schedule};
-pub use question::{HITS, ZONES_SHOWN};
+pub use plan::{Fault, FaultSchedule, RunPlan};
+pub use read_query::{HITS, ZONES_SHOWN};
 
 const HASTY: Duration = Duration::from_secs(2);
 const PATIENT: Duration = Duration::from_secs(20);
 
-const SHORT_LANES: Lane = 5;
-const BULK_LANE: Lane = 7;
-const PROBE_LANE: Lane = 8;
+const SHORT_LANES: RowPartition = 5;
+const BULK_LANE: RowPartition = 7;
+const PROBE_LANE: RowPartition = 8;
 
 const LARGE_CACHE_HITS: u64 = 20;
-const VARIED_ASIDES: usize = 500;
+const VARIED_EXTRA_SEARCHES: usize = 500;
 const REPORTS_DUE: usize = 200;
 
-const SHORT: Habit = Habit {
+const SHORT: WriterProfile = WriterProfile {
     keys: 30,
     widest: 4,
     steps: 3,
@@ -61,9 +61,16 @@ const SHORT: Habit = Habit {
     mishaps: 0.15,
     ventures: true,
 };
-const LONG: Habit =
-    Habit { keys: 200, widest: 40, steps: 25, think_ms: 120, searches: 0.6, mishaps: 0.4, ..SHORT };
-const BULK: Habit = Habit {
+const LONG: WriterProfile = WriterProfile {
+    keys: 200,
+    widest: 40,
+    steps: 25,
+    think_ms: 120,
+    searches: 0.6,
+    mishaps: 0.4,
+    ..SHORT
+};
+const BULK: WriterProfile = WriterProfile {
     keys: 4000,
     widest: 3500,
     steps: 4,
@@ -73,38 +80,41 @@ const BULK: Habit = Habit {
     ..SHORT
 };
 /// Searches again and again between large edits and rollbacks of them.
-const LONG_BULK: Habit = Habit { steps: 14, think_ms: 50, searches: 0.9, ..BULK };
-const PROBE: Habit = Habit { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
+const LONG_BULK: WriterProfile = WriterProfile { steps: 14, think_ms: 50, searches: 0.9, ..BULK };
+const PROBE: WriterProfile =
+    WriterProfile { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
 /// Carries out `plan`. It fails only if it cannot begin: later trouble goes in the record.
-pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
+pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let misfit = plan.faults().into_iter().find(|fault| !fault.applies(plan.postgres));
     ensure!(misfit.is_none(), "{misfit:?} cannot be done to this database");
-    let machines = Machines::new()?;
+    let machines = FaultShim::new()?;
     let options = Cluster::options().nodes(plan.nodes());
     let mut cluster =
         machines.host(if plan.postgres { options.postgres() } else { options }).start()?;
     if plan.postgres {
-        janitor::set_up(&mut cluster.sql()?)?;
+        postgres_maintenance::set_up(&mut cluster.sql()?)?;
     }
     cluster.kill_all()?;
     let founders = cluster.processes().to_vec();
     let spare = plan.needs_a_spare().then(|| cluster.spare_node(None)).transpose()?;
-    let network = Network::between(cluster.processes(), &machines)?;
+    let network = ProxyNetwork::between(cluster.processes(), &machines)?;
     founders.iter().try_for_each(|process| cluster.restart(&process.name))?;
-    let shared = Shared::new(&cluster, plan, spare);
+    let shared = SharedRunState::new(&cluster, plan, spare);
     shared.wait_for_green()?;
     let mut sql = cluster.sql()?;
     table::create().iter().try_for_each(|statement| sql.run(statement).map(drop))?;
     if let Some(keys) = plan.filling() {
-        let filled = Client::new(&shared, 0, PATIENCE).fill(BULK_LANE, keys);
-        ensure!(filled == Outcome::Acknowledged, "the table could not be filled");
+        let filled = Client::new(&shared, 0, TIMEOUT).fill(BULK_LANE, keys);
+        ensure!(filled == TransactionOutcome::Acknowledged, "the table could not be filled");
     }
     shared.record().cache_hits_due = if plan.is_large() { LARGE_CACHE_HITS } else { 0 };
-    shared.record().asides_due = if plan.is_varied() { VARIED_ASIDES } else { 0 };
+    shared.record().extra_searches_due = if plan.is_varied() { VARIED_EXTRA_SEARCHES } else { 0 };
     shared.record().reports_due = if plan.has_reports() { REPORTS_DUE } else { 0 };
 
-    if let Err(failure) = janitor::beside(&shared, || exercise(&shared, &network, &machines)) {
+    if let Err(failure) =
+        postgres_maintenance::beside(&shared, || exercise(&shared, &network, &machines))
+    {
         let mut failures = vec![format!("{failure:#}")];
         let spare = shared.spare().clone();
         let members = cluster.processes().iter().filter(|it| Some(&it.name) != spare.as_ref());
@@ -118,22 +128,22 @@ pub fn run(plan: &Plan) -> Result<(Cluster, Record)> {
 }
 
 /// Sets the clients to work and the saboteur on the cluster, and then has the last word.
-fn exercise(shared: &Shared, network: &Network, machines: &Machines) -> Result<()> {
+fn exercise(shared: &SharedRunState, network: &ProxyNetwork, machines: &FaultShim) -> Result<()> {
     let cluster = shared.cluster;
     let plan = shared.plan;
     let mut pins = Vec::new();
     thread::scope(|scope| {
         start_writers(scope, shared, plan);
-        let outcome = build_index(&mut Client::new(shared, 0, PATIENCE), plan).and_then(|()| {
+        let outcome = build_index(&mut Client::new(shared, 0, TIMEOUT), plan).and_then(|()| {
             shared.indexed.store(true, Ordering::SeqCst);
             start_readers(scope, shared, plan, &mut pins);
-            sabotage(Saboteur::new(shared, network, machines))
+            sabotage(FaultInjector::new(shared, network, machines))
         });
         shared.stopping.store(true, Ordering::SeqCst);
         if outcome.is_err() {
             let status = cluster.status().map_or_else(|it| it.to_string(), |it| it.to_string());
             _ = std::fs::write(cluster.dir().join("status.json"), status);
-            janitor::keep_activity(shared);
+            postgres_maintenance::keep_activity(shared);
         }
         outcome
     })?;
@@ -158,44 +168,44 @@ fn start<'a>(
     });
 }
 
-fn start_writers<'a>(scope: &'a Scope<'a, '_>, shared: &'a Shared, plan: &Plan) {
-    let client = |number: u64, patience| Client::new(shared, plan.seed << 8 | number, patience);
-    for (number, patience) in (0..).zip([HASTY, HASTY, PATIENT, PATIENT]) {
-        start(scope, client(number, patience), 10, |client| {
-            let dice = &mut client.dice;
-            let lanes = (0..dice.random_range(1..=2)).map(|_| dice.random_range(0..SHORT_LANES));
+fn start_writers<'a>(scope: &'a Scope<'a, '_>, shared: &'a SharedRunState, plan: &RunPlan) {
+    let client = |number: u64, time_limit| Client::new(shared, plan.seed << 8 | number, time_limit);
+    for (number, time_limit) in (0..).zip([HASTY, HASTY, PATIENT, PATIENT]) {
+        start(scope, client(number, time_limit), 10, |client| {
+            let rng = &mut client.rng;
+            let lanes = (0..rng.random_range(1..=2)).map(|_| rng.random_range(0..SHORT_LANES));
             let lanes = Vec::from_iter(lanes.collect::<BTreeSet<_>>());
-            match client.dice.random_bool(0.15) {
+            match client.rng.random_bool(0.15) {
                 true => client.write_alone(lanes[0]),
                 false => _ = client.write(&lanes, SHORT),
             }
         });
     }
     let bulk = if plan.has_reports() { LONG_BULK } else { BULK };
-    let bulk = Habit { keys: plan.filling().unwrap_or(BULK.keys), ..bulk };
+    let bulk = WriterProfile { keys: plan.filling().unwrap_or(BULK.keys), ..bulk };
     if plan.has_reports() {
         // It gets the lock just after a large commit, and must find all of that commit in effect.
-        let rival = Habit { keys: bulk.keys, searches: 0.8, ..SHORT };
+        let rival = WriterProfile { keys: bulk.keys, searches: 0.8, ..SHORT };
         start(scope, client(9, PATIENT), 1000, move |it| _ = it.write(&[BULK_LANE], rival));
     }
-    for (lane, patience, habit) in
+    for (lane, time_limit, habit) in
         [(5, HASTY, LONG), (6, PATIENT, LONG), (BULK_LANE, PATIENT, bulk)]
     {
-        start(scope, client(lane, patience), 50, move |client| _ = client.write(&[lane], habit));
+        start(scope, client(lane, time_limit), 50, move |client| _ = client.write(&[lane], habit));
     }
 }
 
 fn start_readers<'a>(
     scope: &'a Scope<'a, '_>,
-    shared: &'a Shared,
-    plan: &'a Plan,
-    pins: &'a mut Vec<Held>,
+    shared: &'a SharedRunState,
+    plan: &'a RunPlan,
+    pins: &'a mut Vec<HeldToken>,
 ) {
-    let client = |number: u64, patience| Client::new(shared, plan.seed << 8 | number, patience);
+    let client = |number: u64, time_limit| Client::new(shared, plan.seed << 8 | number, time_limit);
     for (node, process) in shared.cluster.nodes().into_iter().enumerate() {
         let turn = move |client: &mut Client| {
             if shared.spare().as_ref() != Some(&process.name) {
-                _ = client.read_fresh(Via::Http(node));
+                _ = client.read_fresh(ReadChannel::Http(node));
             }
         };
         start(scope, client(10 + node as u64, HASTY), 30, turn);
@@ -223,7 +233,7 @@ fn start_readers<'a>(
 }
 
 /// Makes the index while the table is written, trying again if a fault gets in the way.
-fn build_index(client: &mut Client, plan: &Plan) -> Result<()> {
+fn build_index(client: &mut Client, plan: &RunPlan) -> Result<()> {
     client.think(1500);
     wait_for("the index to be built", || {
         ensure!(client.connect(), "no store gives a session");
@@ -236,21 +246,23 @@ fn build_index(client: &mut Client, plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-fn sabotage(mut saboteur: Saboteur) -> Result<()> {
-    let shared = saboteur.shared;
-    let plan = saboteur.shared.plan;
-    saboteur.recover()?;
+fn sabotage(mut injector: FaultInjector) -> Result<()> {
+    let shared = injector.shared;
+    let plan = injector.shared.plan;
+    injector.recover()?;
     match &plan.schedule {
-        Schedule::Listed(faults) => faults.iter().try_for_each(|fault| saboteur.inject(*fault))?,
-        Schedule::Drawn(length) => {
+        FaultSchedule::Listed(faults) => {
+            faults.iter().try_for_each(|fault| injector.inject(*fault))?
+        }
+        FaultSchedule::Drawn(length) => {
             let deadline = Instant::now() + *length;
             let mut deck = Vec::new();
             while Instant::now() < deadline {
                 if deck.is_empty() {
                     deck = plan.faults();
-                    deck.shuffle(&mut saboteur.dice);
+                    deck.shuffle(&mut injector.rng);
                 }
-                saboteur.inject(deck.remove(0))?;
+                injector.inject(deck.remove(0))?;
             }
         }
     }
@@ -259,8 +271,8 @@ fn sabotage(mut saboteur: Saboteur) -> Result<()> {
         shared.note_cache_hits();
         let record = shared.record();
         ensure!(record.cache_hits >= record.cache_hits_due);
-        let tally = Tally::of(&record);
-        ensure!(tally.shortfalls().is_empty() && tally.get("asides") >= record.asides_due);
+        let tally = RunStatistics::of(&record);
+        ensure!(tally.shortfalls().is_empty() && tally.get("asides") >= record.extra_searches_due);
         ensure!(tally.get("reports") >= record.reports_due);
         Ok(())
     });
@@ -268,21 +280,21 @@ fn sabotage(mut saboteur: Saboteur) -> Result<()> {
 }
 
 /// With the clients gone, reads the last rows, and asks every node again, afresh and at each pin.
-fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
-    let mut client = Client::new(shared, 0, PATIENCE);
+fn finish(shared: &SharedRunState, pins: &[HeldToken]) -> Result<()> {
+    let mut client = Client::new(shared, 0, TIMEOUT);
     shared.wait_for_green()?;
     // Taking every lock waits for any commit that a client sent and did not stay for.
     let everything = format!(
         "BEGIN; UPDATE items SET parent = 0 WHERE id IN ({}); {}; ROLLBACK",
         Vec::from_iter((0..table::LANES).map(|lane| table::head_key(lane).to_string())).join(", "),
-        question::SELECT_ALL,
+        read_query::SELECT_ALL,
     );
     let reply = wait_for("the last rows", || {
         client.session = None;
         client.connect();
         client.try_sql(&everything).map_err(|refusal| anyhow!("{refusal:?}"))
     })?;
-    let rows = reply.rows.iter().map(|row| question::selected_row(row));
+    let rows = reply.rows.iter().map(|row| read_query::selected_row(row));
     let rows = rows.collect::<Option<_>>().context("a row is not one that any client wrote")?;
     shared.record().last_rows = rows;
     for (node, _) in shared.serving() {
@@ -290,7 +302,7 @@ fn finish(shared: &Shared, pins: &[Held]) -> Result<()> {
             wait_for("a last answer", || {
                 match pin.map(|pin| client.read_token(node, pin)) {
                     Some(Err(refusal)) if refusal.is_not_found() => return Ok(()),
-                    reply => reply.unwrap_or_else(|| client.read_fresh(Via::Http(node))),
+                    reply => reply.unwrap_or_else(|| client.read_fresh(ReadChannel::Http(node))),
                 }
                 .map(drop)
                 .map_err(|refusal| anyhow!("{refusal:?}"))

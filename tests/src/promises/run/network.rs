@@ -15,17 +15,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::{Machines, Process};
+use crate::{FaultShim, Process};
 
 /// How long TCP waits before it sends a lost packet again.
 const STALL: Duration = Duration::from_millis(200);
 
 /// From one process to another, by name.
-pub type Way = (String, String);
+pub type DirectedLink = (String, String);
 
 /// What a bad way does to each piece that it carries.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Flaws {
+pub struct LinkImpairment {
     /// It is late by up to this.
     pub delay_ms: u64,
     /// The chance that it is lost, each time that it is sent. One loss in five breaks the connection.
@@ -33,29 +33,29 @@ pub struct Flaws {
 }
 
 #[derive(Default)]
-pub struct Network {
-    switch: Arc<Switch>,
+pub struct ProxyNetwork {
+    switch: Arc<SharedNetworkState>,
     proxies: Vec<SocketAddr>,
 }
 
 #[derive(Default)]
-struct Switch {
-    state: Mutex<State>,
+struct SharedNetworkState {
+    state: Mutex<NetworkState>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct State {
-    cut: HashSet<Way>,
-    flaws: HashMap<Way, Flaws>,
+struct NetworkState {
+    cut: HashSet<DirectedLink>,
+    flaws: HashMap<DirectedLink, LinkImpairment>,
     reset_held: bool,
     closed: bool,
 }
 
-impl Network {
+impl ProxyNetwork {
     /// Has each process reach every other through this network, from its next start.
-    pub fn between(processes: &[Process], machines: &Machines) -> Result<Network> {
-        let mut network = Network::default();
+    pub fn between(processes: &[Process], machines: &FaultShim) -> Result<ProxyNetwork> {
+        let mut network = ProxyNetwork::default();
         for (from, to) in processes.iter().flat_map(|it| processes.iter().map(move |to| (it, to))) {
             if from.name != to.name {
                 let way = (from.name.clone(), to.name.clone());
@@ -68,19 +68,19 @@ impl Network {
     }
 
     /// Makes these ways bad, and all others good.
-    pub fn spoil(&self, ways: impl IntoIterator<Item = (Way, Flaws)>) {
+    pub fn spoil(&self, ways: impl IntoIterator<Item = (DirectedLink, LinkImpairment)>) {
         self.switch.state().flaws = ways.into_iter().collect();
     }
 
     /// Heals every cut but these.
-    pub fn heal_all_but(&self, ways: &[Way], reset_held: bool) {
+    pub fn heal_all_but(&self, ways: &[DirectedLink], reset_held: bool) {
         let mut state = self.switch.state();
         state.cut.retain(|way| ways.contains(way));
         state.reset_held = reset_held;
         self.switch.changed.notify_all();
     }
 
-    pub fn cut(&self, ways: impl IntoIterator<Item = Way>) {
+    pub fn cut(&self, ways: impl IntoIterator<Item = DirectedLink>) {
         self.switch.state().cut.extend(ways);
     }
 
@@ -88,7 +88,7 @@ impl Network {
         self.heal_all_but(&[], reset_held);
     }
 
-    fn proxy(&mut self, way: Way, target: SocketAddr) -> io::Result<SocketAddr> {
+    fn proxy(&mut self, way: DirectedLink, target: SocketAddr) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?;
         let switch = self.switch.clone();
@@ -102,7 +102,7 @@ impl Network {
     }
 }
 
-impl Drop for Network {
+impl Drop for ProxyNetwork {
     fn drop(&mut self) {
         self.switch.state().closed = true;
         self.heal(true);
@@ -110,13 +110,13 @@ impl Drop for Network {
     }
 }
 
-impl Switch {
-    fn state(&self) -> MutexGuard<'_, State> {
+impl SharedNetworkState {
+    fn state(&self) -> MutexGuard<'_, NetworkState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Holds a piece up as `way` would, and says how many of its bytes get through.
-    fn carry(&self, way: &Way, length: usize) -> usize {
+    fn carry(&self, way: &DirectedLink, length: usize) -> usize {
         let Some(flaws) = self.state().flaws.get(way).copied() else { return length };
         thread::sleep(Duration::from_millis(rand::random_range(0..=flaws.delay_ms)));
         while rand::random_bool(flaws.loss) {
@@ -129,7 +129,7 @@ impl Switch {
     }
 
     /// Waits while `way` is cut, and says whether its connection goes on.
-    fn pass(&self, way: &Way) -> bool {
+    fn pass(&self, way: &DirectedLink) -> bool {
         let state = self.state();
         !state.cut.contains(way)
             || self
@@ -139,7 +139,12 @@ impl Switch {
     }
 }
 
-fn join(caller: TcpStream, target: SocketAddr, way: &Way, switch: &Arc<Switch>) -> io::Result<()> {
+fn join(
+    caller: TcpStream,
+    target: SocketAddr,
+    way: &DirectedLink,
+    switch: &Arc<SharedNetworkState>,
+) -> io::Result<()> {
     let callee = TcpStream::connect(target)?;
     let back = (way.1.clone(), way.0.clone());
     let directions =

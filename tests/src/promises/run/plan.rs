@@ -18,18 +18,18 @@ const FIRST_REPORT_SEED: u64 = 200_000;
 
 /// One run.
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct RunPlan {
     /// Where every choice comes from.
     pub seed: u64,
     /// The faults.
-    pub schedule: Schedule,
+    pub schedule: FaultSchedule,
     /// Whether the database is PostgreSQL, and not the stand-in.
     pub postgres: bool,
 }
 
 /// Which faults there are, and so how long a run is.
 #[derive(Clone, Debug)]
-pub enum Schedule {
+pub enum FaultSchedule {
     /// These, in order.
     Listed(Vec<Fault>),
     /// Faults of every kind, drawn at random for this long.
@@ -61,7 +61,7 @@ pub enum Fault {
     /// A process comes back with an earlier copy of its folder.
     OlderDisk,
     /// A process loses its disk, and another is killed or paused while the first catches up.
-    Relapse,
+    FaultDuringCatchUp,
     /// So many nodes are killed or paused that no shard has a majority.
     NoShardMajority,
     /// The store's leader loses all its followers.
@@ -73,15 +73,15 @@ pub enum Fault {
     /// One process cannot send, or cannot receive.
     OneWay,
     /// Ways between processes are cut at random.
-    Tangle,
+    RandomCuts,
     /// The index is dropped and built again, while a process is killed.
     Rebuild,
     /// The clients fall quiet, so that processes come to rest and give space back. Then some crash.
-    Lull,
+    IdleThenCrash,
     /// The map's leader is killed, paused or cut off, with the store's leader perhaps.
     MapLeader,
     /// The store's leader and a node sleep through an election, and wake cut off, with searches waiting.
-    Usurp,
+    DeposedLeader,
     /// Ways between processes are slow.
     Delay,
     /// Ways between processes stall, and break in the middle of a message.
@@ -95,7 +95,7 @@ pub enum Fault {
     /// All do, at the same instant.
     Blackout,
     /// One member lags. Another gets an older disk, and then can reach only the first.
-    Amnesia,
+    StaleDiskElection,
     /// Files of one process are changed, cut short or deleted while it is down.
     DamageDown,
     /// The same while it runs.
@@ -115,9 +115,9 @@ pub enum Fault {
     /// A node joins, and another dies and is removed.
     Remove,
     /// A node joins, and another stays away until it is replaced without being asked.
-    Desert,
+    AbandonNode,
     /// Another fault, on a bad network and with wrong clocks.
-    Weather,
+    OnBadNetwork,
     /// A store and a node lose data, while other disks fail, ways are cut and processes struck.
     PileUp,
     /// A shard's leader loses its links with the database, or the leading store those with the nodes.
@@ -130,7 +130,7 @@ pub enum Fault {
     TwoLostDisks,
     /// Two members pledge while the third is away. Then one gets an older or empty disk, and can
     /// reach only a member that has missed commits.
-    StalePledge,
+    StalePairingPromise,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -175,13 +175,13 @@ impl Fault {
         Fault::PauseLeader,
         Fault::EmptyDisk,
         Fault::OlderDisk,
-        Fault::Relapse,
+        Fault::FaultDuringCatchUp,
         Fault::NoShardMajority,
         Fault::NoStoreMajority,
         Fault::Isolate,
         Fault::IsolateLeader,
         Fault::OneWay,
-        Fault::Tangle,
+        Fault::RandomCuts,
         Fault::Rebuild,
     ];
 
@@ -191,7 +191,7 @@ impl Fault {
     }
 }
 
-impl Plan {
+impl RunPlan {
     /// Whether it draws from every fault, and asks both questions.
     pub(super) fn is_wide(&self) -> bool {
         self.seed >= FIRST_WIDE_SEED
@@ -224,13 +224,13 @@ impl Plan {
     /// The faults that it may have.
     pub(super) fn faults(&self) -> Vec<Fault> {
         let mut faults = match &self.schedule {
-            Schedule::Listed(faults) => return faults.clone(),
-            Schedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
-            Schedule::Drawn(_) => Fault::NARROW.to_vec(),
+            FaultSchedule::Listed(faults) => return faults.clone(),
+            FaultSchedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
+            FaultSchedule::Drawn(_) => Fault::NARROW.to_vec(),
         };
         let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
-        faults.retain(|fault| self.has_reports() || *fault != Fault::StalePledge);
+        faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
         faults.extend(own);
@@ -239,7 +239,7 @@ impl Plan {
     }
 
     pub(super) fn needs_a_spare(&self) -> bool {
-        let needs = |fault| matches!(fault, Fault::Drain | Fault::Remove | Fault::Desert);
+        let needs = |fault| matches!(fault, Fault::Drain | Fault::Remove | Fault::AbandonNode);
         self.is_wide() || self.faults().into_iter().any(needs)
     }
 
@@ -277,7 +277,7 @@ impl Plan {
     }
 }
 
-impl fmt::Display for Plan {
+impl fmt::Display for RunPlan {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let seed = self.seed;
         let nodes = self.nodes();

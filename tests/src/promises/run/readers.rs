@@ -4,9 +4,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
-use super::client::{Client, Held};
-use super::question;
-use crate::promises::record::{Micros, Refusal, Request, Snapshot, Token, Via};
+use super::client::{Client, HeldToken};
+use super::read_query;
+use crate::promises::history::{
+    Micros, ReadChannel, RequestError, RequestKind, Snapshot, TokenLifetime,
+};
 
 /// More pins than a node caches the views of.
 const MANY_PINS: usize = 100;
@@ -17,8 +19,8 @@ impl Client<'_> {
         if !self.connect() {
             return;
         }
-        let via = if self.dice.random_bool(0.7) { Via::Search } else { Via::Select };
-        if self.dice.random_bool(0.9) {
+        let via = if self.rng.random_bool(0.7) { ReadChannel::Search } else { ReadChannel::Select };
+        if self.rng.random_bool(0.9) {
             return drop(self.read_fresh(via));
         }
         if let Some(snapshot) = self.begin_repeatable() {
@@ -35,7 +37,7 @@ impl Client<'_> {
         if !self.connect() {
             return;
         }
-        let snapshot = match (self.dice.random_range(0..3), offered) {
+        let snapshot = match (self.rng.random_range(0..3), offered) {
             (0, Some(token)) => self.import(&token),
             (1, _) => self.pin().and_then(|pin| {
                 let snapshot = self.import(&pin);
@@ -44,7 +46,7 @@ impl Client<'_> {
             }),
             _ => self.begin_repeatable(),
         };
-        for _ in 0..self.dice.random_range(1..8) {
+        for _ in 0..self.rng.random_range(1..8) {
             let Some(snapshot) = snapshot else { break };
             self.think(1000);
             if !self.read_both_ways(snapshot) {
@@ -73,21 +75,21 @@ impl Client<'_> {
     /// Uses the token of some writer, which may be open, ending or long gone.
     pub fn read_offered(&mut self) {
         let offered = Vec::from(self.shared.offered().clone());
-        if let Some(token) = offered.choose(&mut self.dice) {
+        if let Some(token) = offered.choose(&mut self.rng) {
             self.read_somehow(token);
         }
     }
 
     /// Reads one of `pins` again, and now and then makes or releases one. Of the `most` that it
     /// keeps, the first is held to the end if `keep_first`.
-    pub fn tend_pins(&mut self, pins: &mut Vec<Held>, most: usize, keep_first: bool) {
+    pub fn tend_pins(&mut self, pins: &mut Vec<HeldToken>, most: usize, keep_first: bool) {
         // Pins end with PostgreSQL's relay. They are asked a few more times, and then forgotten.
         if let Some(ended) = pins.iter().position(|pin| self.may_have_ended(pin))
-            && self.dice.random_bool(0.15)
+            && self.rng.random_bool(0.15)
         {
             self.release(&pins.remove(ended));
         }
-        if pins.is_empty() || self.dice.random_bool(0.03) {
+        if pins.is_empty() || self.rng.random_bool(0.03) {
             pins.extend(self.pin());
         }
         if pins.len() > most {
@@ -95,21 +97,21 @@ impl Client<'_> {
             self.release(&released);
             self.read_somehow(&released);
         }
-        if let Some(pin) = pins.choose(&mut self.dice) {
+        if let Some(pin) = pins.choose(&mut self.rng) {
             self.read_somehow(pin);
         }
     }
 
     /// Keeps many pins open. It reads and releases them in no order, so that cleanup has to keep
     /// scattered snapshots, and each search has to move between distant ones.
-    pub fn tend_many_pins(&mut self, pins: &mut Vec<Held>) {
+    pub fn tend_many_pins(&mut self, pins: &mut Vec<HeldToken>) {
         pins.extend(self.pin());
         if pins.len() > MANY_PINS {
-            let released = pins.swap_remove(self.dice.random_range(0..pins.len()));
+            let released = pins.swap_remove(self.rng.random_range(0..pins.len()));
             self.release(&released);
         }
         for _ in 0..3 {
-            if let Some(pin) = pins.choose(&mut self.dice) {
+            if let Some(pin) = pins.choose(&mut self.rng) {
                 self.read_somehow(pin);
             }
         }
@@ -117,20 +119,20 @@ impl Client<'_> {
 
     /// Ends the session's transaction, if it has one, or else the session.
     pub fn roll_back(&mut self) -> bool {
-        if self.sql(Request::Statement, "ROLLBACK").is_err() {
+        if self.sql(RequestKind::Statement, "ROLLBACK").is_err() {
             self.session = None;
         }
         self.session.is_some()
     }
 
-    fn may_have_ended(&self, pin: &Held) -> bool {
+    fn may_have_ended(&self, pin: &HeldToken) -> bool {
         let made = pin.snapshot.taken.from;
         self.shared.postgres(|it| it.restarts.iter().any(|restart| made < restart.gone))
             == Some(true)
     }
 
-    fn read_somehow(&mut self, token: &Held) {
-        if self.dice.random_bool(0.75) {
+    fn read_somehow(&mut self, token: &HeldToken) {
+        if self.rng.random_bool(0.75) {
             let node = self.any_node();
             _ = self.read_token(node, token);
         } else if self.connect() {
@@ -143,65 +145,73 @@ impl Client<'_> {
 
     fn begin_repeatable(&mut self) -> Option<Snapshot> {
         let from = self.shared.now();
-        let deferrable = self.shared.plan.postgres && self.dice.random_bool(0.15);
+        let deferrable = self.shared.plan.postgres && self.rng.random_bool(0.15);
         let level =
             if deferrable { "SERIALIZABLE READ ONLY DEFERRABLE" } else { "REPEATABLE READ" };
         let begin = format!("BEGIN ISOLATION LEVEL {level}; SELECT id FROM items WHERE id = 0");
-        self.sql(Request::Statement, &begin).ok().map(|_| self.shared.snapshot_since(from))
+        self.sql(RequestKind::Statement, &begin).ok().map(|_| self.shared.snapshot_since(from))
     }
 
     /// Begins at a token's snapshot, which leaves out its maker's writes. The snapshot then
     /// belongs to this transaction, and must stay whole even if the token closes.
-    fn import(&mut self, token: &Held) -> Option<Snapshot> {
+    fn import(&mut self, token: &HeldToken) -> Option<Snapshot> {
         let from = self.shared.now();
         let snapshot = Snapshot { own: None, ..token.snapshot };
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
-        let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, question::SELECT));
-        let reply = reply.and_then(|reply| question::selected(&reply));
+        let reply = self.try_sql(&format!("{begin} '{}'; {}", token.text, read_query::SELECT));
+        let reply = reply.and_then(|reply| read_query::selected(&reply));
         let imported = reply.is_ok();
-        self.shared.note_read(Via::Select, from, snapshot, Some(token.number), reply);
+        self.shared.note_read(ReadChannel::Select, from, snapshot, Some(token.number), reply);
         imported.then_some(snapshot)
     }
 
     fn read_both_ways(&mut self, snapshot: Snapshot) -> bool {
-        [Via::Search, Via::Select].into_iter().all(|via| self.read(via, None, |_| snapshot).is_ok())
+        [ReadChannel::Search, ReadChannel::Select]
+            .into_iter()
+            .all(|via| self.read(via, None, |_| snapshot).is_ok())
     }
 
-    fn pin(&mut self) -> Option<Held> {
+    fn pin(&mut self) -> Option<HeldToken> {
         let node = self.any_node();
         let from = self.shared.now();
         let response = self.nodes[node].post("/items/_search/point_in_time?keep_alive=12h", "");
-        let text = question::body(response).and_then(|body| match body["pit_id"].as_str() {
+        let text = read_query::body(response).and_then(|body| match body["pit_id"].as_str() {
             Some(text) => Ok(text.to_string()),
-            None => Err(Refusal::Malformed(body.to_string())),
+            None => Err(RequestError::Malformed(body.to_string())),
         });
         let number = self.shared.number();
         let snapshot = self.shared.snapshot_since(from);
         // Whether the index may be missing depends on when it was asked for, as with a fresh search.
         let text = text.inspect_err(|it| match it.is_not_found() {
-            true => self.shared.note_read(Via::Http(node), from, snapshot, None, Err(it.clone())),
-            false => self.shared.note_error(Request::Pin, it),
+            true => self.shared.note_read(
+                ReadChannel::Http(node),
+                from,
+                snapshot,
+                None,
+                Err(it.clone()),
+            ),
+            false => self.shared.note_error(RequestKind::Pin, it),
         });
         let text = text.ok()?;
-        let token = Token { maker: None, open_until: Micros::MAX, closed_from: None };
+        let token = TokenLifetime { maker: None, open_until: Micros::MAX, closed_from: None };
         self.shared.record().tokens.insert(number, token);
-        Some(Held { number, text, snapshot })
+        Some(HeldToken { number, text, snapshot })
     }
 
     /// Releases a pin. A release that fails is tried again, or the pin would hold cleanup back.
-    fn release(&mut self, pin: &Held) {
+    fn release(&mut self, pin: &HeldToken) {
         let body = json!({"pit_id": [pin.text]}).to_string();
         let open_until = self.shared.now();
-        let mut token = Token { maker: None, open_until, closed_from: None };
+        let mut token = TokenLifetime { maker: None, open_until, closed_from: None };
         for attempt in 0..20 {
             let node = self.any_node();
             let response = self.nodes[node].request("DELETE", "/_search/point_in_time", &body);
-            match question::body(response) {
+            match read_query::body(response) {
                 Ok(_) => token.closed_from = Some(self.shared.now()),
                 Err(refusal)
                     if refusal.is_not_found() && (attempt > 0 || self.may_have_ended(pin)) => {}
                 Err(refusal) => {
-                    self.shared.note_error(Request::Pin, &refusal);
+                    self.shared.note_error(RequestKind::Pin, &refusal);
                     self.think(300);
                     continue;
                 }

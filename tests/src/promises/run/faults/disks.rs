@@ -13,8 +13,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::postgres::ending_the_relay;
-use super::{Saboteur, copy_folder, names, ways, without};
-use crate::promises::record::Condition;
+use super::{FaultInjector, copy_folder, names, ways, without};
+use crate::promises::history::ProcessCondition;
 use crate::promises::run::{Fault, HASTY};
 use crate::{Disk, Signal};
 
@@ -34,13 +34,13 @@ const DAMAGED: [&str; 10] = [
     "identity.json",
 ];
 
-impl Saboteur<'_> {
+impl FaultInjector<'_> {
     pub(super) fn power_cut(&mut self, all: &[&str]) -> Result<()> {
         let one = self.aim()?;
-        let victims = match self.dice.random_range(0..3) {
+        let victims = match self.rng.random_range(0..3) {
             0 => vec![one],
             1 => self.peers_of(one),
-            _ => all[..self.dice.random_range(2..all.len())].to_vec(),
+            _ => all[..self.rng.random_range(2..all.len())].to_vec(),
         };
         self.cut_power(Fault::PowerCut, &victims)
     }
@@ -60,16 +60,16 @@ impl Saboteur<'_> {
 
     /// The last commits are on two members of three. One of those forgets them and the other is cut
     /// off, so if the first votes, the member that never had them can be elected.
-    pub(super) fn amnesia(&mut self, all: &[&str]) -> Result<()> {
+    pub(super) fn stale_disk_election(&mut self, all: &[&str]) -> Result<()> {
         let one = self.aim_at_a_disk()?;
-        let empty = self.dice.random_bool(0.3);
+        let empty = self.rng.random_bool(0.3);
         let mut peers = self.peers_of(one);
-        peers.shuffle(&mut self.dice);
+        peers.shuffle(&mut self.rng);
         let laggard = peers[0];
         let forgetter = peers[1];
         let keepers = &peers[2..];
         let copy = (!empty).then(|| self.older_copy(forgetter)).transpose()?;
-        self.note(Fault::Amnesia, &["lagging", laggard]);
+        self.note(Fault::StaleDiskElection, &["lagging", laggard]);
         self.cut([ways(&[laggard], all), ways(all, &[laggard])].concat());
         self.progress(&[laggard])?;
         self.idle(1000);
@@ -88,7 +88,10 @@ impl Saboteur<'_> {
     ) -> Result<()> {
         let witness = self.witness();
         let rest = without(all, keepers);
-        self.note(Fault::Amnesia, &[if copy.is_none() { "empty" } else { "older" }, forgetter]);
+        self.note(
+            Fault::StaleDiskElection,
+            &[if copy.is_none() { "empty" } else { "older" }, forgetter],
+        );
         let apart = [ways(keepers, &rest), ways(&rest, keepers)].concat();
         self.cut(apart.clone());
         self.kill(forgetter).and_then(|()| self.cluster.wipe(forgetter))?;
@@ -96,7 +99,7 @@ impl Saboteur<'_> {
             copy_folder(&copy, &self.cluster.process(forgetter)?.dir)?;
         }
         self.network.heal_all_but(&apart, true);
-        self.mark(laggard, Condition::Sound);
+        self.mark(laggard, ProcessCondition::Sound);
         self.restart(forgetter)?;
         if !self.cluster.process(laggard)?.is_alive() {
             self.restart(laggard)?;
@@ -126,7 +129,7 @@ impl Saboteur<'_> {
         self.pause(name)?;
         self.damage(Fault::DamageRunning, name)?;
         self.resume(name)?;
-        self.mark(name, Condition::BadDisk);
+        self.mark(name, ProcessCondition::BadDisk);
         thread::sleep(HASTY);
         self.idle(5000);
         self.recover()?;
@@ -137,7 +140,7 @@ impl Saboteur<'_> {
     pub(super) fn bad_disk(&mut self) -> Result<()> {
         let name = self.aim_at_a_disk()?;
         let disk = self.pick(&BAD_DISKS);
-        let power_cut = self.dice.random_bool(0.3);
+        let power_cut = self.rng.random_bool(0.3);
         self.note(Fault::BadDisk, &[&format!("{disk:?}"), name]);
         if power_cut {
             self.machines.watch(name)?;
@@ -155,13 +158,13 @@ impl Saboteur<'_> {
     }
 
     pub(super) fn bad_disks(&mut self, nodes: &[&str]) -> Result<()> {
-        let of_stores = self.dice.random();
+        let of_stores = self.rng.random();
         let disk = self.pick(&BAD_DISKS);
         let witness = self.witness();
         let of_stores = of_stores && !self.shared.plan.postgres;
         let mut group = if of_stores { names(self.cluster.stores()) } else { nodes.to_vec() };
-        group.shuffle(&mut self.dice);
-        let victims = &group[self.dice.random_range(0..2)..];
+        group.shuffle(&mut self.rng);
+        let victims = &group[self.rng.random_range(0..2)..];
         let from = self.shared.now();
         self.note(Fault::BadDisks, &[&[format!("{disk:?}").as_str()], victims].concat());
         victims.iter().try_for_each(|name| self.set_disk(name, disk))?;
@@ -184,7 +187,7 @@ impl Saboteur<'_> {
 
     pub(super) fn pile_up(&mut self, nodes: &[&str], all: &[&str]) -> Result<()> {
         let mut stores = names(self.cluster.stores());
-        stores.shuffle(&mut self.dice);
+        stores.shuffle(&mut self.rng);
         let (losers, failing) = match self.shared.plan.postgres {
             true => (vec![nodes[0]], nodes[1]),
             false => (vec![stores[0], nodes[0]], self.pick(&[stores[1], nodes[1]])),
@@ -192,10 +195,10 @@ impl Saboteur<'_> {
         let disk = self.pick(&BAD_DISKS);
         let from = self.shared.now();
         let mut cut = ways(all, all);
-        cut.retain(|_| self.dice.random_bool(0.15));
+        cut.retain(|_| self.rng.random_bool(0.15));
         for &name in &losers {
             self.kill(name)?;
-            if self.dice.random() {
+            if self.rng.random() {
                 self.damage(Fault::PileUp, name)?;
             } else {
                 self.note(Fault::PileUp, &["empty", name]);
@@ -224,7 +227,7 @@ impl Saboteur<'_> {
         ending_the_relay(self.shared, || {
             self.pause(name)?;
             self.cluster.process(name)?.signal_children(Signal::SIGKILL);
-            self.mark(name, Condition::Down);
+            self.mark(name, ProcessCondition::Down);
             self.cluster.kill(name)
         })
     }
@@ -238,17 +241,17 @@ impl Saboteur<'_> {
     fn damage(&mut self, fault: Fault, name: &str) -> Result<()> {
         // Which files there are depends on timing, so they get dice of their own.
         let process = self.cluster.process(name)?;
-        let mut dice = StdRng::from_rng(&mut self.dice);
+        let mut rng = StdRng::from_rng(&mut self.rng);
         let wanted = self.pick(&[1, 1, 2, 8]);
         let mut done = vec![name.to_string()];
         for _ in 0..100 {
-            let kind = DAMAGED[dice.random_range(0..DAMAGED.len())];
+            let kind = DAMAGED[rng.random_range(0..DAMAGED.len())];
             let files = process.files();
             let inside = files.iter().filter_map(|it| it.strip_prefix(&process.dir).ok()?.to_str());
             let fitting = inside.filter(|it| it.contains(kind) && !it.starts_with("damaged"));
-            let Some(&file) = Vec::from_iter(fitting).choose(&mut dice) else { continue };
+            let Some(&file) = Vec::from_iter(fitting).choose(&mut rng) else { continue };
             done.extend(
-                spoil(&process.dir.join(file), &mut dice)?.map(|how| format!("{file}:{how}")),
+                spoil(&process.dir.join(file), &mut rng)?.map(|how| format!("{file}:{how}")),
             );
             if done.len() > wanted {
                 break;
@@ -260,13 +263,13 @@ impl Saboteur<'_> {
 }
 
 /// Changes a file, cuts it short or deletes it, and says which, unless it is empty.
-pub(super) fn spoil(path: &Path, dice: &mut StdRng) -> Result<Option<String>> {
+pub(super) fn spoil(path: &Path, rng: &mut StdRng) -> Result<Option<String>> {
     let bytes = fs::read(path)?;
     // A log's file may end in a long run of zeros, which is room and not data.
     let Some(last) = bytes.iter().rposition(|byte| *byte != 0) else { return Ok(None) };
     let file = File::options().write(true).open(path)?;
-    let at = dice.random_range(0..=last);
-    let how = match dice.random_range(0..5) {
+    let at = rng.random_range(0..=last);
+    let how = match rng.random_range(0..5) {
         0 => fs::remove_file(path).map(|()| "deleted"),
         1 => file.set_len(at as u64).map(|()| "cut"),
         2 => file.write_all_at(&vec![0; 4096.min(last + 1 - at)], at as u64).map(|()| "zeroed"),

@@ -8,21 +8,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::RngExt;
 
-use super::{Saboteur, ways, without};
-use crate::promises::record::{Condition, Question, Via};
+use super::{FaultInjector, ways, without};
+use crate::promises::history::{ProcessCondition, ReadChannel, ReadQuery};
 use crate::promises::run::client::Client;
-use crate::promises::run::network::Flaws;
-use crate::promises::run::writer::Habit;
-use crate::promises::run::{BULK, Fault, HASTY, PROBE_LANE, question};
+use crate::promises::run::network::LinkImpairment;
+use crate::promises::run::writer::WriterProfile;
+use crate::promises::run::{BULK, Fault, HASTY, PROBE_LANE, read_query};
 
 const YEAR_SECONDS: i64 = 365 * 86_400;
 const WAITING_SEARCHES: u64 = 8;
 
-impl Saboteur<'_> {
+impl FaultInjector<'_> {
     pub(super) fn strike_map_leader(&mut self, store_leader: &str, all: &[&str]) -> Result<()> {
         let fault = Fault::MapLeader;
         let leader = self.map_leader()?;
-        match self.dice.random_range(0..4) {
+        match self.rng.random_range(0..4) {
             0 => self.kill_one(fault, leader),
             1 => self.pause_one(fault, leader),
             2 => self.isolate(fault, &[leader], all),
@@ -32,13 +32,13 @@ impl Saboteur<'_> {
 
     /// A leader that is only cut off steps down before another has committed anything. One that
     /// slept meanwhile is asked for snapshots while it still believes that it leads.
-    pub(super) fn usurp(&mut self, leader: &str, node: &str, all: &[&str]) -> Result<()> {
+    pub(super) fn deposed_leader(&mut self, leader: &str, node: &str, all: &[&str]) -> Result<()> {
         let shared = self.shared;
         let side = [leader, node];
         let number = shared.serving().into_iter().find(|(_, it)| it.name == node);
-        let via = Via::Http(number.context("no such node")?.0);
+        let via = ReadChannel::Http(number.context("no such node")?.0);
         let rest = without(all, &side);
-        self.note(Fault::Usurp, &side);
+        self.note(Fault::DeposedLeader, &side);
         self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
         self.pause(node).and_then(|()| self.pause(leader))?;
         let progress = self.progress(&side);
@@ -48,7 +48,7 @@ impl Saboteur<'_> {
             }
             thread::sleep(Duration::from_millis(50));
             // With only the leader still cut off, the node's replicas can prove its stale snapshots.
-            if self.dice.random() {
+            if self.rng.random() {
                 let cut = [ways(&[leader], &rest), ways(&rest, &[leader])].concat();
                 self.network.heal_all_but(&cut, false);
             }
@@ -61,18 +61,18 @@ impl Saboteur<'_> {
 
     pub(super) fn bad_ways(&mut self, fault: Fault, all: &[&str]) -> Result<()> {
         let flaws = match fault {
-            Fault::Delay => Flaws { delay_ms: self.pick(&[30, 200, 1500]), loss: 0.0 },
-            _ => Flaws { delay_ms: 0, loss: self.pick(&[0.02, 0.1, 0.4]) },
+            Fault::Delay => LinkImpairment { delay_ms: self.pick(&[30, 200, 1500]), loss: 0.0 },
+            _ => LinkImpairment { delay_ms: 0, loss: self.pick(&[0.02, 0.1, 0.4]) },
         };
-        let victims = if self.dice.random() { vec![self.aim()?] } else { all.to_vec() };
+        let victims = if self.rng.random() { vec![self.aim()?] } else { all.to_vec() };
         self.note(fault, &[&[format!("{flaws:?}").as_str()], &victims[..]].concat());
-        victims.iter().for_each(|name| self.mark(name, Condition::BadNetwork));
+        victims.iter().for_each(|name| self.mark(name, ProcessCondition::BadNetwork));
         let bad = [ways(&victims, all), ways(all, &victims)].concat();
         self.network.spoil(bad.into_iter().map(|way| (way, flaws)));
         thread::sleep(HASTY);
         self.idle(4000);
         self.network.spoil([]);
-        self.unmark(Condition::BadNetwork);
+        self.unmark(ProcessCondition::BadNetwork);
         Ok(())
     }
 
@@ -87,12 +87,20 @@ impl Saboteur<'_> {
         all.iter().try_for_each(|name| self.machines.set_clock(name, 0))
     }
 
-    pub(super) fn weather(&mut self, all: &[&str]) -> Result<()> {
+    pub(super) fn conditions(&mut self, all: &[&str]) -> Result<()> {
         use Fault::*;
-        self.set_clocks(Weather, all)?;
-        let flaws = Flaws { delay_ms: 5, loss: 0.002 };
+        self.set_clocks(OnBadNetwork, all)?;
+        let flaws = LinkImpairment { delay_ms: 5, loss: 0.002 };
         self.network.spoil(ways(all, all).into_iter().map(|way| (way, flaws)));
-        let mut faults = vec![Storm, Relapse, Blackout, Amnesia, DamageDown, BadDisk, Usurp];
+        let mut faults = vec![
+            Storm,
+            FaultDuringCatchUp,
+            Blackout,
+            StaleDiskElection,
+            DamageDown,
+            BadDisk,
+            DeposedLeader,
+        ];
         faults.extend(self.shared.plan.needs_a_spare().then_some(Drain));
         let fault = self.pick(&faults);
         let struck = self.inject(fault);
@@ -103,13 +111,13 @@ impl Saboteur<'_> {
     /// Clients with a few milliseconds' patience make large changes, and ask for searches.
     pub(super) fn hang_ups(&mut self) -> Result<()> {
         self.note(Fault::HangUps, &[]);
-        let habit = Habit { widest: 1500, steps: 2, think_ms: 0, searches: 0.3, ..BULK };
-        let search = question::search(Question::Ranked, PROBE_LANE).to_string();
+        let habit = WriterProfile { widest: 1500, steps: 2, think_ms: 0, searches: 0.3, ..BULK };
+        let search = read_query::search(ReadQuery::Ranked, PROBE_LANE).to_string();
         let head = "POST /items/_search HTTP/1.1\r\nhost: node\r\ncontent-type: application/json";
         let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{search}", search.len());
         for _ in 0..30 {
-            let patience = Duration::from_millis(self.pick(&[1, 3, 10, 30]));
-            Client::new(self.shared, self.dice.random(), patience).write(&[PROBE_LANE], habit);
+            let time_limit = Duration::from_millis(self.pick(&[1, 3, 10, 30]));
+            Client::new(self.shared, self.rng.random(), time_limit).write(&[PROBE_LANE], habit);
             let (_, node) = self.pick(&self.shared.serving());
             let sent = request.len() - self.pick(&[0, 0, 20]);
             TcpStream::connect(&node.address)?.write_all(&request.as_bytes()[..sent])?;
@@ -122,7 +130,7 @@ impl Saboteur<'_> {
         let mut described = Vec::new();
         for name in all {
             let most = self.pick(&[0, 10, 2 * 86_400, 20 * YEAR_SECONDS]);
-            let ahead_seconds = self.dice.random_range(-most..=most);
+            let ahead_seconds = self.rng.random_range(-most..=most);
             self.machines.set_clock(name, ahead_seconds)?;
             described.push(format!("{name}{ahead_seconds:+}s"));
         }

@@ -4,15 +4,15 @@
 //! a write and answered a search. The others are held for a time that the seed draws. Either way
 //! the cluster must then turn green again.
 //!
-//! The plainest faults are here. The rest are in [`links`], [`disks`], [`lasting`], [`roster`] and [`postgres`],
-//! and [`hands`] has the single acts that all are made of.
+//! The plainest faults are here. The rest are in [`links`], [`disks`], [`persistent`], [`membership`] and [`postgres`],
+//! and [`primitives`] has the single acts that all are made of.
 
 mod disks;
-mod hands;
-mod lasting;
 mod links;
+mod membership;
+mod persistent;
 mod postgres;
-mod roster;
+mod primitives;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -25,42 +25,48 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::client::{Client, Shared};
-use super::network::{Network, Way};
+use super::client::{Client, SharedRunState};
+use super::network::{DirectedLink, ProxyNetwork};
 use super::{Fault, HASTY, PATIENT, PROBE, PROBE_LANE, build_index};
-use crate::promises::record::Condition;
-use crate::{Cluster, Machines, PATIENCE, Process, wait_for};
+use crate::promises::history::ProcessCondition;
+use crate::{Cluster, FaultShim, Process, TIMEOUT, wait_for};
 
-pub struct Saboteur<'a> {
-    pub shared: &'a Shared<'a>,
+pub struct FaultInjector<'a> {
+    pub shared: &'a SharedRunState<'a>,
     cluster: &'a Cluster,
-    network: &'a Network,
-    machines: &'a Machines,
+    network: &'a ProxyNetwork,
+    machines: &'a FaultShim,
     /// Draws the faults. Nothing that depends on timing touches it.
-    pub dice: StdRng,
+    pub rng: StdRng,
     probe: Client<'a>,
 }
 
-impl<'a> Saboteur<'a> {
-    pub fn new(shared: &'a Shared<'a>, network: &'a Network, machines: &'a Machines) -> Self {
-        let dice = StdRng::seed_from_u64(shared.plan.seed);
+impl<'a> FaultInjector<'a> {
+    pub fn new(
+        shared: &'a SharedRunState<'a>,
+        network: &'a ProxyNetwork,
+        machines: &'a FaultShim,
+    ) -> Self {
+        let rng = StdRng::seed_from_u64(shared.plan.seed);
         let probe = Client::new(shared, 0, HASTY);
-        let saboteur = Saboteur { shared, cluster: shared.cluster, network, machines, dice, probe };
+        let injector =
+            FaultInjector { shared, cluster: shared.cluster, network, machines, rng, probe };
         for process in shared.cluster.processes() {
-            let condition = if process.is_alive() { Condition::Sound } else { Condition::Down };
-            saboteur.mark(&process.name, condition);
+            let condition =
+                if process.is_alive() { ProcessCondition::Sound } else { ProcessCondition::Down };
+            injector.mark(&process.name, condition);
         }
-        saboteur
+        injector
     }
 
     pub fn inject(&mut self, fault: Fault) -> Result<()> {
         let cluster = self.cluster;
         let mut all = self.members();
-        all.shuffle(&mut self.dice);
+        all.shuffle(&mut self.rng);
         let one = all[0];
         let leader = self.store_leader()?;
         let mut nodes = self.nodes();
-        nodes.shuffle(&mut self.dice);
+        nodes.shuffle(&mut self.rng);
         // PostgreSQL has no peer to give it back what it has lost.
         let loser = if self.is_postgres(one) { nodes[0] } else { one };
         match fault {
@@ -68,7 +74,7 @@ impl<'a> Saboteur<'a> {
             Fault::KillOne => self.kill_one(fault, one),
             Fault::KillLeader => self.kill_one(fault, leader),
             Fault::KillSeveral => {
-                let several = &all[..self.dice.random_range(2..all.len())];
+                let several = &all[..self.rng.random_range(2..all.len())];
                 self.note(fault, several);
                 several.iter().try_for_each(|name| self.kill(name))?;
                 self.restart_slowly(several)
@@ -87,7 +93,7 @@ impl<'a> Saboteur<'a> {
                 self.restart_slowly(&[loser])
             }
             Fault::OlderDisk => self.restore(loser),
-            Fault::Relapse => {
+            Fault::FaultDuringCatchUp => {
                 self.note(fault, &[loser]);
                 self.kill(loser).and_then(|()| cluster.wipe(loser))?;
                 self.restart(loser)?;
@@ -102,40 +108,40 @@ impl<'a> Saboteur<'a> {
             Fault::Isolate => self.isolate(fault, &[one], &all),
             Fault::IsolateLeader => self.isolate(fault, &[leader, nodes[0]], &all),
             Fault::OneWay => {
-                let one = [if self.dice.random_bool(0.3) { leader } else { one }];
+                let one = [if self.rng.random_bool(0.3) { leader } else { one }];
                 let (from, to) =
-                    if self.dice.random() { (&one[..], &all[..]) } else { (&all[..], &one[..]) };
+                    if self.rng.random() { (&one[..], &all[..]) } else { (&all[..], &one[..]) };
                 self.cut_for_a_time(fault, ways(from, to))
             }
-            Fault::Tangle => {
+            Fault::RandomCuts => {
                 let mut ways = ways(&all, &all);
-                ways.retain(|_| self.dice.random_bool(0.25));
+                ways.retain(|_| self.rng.random_bool(0.25));
                 self.cut_for_a_time(fault, ways)
             }
             Fault::Rebuild => self.rebuild(one),
-            Fault::Lull => self.lull(),
+            Fault::IdleThenCrash => self.idle_then_crash(),
             Fault::MapLeader => self.strike_map_leader(leader, &all),
-            Fault::Usurp => self.usurp(leader, nodes[0], &all),
+            Fault::DeposedLeader => self.deposed_leader(leader, nodes[0], &all),
             Fault::Delay | Fault::Loss => self.bad_ways(fault, &all),
             Fault::ClockJumps => self.clock_jumps(leader, &all),
             Fault::HangUps => self.hang_ups(),
             Fault::PowerCut => self.power_cut(&all),
             Fault::Blackout => self.cut_power(fault, &all),
-            Fault::Amnesia => self.amnesia(&all),
+            Fault::StaleDiskElection => self.stale_disk_election(&all),
             Fault::DamageDown => self.damage_down(),
             Fault::DamageRunning => self.damage_running(),
             Fault::BadDisk => self.bad_disk(),
             Fault::BadDisks => self.bad_disks(&nodes),
             Fault::LoseShard | Fault::LoseNodes => self.lose_every_copy(fault, &nodes),
             Fault::Reshard => self.reshard(),
-            Fault::Drain | Fault::Remove | Fault::Desert => self.swap_nodes(fault),
-            Fault::Weather => self.weather(&all),
+            Fault::Drain | Fault::Remove | Fault::AbandonNode => self.swap_nodes(fault),
+            Fault::OnBadNetwork => self.conditions(&all),
             Fault::PileUp => self.pile_up(&nodes, &all),
             Fault::PartialCut => self.partial_cut(&all),
             Fault::SlowMember => self.slow_member(&all),
             Fault::RestartWhileDown => self.restart_while_down(),
             Fault::TwoLostDisks => self.lose_two_disks(&all),
-            Fault::StalePledge => self.stale_pledge(&all),
+            Fault::StalePairingPromise => self.stale_pairing_promise(&all),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
@@ -159,7 +165,7 @@ impl<'a> Saboteur<'a> {
         self.shared.wait_for_green()?;
         self.note(fault, &[name]);
         self.kill(name)?;
-        if self.dice.random_bool(0.7) {
+        if self.rng.random_bool(0.7) {
             self.progress(&[name])?;
             self.idle(1000);
         }
@@ -183,8 +189,8 @@ impl<'a> Saboteur<'a> {
 
     /// Kills, pauses or cuts off one of `among` for a moment.
     fn gust(&mut self, among: &[&str], all: &[&str]) -> Result<()> {
-        let name = *among.choose(&mut self.dice).context("there are no processes")?;
-        let kind = *["kill", "kill", "pause", "cut"].choose(&mut self.dice).unwrap_or(&"kill");
+        let name = *among.choose(&mut self.rng).context("there are no processes")?;
+        let kind = *["kill", "kill", "pause", "cut"].choose(&mut self.rng).unwrap_or(&"kill");
         self.strike(Fault::Storm, kind, name, all)
     }
 
@@ -213,7 +219,7 @@ impl<'a> Saboteur<'a> {
     fn older_copy(&mut self, name: &str) -> Result<PathBuf> {
         let dir = &self.cluster.process(name)?.dir;
         let copy = self.cluster.dir().join(format!("{name}.copy"));
-        if self.dice.random() || !copy.exists() {
+        if self.rng.random() || !copy.exists() {
             self.note(Fault::OlderDisk, &["copying", name]);
             _ = fs::remove_dir_all(&copy);
             self.kill(name)?;
@@ -228,7 +234,7 @@ impl<'a> Saboteur<'a> {
 
     /// Stops processes without which nothing may commit, and tries to commit.
     fn outage(&mut self, fault: Fault, names: &[&str]) -> Result<()> {
-        let kill = self.dice.random_bool(0.6);
+        let kill = self.rng.random_bool(0.6);
         let witness = self.witness();
         self.note(fault, &[&[if kill { "kill" } else { "pause" }], names].concat());
         names.iter().try_for_each(|it| if kill { self.kill(it) } else { self.pause(it) })?;
@@ -239,7 +245,7 @@ impl<'a> Saboteur<'a> {
 
     /// A patient client with a session, to try a commit during an outage.
     fn witness(&mut self) -> Client<'a> {
-        let mut witness = Client::new(self.shared, self.dice.random(), PATIENT);
+        let mut witness = Client::new(self.shared, self.rng.random(), PATIENT);
         witness.connect();
         witness
     }
@@ -255,7 +261,7 @@ impl<'a> Saboteur<'a> {
         thread::scope(|scope| {
             scope.spawn(move || witness.write(&[PROBE_LANE], PROBE));
             thread::sleep(HASTY);
-            let most_ms = if self.dice.random_bool(0.2) { 14_000 } else { 1000 };
+            let most_ms = if self.rng.random_bool(0.2) { 14_000 } else { 1000 };
             self.idle(most_ms);
             shared.record().outages.push(shared.since(from));
             undo(self)
@@ -272,7 +278,7 @@ impl<'a> Saboteur<'a> {
         progress
     }
 
-    fn cut_for_a_time(&mut self, fault: Fault, ways: Vec<Way>) -> Result<()> {
+    fn cut_for_a_time(&mut self, fault: Fault, ways: Vec<DirectedLink>) -> Result<()> {
         let described: Vec<_> = ways.iter().map(|(from, to)| format!("{from}>{to}")).collect();
         self.note(fault, &described.iter().map(String::as_str).collect::<Vec<_>>());
         self.cut(ways);
@@ -286,7 +292,7 @@ impl<'a> Saboteur<'a> {
         let plan = self.shared.plan;
         let shared = self.shared;
         let from = self.shared.now();
-        let mut builder = Client::new(shared, self.dice.random(), PATIENCE);
+        let mut builder = Client::new(shared, self.rng.random(), TIMEOUT);
         self.note(Fault::Rebuild, &[victim]);
         shared.unindexed.store(true, Ordering::SeqCst);
         let dropped = wait_for("the index to be dropped", || {
@@ -309,23 +315,23 @@ impl<'a> Saboteur<'a> {
     }
 
     /// Lets the cluster come to rest, perhaps cleans it, and strikes before the clients are back.
-    fn lull(&mut self) -> Result<()> {
+    fn idle_then_crash(&mut self) -> Result<()> {
         let wide = self.shared.plan.is_wide();
-        self.note(Fault::Lull, &[]);
+        self.note(Fault::IdleThenCrash, &[]);
         self.shared.resting.store(true, Ordering::SeqCst);
         // Giving space back is most likely to go wrong for want of a sync, and may take 30 s to begin.
-        let blackout = wide && self.dice.random();
+        let blackout = wide && self.rng.random();
         if blackout {
             self.members().iter().try_for_each(|name| self.machines.watch(name))?;
         }
         thread::sleep(3 * HASTY);
-        if self.dice.random() {
+        if self.rng.random() {
             self.probe.clean();
         }
         self.idle(if wide { 35_000 } else { 15_000 });
-        let blows = [Fault::KillAll, Fault::KillLeader, Fault::EmptyDisk, Fault::OlderDisk];
-        let blow = blows[self.dice.random_range(0..blows.len())];
-        let struck = self.inject(if blackout { Fault::Blackout } else { blow });
+        let fault_events = [Fault::KillAll, Fault::KillLeader, Fault::EmptyDisk, Fault::OlderDisk];
+        let fault_event = fault_events[self.rng.random_range(0..fault_events.len())];
+        let struck = self.inject(if blackout { Fault::Blackout } else { fault_event });
         self.shared.resting.store(false, Ordering::SeqCst);
         struck
     }
@@ -346,7 +352,7 @@ fn without<'a>(names: &[&'a str], left_out: &[&str]) -> Vec<&'a str> {
     names.iter().copied().filter(|name| !left_out.contains(name)).collect()
 }
 
-fn ways(from: &[&str], to: &[&str]) -> Vec<Way> {
+fn ways(from: &[&str], to: &[&str]) -> Vec<DirectedLink> {
     let pairs = from.iter().flat_map(|from| to.iter().map(move |to| (*from, *to)));
     pairs.filter(|(from, to)| from != to).map(|(from, to)| (from.into(), to.into())).collect()
 }

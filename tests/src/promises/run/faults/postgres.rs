@@ -15,14 +15,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::disks::spoil;
-use super::{Saboteur, ways};
+use super::{FaultInjector, ways};
 use crate::faults::wait_until_stopped;
-use crate::promises::record::{Condition, Micros, Outcome, Restart};
-use crate::promises::run::client::{Client, Shared};
+use crate::promises::history::{Micros, ProcessCondition, RelayRestart, TransactionOutcome};
+use crate::promises::run::client::{Client, SharedRunState};
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
-use crate::{Disk, PATIENCE, Process, Signal, wait_for};
+use crate::{Disk, Process, Signal, TIMEOUT, wait_for};
 
-impl<'a> Saboteur<'a> {
+impl<'a> FaultInjector<'a> {
     pub(super) fn strike_postgres(&mut self, fault: Fault, name: &str, all: &[&str]) -> Result<()> {
         let server = self.cluster.process(name)?;
         self.note(fault, &[name]);
@@ -30,14 +30,14 @@ impl<'a> Saboteur<'a> {
             Fault::KillBackend => self.kill_child(|this| this.freeze(server, false)),
             Fault::KillCommitter => self.kill_child(|this| this.freeze(server, true)),
             Fault::KillRelay => self.kill_child(|this| this.cluster.relay_pid()),
-            Fault::StopRelay => (0..self.dice.random_range(1..=3)).try_for_each(|_| {
+            Fault::StopRelay => (0..self.rng.random_range(1..=3)).try_for_each(|_| {
                 self.idle(800);
                 self.stop_relay(|| ())
             }),
             Fault::PauseRelay => self.pause_relay(),
             Fault::StopBackends => (0..12).try_for_each(|_| {
-                let committing = self.dice.random_bool(0.7);
-                let ending = self.dice.random();
+                let committing = self.rng.random_bool(0.7);
+                let ending = self.rng.random();
                 let backend = self.freeze(server, committing)?;
                 signal(backend, if ending { Signal::SIGTERM } else { Signal::SIGINT });
                 signal(backend, Signal::SIGCONT);
@@ -45,7 +45,7 @@ impl<'a> Saboteur<'a> {
                 Ok(())
             }),
             Fault::PauseBackends => (0..5).try_for_each(|_| {
-                let committing = self.dice.random_bool(0.8);
+                let committing = self.rng.random_bool(0.8);
                 let backend = self.freeze(server, committing)?;
                 self.idle(2500);
                 signal(backend, Signal::SIGCONT);
@@ -125,7 +125,7 @@ impl<'a> Saboteur<'a> {
         signal(relay, Signal::SIGSTOP);
         wait_until_stopped(relay)?;
         let resume = move || signal(relay, Signal::SIGCONT);
-        self.hold_outage(witness, |this| match this.dice.random_range(0..4) {
+        self.hold_outage(witness, |this| match this.rng.random_range(0..4) {
             0 => this.kill_child(|_| Ok(relay)),
             1 => this.stop_relay(resume),
             _ => {
@@ -177,7 +177,7 @@ impl<'a> Saboteur<'a> {
         shared.doubting.store(false, Ordering::SeqCst);
         // The last blow falls among the commits.
         self.idle(100);
-        match self.dice.random_range(0..3) {
+        match self.rng.random_range(0..3) {
             0 => struck.and_then(|()| self.kill_child(|this| this.cluster.relay_pid())),
             1 => struck.and_then(|()| self.stop_relay(|| ())),
             _ => struck,
@@ -186,7 +186,7 @@ impl<'a> Saboteur<'a> {
 
     fn shut_down(&mut self, server: &Process, all: &[&str]) -> Result<()> {
         let name = server.name.as_str();
-        if self.dice.random() {
+        if self.rng.random() {
             self.cut([ways(&[name], all), ways(all, &[name])].concat());
             self.idle(1000);
         }
@@ -194,7 +194,7 @@ impl<'a> Saboteur<'a> {
             signal(server.pid()?, Signal::SIGINT);
             server.wait_until_gone()
         });
-        self.mark(name, Condition::Down);
+        self.mark(name, ProcessCondition::Down);
         self.heal();
         stopped.and_then(|()| self.restart_slowly(&[name]))
     }
@@ -236,14 +236,14 @@ impl<'a> Saboteur<'a> {
         let shared = self.shared;
         let name = server.name.as_str();
         let folder = format!("data/snapdex/{}", self.pick(&["feed", "prepared/"]));
-        let mut dice = StdRng::from_rng(&mut self.dice);
+        let mut rng = StdRng::from_rng(&mut self.rng);
         self.sow_doubt()?;
         ending_the_relay(shared, || {
             self.cluster.kill(name)?;
             let mut files = server.files();
             files.retain(|path| path.to_string_lossy().contains(&folder));
-            let file = files.choose(&mut dice).context("the relay has no such file")?;
-            let how = spoil(file, &mut dice)?;
+            let file = files.choose(&mut rng).context("the relay has no such file")?;
+            let how = spoil(file, &mut rng)?;
             self.note(Fault::DamageRelay, &[&format!("{}: {how:?}", file.display())]);
             self.restart(name)?;
             shared.doubting.store(false, Ordering::SeqCst);
@@ -253,7 +253,7 @@ impl<'a> Saboteur<'a> {
 
     fn write_and_rebuild(&mut self) -> Result<()> {
         wait_for("a commit beside a stale index", || {
-            ensure!(self.probe.write(&[PROBE_LANE], PROBE) == Outcome::Acknowledged);
+            ensure!(self.probe.write(&[PROBE_LANE], PROBE) == TransactionOutcome::Acknowledged);
             Ok(())
         })?;
         thread::sleep(HASTY);
@@ -261,7 +261,7 @@ impl<'a> Saboteur<'a> {
     }
 
     fn insist(&mut self, statement: &str) -> Result<()> {
-        let mut client = Client::new(self.shared, 0, PATIENCE);
+        let mut client = Client::new(self.shared, 0, TIMEOUT);
         wait_for(statement, || {
             ensure!(client.connect(), "there is no session");
             client.try_sql(statement).map(drop).map_err(|refusal| anyhow!("{refusal:?}"))
@@ -270,8 +270,11 @@ impl<'a> Saboteur<'a> {
 }
 
 /// Does `end`, after which the relay has gone, if the database has one.
-pub(super) fn ending_the_relay(shared: &Shared, end: impl FnOnce() -> Result<()>) -> Result<()> {
-    let restart = Restart { began: shared.now(), gone: Micros::MAX, back: Micros::MAX };
+pub(super) fn ending_the_relay(
+    shared: &SharedRunState,
+    end: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let restart = RelayRestart { began: shared.now(), gone: Micros::MAX, back: Micros::MAX };
     shared.postgres(|it| it.restarts.push(restart));
     end()?;
     let now = shared.now();

@@ -8,17 +8,18 @@ use std::sync::atomic::Ordering;
 use rand::RngExt;
 
 use super::PROBE;
-use super::client::{Client, Held};
-use crate::promises::record::{
-    Micros, Outcome, Refusal, Request, Snapshot, Span, Step, Token, Transaction, Via,
+use super::client::{Client, HeldToken};
+use crate::promises::history::{
+    Micros, ReadChannel, RequestError, RequestKind, Snapshot, TimeSpan, TokenLifetime, Transaction,
+    TransactionOutcome, TransactionStep,
 };
-use crate::promises::table::{self, Change, Edit, Lane, Row, TITLES, ZONES, head_key};
+use crate::promises::table::{self, EditKind, Row, RowEdit, RowPartition, TITLES, ZONES, head_key};
 
 const FILL_ROWS: u64 = 1000;
 
 /// A manner of writing.
 #[derive(Clone, Copy)]
-pub struct Habit {
+pub struct WriterProfile {
     /// How many keys each of its lanes has.
     pub keys: u64,
     /// The most keys in one edit.
@@ -37,14 +38,14 @@ pub struct Habit {
 
 struct Writer<'a, 'b> {
     client: &'a mut Client<'b>,
-    habit: Habit,
+    habit: WriterProfile,
     transaction: Transaction,
     /// The one snapshot of a REPEATABLE READ transaction.
     repeatable: Option<Snapshot>,
     /// How many steps there had been at each savepoint.
     savepoints: Vec<usize>,
     /// Its tokens that no rollback has reached, and how many steps each includes.
-    tokens: Vec<(Held, usize)>,
+    tokens: Vec<(HeldToken, usize)>,
     /// When the last statement that succeeded was sent. The transaction was open until then.
     open_until: Micros,
     serialisable: bool,
@@ -52,37 +53,37 @@ struct Writer<'a, 'b> {
 
 impl Client<'_> {
     /// Runs one transaction over `lanes`, which are in order, so that there is no deadlock.
-    pub fn write(&mut self, lanes: &[Lane], habit: Habit) -> Outcome {
+    pub fn write(&mut self, lanes: &[RowPartition], habit: WriterProfile) -> TransactionOutcome {
         self.transact(lanes, habit, |writer| writer.work(lanes))
     }
 
     /// Gives each of a lane's first `keys` keys a row, in one transaction.
-    pub fn fill(&mut self, lane: Lane, keys: u64) -> Outcome {
+    pub fn fill(&mut self, lane: RowPartition, keys: u64) -> TransactionOutcome {
         self.transact(&[lane], PROBE, |writer| {
             (0..keys / FILL_ROWS).try_for_each(|part| {
                 let first = head_key(lane) + 1 + part * FILL_ROWS;
                 let zone = (part % u64::from(ZONES)) as u8;
                 let title = part as usize % TITLES.len();
-                let change = Change::Put(1000 * part, Some(zone), title as u8);
-                writer.apply(Edit { keys: first..=first + FILL_ROWS - 1, change })
+                let change = EditKind::Put(1000 * part, Some(zone), title as u8);
+                writer.apply(RowEdit { keys: first..=first + FILL_ROWS - 1, change })
             })
         })
     }
 
     fn transact(
         &mut self,
-        lanes: &[Lane],
-        habit: Habit,
-        work: impl FnOnce(&mut Writer) -> Result<(), Refusal>,
-    ) -> Outcome {
+        lanes: &[RowPartition],
+        habit: WriterProfile,
+        work: impl FnOnce(&mut Writer) -> Result<(), RequestError>,
+    ) -> TransactionOutcome {
         if !self.connect() {
-            return Outcome::Aborted;
+            return TransactionOutcome::Aborted;
         }
         let transaction = self.begin();
         let indexed = self.shared.indexed.load(Ordering::SeqCst);
         let ventures = habit.ventures && self.shared.plan.postgres;
-        let serialisable = ventures && self.dice.random_bool(0.12);
-        let habit = Habit {
+        let serialisable = ventures && self.rng.random_bool(0.12);
+        let habit = WriterProfile {
             searches: if indexed && !serialisable { habit.searches } else { 0.0 },
             ventures,
             ..habit
@@ -103,8 +104,9 @@ impl Client<'_> {
     }
 
     /// Stamps a head in one statement outside any transaction block, which commits by its own path.
-    pub fn write_alone(&mut self, lane: Lane) {
-        let Some(answer) = self.connect().then(|| self.read_fresh(Via::Select).ok()).flatten()
+    pub fn write_alone(&mut self, lane: RowPartition) {
+        let Some(answer) =
+            self.connect().then(|| self.read_fresh(ReadChannel::Select).ok()).flatten()
         else {
             return;
         };
@@ -114,9 +116,9 @@ impl Client<'_> {
         let key = head_key(lane);
         let update =
             format!("UPDATE items SET stamp = {stamp} WHERE id = {key} AND stamp = {parent}");
-        transaction.outcome = match self.sql(Request::Commit, &update) {
-            Ok(reply) if reply.rows_touched == 0 => Outcome::Aborted,
-            Ok(_) => Outcome::Acknowledged,
+        transaction.outcome = match self.sql(RequestKind::Commit, &update) {
+            Ok(reply) if reply.rows_touched == 0 => TransactionOutcome::Aborted,
+            Ok(_) => TransactionOutcome::Acknowledged,
             Err(refusal) => self.outcome_of(&refusal),
         };
         transaction.parents.insert(lane, parent);
@@ -125,12 +127,12 @@ impl Client<'_> {
     }
 
     /// What an error in reply to a commit means. PostgreSQL says why it closes a connection.
-    fn outcome_of(&self, refusal: &Refusal) -> Outcome {
+    fn outcome_of(&self, refusal: &RequestError) -> TransactionOutcome {
         let broken = self.session.as_ref().is_some_and(|session| session.is_broken);
         match refusal {
-            _ if broken && self.shared.plan.postgres => Outcome::Unknown,
-            Refusal::Sql(code, _) if code != "08007" => Outcome::Aborted,
-            _ => Outcome::Unknown,
+            _ if broken && self.shared.plan.postgres => TransactionOutcome::Unknown,
+            RequestError::Sql(code, _) if code != "08007" => TransactionOutcome::Aborted,
+            _ => TransactionOutcome::Unknown,
         }
     }
 
@@ -139,7 +141,7 @@ impl Client<'_> {
         let began = self.shared.now();
         let parents = BTreeMap::new();
         let steps = Vec::new();
-        let end = Span { from: began, until: began };
+        let end = TimeSpan { from: began, until: began };
         Transaction {
             stamp,
             session: self.session_number,
@@ -147,14 +149,14 @@ impl Client<'_> {
             parents,
             steps,
             end,
-            outcome: Outcome::Died,
+            outcome: TransactionOutcome::Died,
         }
     }
 }
 
 impl Writer<'_, '_> {
-    fn lock(&mut self, lanes: &[Lane]) -> Result<(), Refusal> {
-        let repeatable = self.client.dice.random_bool(0.25);
+    fn lock(&mut self, lanes: &[RowPartition]) -> Result<(), RequestError> {
+        let repeatable = self.client.rng.random_bool(0.25);
         self.run(match (self.serialisable, repeatable) {
             (true, _) => "BEGIN ISOLATION LEVEL SERIALIZABLE",
             (_, true) => "BEGIN ISOLATION LEVEL REPEATABLE READ",
@@ -177,24 +179,24 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
-    fn work(&mut self, lanes: &[Lane]) -> Result<(), Refusal> {
-        for _ in 0..self.client.dice.random_range(1..=self.habit.steps) {
-            let lane = lanes[self.client.dice.random_range(0..lanes.len())];
-            match (self.client.dice.random_range(0..20), self.savepoints.last().copied()) {
+    fn work(&mut self, lanes: &[RowPartition]) -> Result<(), RequestError> {
+        for _ in 0..self.client.rng.random_range(1..=self.habit.steps) {
+            let lane = lanes[self.client.rng.random_range(0..lanes.len())];
+            match (self.client.rng.random_range(0..20), self.savepoints.last().copied()) {
                 (0..3, _) => {
-                    self.step(Step::Savepoint, "SAVEPOINT s")?;
+                    self.step(TransactionStep::Savepoint, "SAVEPOINT s")?;
                     self.savepoints.push(self.transaction.steps.len());
                     self.edit(lane)?;
                 }
                 (3..9, Some(steps)) => self.roll_back_to(steps)?,
                 (9, Some(_)) => {
-                    self.step(Step::Release, "RELEASE s")?;
+                    self.step(TransactionStep::Release, "RELEASE s")?;
                     self.savepoints.pop();
                 }
                 (10, _) => self.clash(lane)?,
                 _ => self.edit(lane)?,
             }
-            if self.client.dice.random_bool(self.habit.searches) {
+            if self.client.rng.random_bool(self.habit.searches) {
                 self.search()?;
             }
             self.client.think(self.habit.think_ms);
@@ -202,39 +204,39 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
-    fn edit(&mut self, lane: Lane) -> Result<(), Refusal> {
-        let (Habit { keys, widest, .. }, dice) = (self.habit, &mut self.client.dice);
-        let width = dice.random_range(1..=widest);
-        let first = head_key(lane) + dice.random_range(1..=keys - width + 1);
-        let amount = dice.random_range(1..1_000_000);
-        let zone = dice.random_bool(0.9).then(|| dice.random_range(0..ZONES));
-        let title = dice.random_range(0..TITLES.len() as u8);
-        let change = match dice.random_range(0..10) {
-            0..3 => Change::Put(amount, zone, title),
-            3..5 => Change::Add(amount),
-            5..7 => Change::Move(zone),
-            7 => Change::Retitle(title),
-            8 => Change::Rekey(head_key(lane) + dice.random_range(1..=keys)),
-            _ => Change::Delete,
+    fn edit(&mut self, lane: RowPartition) -> Result<(), RequestError> {
+        let (WriterProfile { keys, widest, .. }, rng) = (self.habit, &mut self.client.rng);
+        let width = rng.random_range(1..=widest);
+        let first = head_key(lane) + rng.random_range(1..=keys - width + 1);
+        let amount = rng.random_range(1..1_000_000);
+        let zone = rng.random_bool(0.9).then(|| rng.random_range(0..ZONES));
+        let title = rng.random_range(0..TITLES.len() as u8);
+        let change = match rng.random_range(0..10) {
+            0..3 => EditKind::Put(amount, zone, title),
+            3..5 => EditKind::Add(amount),
+            5..7 => EditKind::Move(zone),
+            7 => EditKind::Retitle(title),
+            8 => EditKind::Rekey(head_key(lane) + rng.random_range(1..=keys)),
+            _ => EditKind::Delete,
         };
-        self.apply(Edit { keys: first..=first + width - 1, change })
+        self.apply(RowEdit { keys: first..=first + width - 1, change })
     }
 
-    fn apply(&mut self, edit: Edit) -> Result<(), Refusal> {
+    fn apply(&mut self, edit: RowEdit) -> Result<(), RequestError> {
         let touched = self.run(&edit.sql())?.rows_touched;
-        self.transaction.steps.push(Step::Edit(edit, touched));
+        self.transaction.steps.push(TransactionStep::Edit(edit, touched));
         Ok(())
     }
 
     /// Runs an `INSERT` that fails after its first row, and goes on as if it had not.
-    fn clash(&mut self, lane: Lane) -> Result<(), Refusal> {
+    fn clash(&mut self, lane: RowPartition) -> Result<(), RequestError> {
         let head = Row::head(lane, 0);
         let rows = [Row { id: head.id + self.habit.keys + 1, ..head }, head];
         self.run("SAVEPOINT clash")?;
         match self.client.try_sql(&table::insert(rows.into_iter())) {
             Err(refusal) if refusal.is("23505") => {}
             Err(refusal) => {
-                self.client.shared.note_error(Request::Statement, &refusal);
+                self.client.shared.note_error(RequestKind::Statement, &refusal);
                 return Err(refusal);
             }
             Ok(_) => return Err(self.malformed("a key was inserted twice".into())),
@@ -243,36 +245,38 @@ impl Writer<'_, '_> {
     }
 
     /// Goes back to the savepoint that was made after `steps` steps.
-    fn roll_back_to(&mut self, steps: usize) -> Result<(), Refusal> {
+    fn roll_back_to(&mut self, steps: usize) -> Result<(), RequestError> {
         let reached: Vec<_> = self.tokens.extract_if(.., |(_, had)| *had >= steps).collect();
         let open_until = self.open_until;
-        let rolled_back = self.step(Step::RollBack, "ROLLBACK TO s");
+        let rolled_back = self.step(TransactionStep::RollBack, "ROLLBACK TO s");
         for (token, had) in reached {
             // Only a token that includes a change which was undone just now is sure to be closed.
             let since_savepoint = self.transaction.steps[steps..had].iter().rev();
-            let mut standing = since_savepoint.take_while(|step| !matches!(step, Step::RollBack));
-            let closed = standing.any(|step| matches!(step, Step::Edit(_, 1..)));
+            let mut standing =
+                since_savepoint.take_while(|step| !matches!(step, TransactionStep::RollBack));
+            let closed = standing.any(|step| matches!(step, TransactionStep::Edit(_, 1..)));
             self.close(&token, open_until, closed && rolled_back.is_ok());
         }
         rolled_back
     }
 
-    fn search(&mut self) -> Result<(), Refusal> {
+    fn search(&mut self) -> Result<(), RequestError> {
         let shared = self.client.shared;
         let repeatable = self.repeatable;
         let steps = self.transaction.steps.len();
         let own = Some((self.transaction.stamp, steps));
         let at = |from| Snapshot { own, ..repeatable.unwrap_or(shared.snapshot_since(from)) };
-        match self.client.dice.random_range(0..10) {
-            0..4 => drop(self.client.read(Via::Search, None, at)?),
-            4 => drop(self.client.read(Via::Select, None, at)?),
+        match self.client.rng.random_range(0..10) {
+            0..4 => drop(self.client.read(ReadChannel::Search, None, at)?),
+            4 => drop(self.client.read(ReadChannel::Select, None, at)?),
             _ => {
                 let text = self.take_token(at)?;
-                let token = Held { number: shared.number(), text, snapshot: at(self.open_until) };
+                let token =
+                    HeldToken { number: shared.number(), text, snapshot: at(self.open_until) };
                 shared.offer(token.clone());
                 self.tokens.push((token, steps));
                 // An older token must still leave out the commands that came after it.
-                let older = self.client.dice.random_range(0..self.tokens.len());
+                let older = self.client.rng.random_range(0..self.tokens.len());
                 for which in [older, self.tokens.len() - 1] {
                     let node = self.client.any_node();
                     _ = self.client.read_token(node, &self.tokens[which].0);
@@ -283,35 +287,35 @@ impl Writer<'_, '_> {
     }
 
     /// PostgreSQL may refuse a token as it would a search at the same snapshot.
-    fn take_token(&mut self, at: impl Fn(Micros) -> Snapshot) -> Result<String, Refusal> {
+    fn take_token(&mut self, at: impl Fn(Micros) -> Snapshot) -> Result<String, RequestError> {
         let shared = self.client.shared;
         let sent = self.client.shared.now();
         let reply = self.client.try_sql("SELECT snapdex.snapshot()");
         match &reply {
             Ok(_) => self.open_until = sent,
             Err(it) if shared.plan.postgres => {
-                shared.note_read(Via::Select, sent, at(sent), None, Err(it.clone()))
+                shared.note_read(ReadChannel::Select, sent, at(sent), None, Err(it.clone()))
             }
-            Err(refusal) => shared.note_error(Request::Statement, refusal),
+            Err(refusal) => shared.note_error(RequestKind::Statement, refusal),
         }
         Ok(reply?.value()?.into())
     }
 
-    fn end(mut self, worked: bool) -> Outcome {
-        let dice = &mut self.client.dice;
-        let mishap = dice.random_bool(self.habit.mishaps).then(|| dice.random_range(0..5));
+    fn end(mut self, worked: bool) -> TransactionOutcome {
+        let rng = &mut self.client.rng;
+        let mishap = rng.random_bool(self.habit.mishaps).then(|| rng.random_range(0..5));
         let mut from = self.client.shared.now();
         let (outcome, confirmed) = match mishap.filter(|_| worked) {
             None if worked && self.habit.ventures => self.venture(&mut from),
             None if worked => self.commit(from),
-            None | Some(0..2) => (Outcome::Aborted, self.client.roll_back()),
+            None | Some(0..2) => (TransactionOutcome::Aborted, self.client.roll_back()),
             Some(2..4) => {
                 self.client.session = None;
-                (Outcome::Died, false)
+                (TransactionOutcome::Died, false)
             }
             Some(_) => {
                 _ = self.client.session.take().map(|mut session| session.send("COMMIT"));
-                (Outcome::Unknown, false)
+                (TransactionOutcome::Unknown, false)
             }
         };
         let end = self.client.shared.since(from);
@@ -326,39 +330,39 @@ impl Writer<'_, '_> {
     }
 
     /// The outcome, and whether the database confirmed that the transaction is over.
-    fn commit(&mut self, now: Micros) -> (Outcome, bool) {
-        match self.client.sql(Request::Commit, "COMMIT") {
+    fn commit(&mut self, now: Micros) -> (TransactionOutcome, bool) {
+        match self.client.sql(RequestKind::Commit, "COMMIT") {
             Ok(reply) if reply.last_tag == "COMMIT" => {
                 self.open_until = now;
-                (Outcome::Acknowledged, true)
+                (TransactionOutcome::Acknowledged, true)
             }
-            Ok(_) => (Outcome::Aborted, true),
+            Ok(_) => (TransactionOutcome::Aborted, true),
             Err(refusal) => (self.client.outcome_of(&refusal), false),
         }
     }
 
-    fn close(&self, token: &Held, open_until: Micros, closed: bool) {
+    fn close(&self, token: &HeldToken, open_until: Micros, closed: bool) {
         let closed_from = closed.then(|| self.client.shared.now());
-        let life = Token { maker: Some(self.transaction.stamp), open_until, closed_from };
+        let life = TokenLifetime { maker: Some(self.transaction.stamp), open_until, closed_from };
         self.client.shared.record().tokens.insert(token.number, life);
     }
 
-    fn step(&mut self, step: Step, statement: &str) -> Result<(), Refusal> {
+    fn step(&mut self, step: TransactionStep, statement: &str) -> Result<(), RequestError> {
         self.run(statement)?;
         self.transaction.steps.push(step);
         Ok(())
     }
 
-    fn run(&mut self, statements: &str) -> Result<super::wire::Reply, Refusal> {
+    fn run(&mut self, statements: &str) -> Result<super::raw_pg_client::Reply, RequestError> {
         let sent = self.client.shared.now();
-        let reply = self.client.sql(Request::Statement, statements)?;
+        let reply = self.client.sql(RequestKind::Statement, statements)?;
         self.open_until = sent;
         Ok(reply)
     }
 
-    fn malformed(&self, what: String) -> Refusal {
-        let refusal = Refusal::Malformed(what);
-        self.client.shared.note_error(Request::Statement, &refusal);
+    fn malformed(&self, what: String) -> RequestError {
+        let refusal = RequestError::Malformed(what);
+        self.client.shared.note_error(RequestKind::Statement, &refusal);
         refusal
     }
 }

@@ -13,29 +13,33 @@ use anyhow::{bail, ensure};
 use rand::RngExt;
 
 use super::Writer;
-use crate::promises::record::{Micros, Outcome, Refusal, Request};
+use crate::promises::history::{Micros, RequestError, RequestKind, TransactionOutcome};
 use crate::promises::run::PATIENT;
 use crate::promises::run::client::Client;
 use crate::wait_for;
 
 impl Writer<'_, '_> {
     /// Commits in one of those ways. `sent` becomes the time before which it cannot have committed.
-    pub(super) fn venture(&mut self, sent: &mut Micros) -> (Outcome, bool) {
+    pub(super) fn venture(&mut self, sent: &mut Micros) -> (TransactionOutcome, bool) {
         let shared = self.client.shared;
-        let dice = &mut self.client.dice;
-        let doomed = self.serialisable && dice.random_bool(0.6);
-        let two_phase = shared.doubting.load(Ordering::SeqCst) || dice.random_bool(0.15);
+        let rng = &mut self.client.rng;
+        let doomed = self.serialisable && rng.random_bool(0.6);
+        let two_phase = shared.doubting.load(Ordering::SeqCst) || rng.random_bool(0.15);
         let Ok(note) = self.arrange(doomed, two_phase) else {
-            return (Outcome::Aborted, self.client.roll_back());
+            return (TransactionOutcome::Aborted, self.client.roll_back());
         };
         *sent = shared.now();
         let ending = if two_phase { "PREPARE TRANSACTION '{}'" } else { "COMMIT" };
         let ending = ending.replace("{}", &self.transaction.stamp.to_string());
-        match self.client.sql(Request::Commit, &ending) {
-            Ok(reply) if reply.last_tag == "ROLLBACK" => (Outcome::Aborted, true),
+        match self.client.sql(RequestKind::Commit, &ending) {
+            Ok(reply) if reply.last_tag == "ROLLBACK" => (TransactionOutcome::Aborted, true),
             Ok(_) => {
                 self.open_until = *sent;
-                if two_phase { self.resolve(sent) } else { (Outcome::Acknowledged, true) }
+                if two_phase {
+                    self.resolve(sent)
+                } else {
+                    (TransactionOutcome::Acknowledged, true)
+                }
             }
             Err(refusal) => {
                 // If it was prepared after all, the janitor will roll it back.
@@ -43,16 +47,16 @@ impl Writer<'_, '_> {
                 if self.client.roll_back() && refusal.is("40001") {
                     note.inspect(|query| self.look_for_note(query));
                 }
-                (if two_phase { Outcome::Aborted } else { outcome }, false)
+                (if two_phase { TransactionOutcome::Aborted } else { outcome }, false)
             }
         }
     }
 
     /// Sets the scene. Of a transaction that is doomed, it returns a query that counts its notes.
-    fn arrange(&mut self, doomed: bool, two_phase: bool) -> Result<Option<String>, Refusal> {
+    fn arrange(&mut self, doomed: bool, two_phase: bool) -> Result<Option<String>, RequestError> {
         let shared = self.client.shared;
         let stamp = self.transaction.stamp;
-        match self.client.dice.random_range(0..20) {
+        match self.client.rng.random_range(0..20) {
             // It has locked the table, so an index that is there now stays until it ends.
             0..8 if !shared.unindexed.load(Ordering::SeqCst) => {
                 self.run("SET LOCAL synchronous_commit = off")?;
@@ -68,7 +72,7 @@ impl Writer<'_, '_> {
     }
 
     /// Each reads a row that the other writes, and the rival commits first.
-    fn meet_a_rival(&mut self) -> Result<String, Refusal> {
+    fn meet_a_rival(&mut self) -> Result<String, RequestError> {
         let lane = self.transaction.parents.keys().next().copied().unwrap_or(0);
         let skew = |read, written| {
             format!(
@@ -84,7 +88,7 @@ impl Writer<'_, '_> {
         rival.connect();
         let skewed = skew(2 * lane + 1, 2 * lane);
         rival.sql(
-            Request::Commit,
+            RequestKind::Commit,
             &format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {skewed}; COMMIT"),
         )?;
         Ok(query)
@@ -100,7 +104,7 @@ impl Writer<'_, '_> {
 
     /// Commits or rolls back what was prepared, by any session, however many tries it takes. Nobody
     /// else touches it, so once it is gone it has done as it was told.
-    fn resolve(&mut self, sent: &mut Micros) -> (Outcome, bool) {
+    fn resolve(&mut self, sent: &mut Micros) -> (TransactionOutcome, bool) {
         let shared = self.client.shared;
         let stamp = self.transaction.stamp;
         let prepared = shared.now();
@@ -109,14 +113,14 @@ impl Writer<'_, '_> {
         while shared.doubting.load(Ordering::SeqCst) && !shared.stopping.load(Ordering::SeqCst) {
             self.client.think(50);
         }
-        let (verb, outcome) = match self.client.dice.random_bool(0.8) {
-            true => ("COMMIT", Outcome::Acknowledged),
-            false => ("ROLLBACK", Outcome::Aborted),
+        let (verb, outcome) = match self.client.rng.random_bool(0.8) {
+            true => ("COMMIT", TransactionOutcome::Acknowledged),
+            false => ("ROLLBACK", TransactionOutcome::Aborted),
         };
         let order = format!("{verb} PREPARED '{stamp}'");
         *sent = shared.now();
         let mut other = Client::new(shared, 0, PATIENT);
-        let mut mine = self.client.dice.random::<bool>().then_some(&mut *self.client);
+        let mut mine = self.client.rng.random::<bool>().then_some(&mut *self.client);
         let resolved = wait_for(&format!("{order} to succeed"), || {
             let client = mine.take().unwrap_or(&mut other);
             ensure!(client.connect(), "there is no session");
@@ -124,7 +128,7 @@ impl Writer<'_, '_> {
                 Err(refusal) if !refusal.is("42704") => {
                     // 55000 says that an earlier try is still at it.
                     if !refusal.is("55000") {
-                        shared.note_error(Request::Commit, &refusal);
+                        shared.note_error(RequestKind::Commit, &refusal);
                     }
                     bail!("{refusal:?}")
                 }
@@ -133,6 +137,13 @@ impl Writer<'_, '_> {
         });
         let Err(failure) = resolved else { return (outcome, true) };
         shared.record().failures.push(format!("{failure:#}"));
-        (if outcome == Outcome::Aborted { outcome } else { Outcome::Unknown }, false)
+        (
+            if outcome == TransactionOutcome::Aborted {
+                outcome
+            } else {
+                TransactionOutcome::Unknown
+            },
+            false,
+        )
     }
 }

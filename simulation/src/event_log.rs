@@ -1,0 +1,64 @@
+//! What happened in one seed: the faults, the clients' doings and the processes' logs, in order.
+//!
+//! It is always written, and the same whether or not anyone reads it, so looking changes nothing.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::io::Write;
+
+use parking_lot::Mutex;
+use tracing_subscriber::fmt::format::Writer;
+
+use crate::host;
+
+/// These mark a story's verdict.
+pub const PASSED: &str = "PASSED: ";
+pub const FAILED: &str = "FAILED: ";
+
+static COUNTS: Mutex<BTreeMap<&str, u64>> = Mutex::new(BTreeMap::new());
+
+/// Adds a line to the story.
+macro_rules! tell {
+    ($($words:tt)*) => { $crate::event_log::write(format_args!($($words)*)) };
+}
+pub(crate) use tell;
+
+/// Takes in the processes' logs, and makes a panic the end of the story.
+pub fn begin() {
+    let stamp: fn(&mut Writer<'_>) -> fmt::Result = |line| line.write_str(&heading());
+    let logs = tracing_subscriber::fmt().with_timer(stamp).with_ansi(false).with_target(false);
+    logs.with_writer(std::io::stderr).init();
+    std::panic::set_hook(Box::new(|panic| {
+        let words = panic.to_string().replace('\n', " ");
+        // That is how the log's engine reports a bad disk, and the product catches it.
+        let is_expected = panic.location().is_some_and(|at| at.file().contains("raft-engine"));
+        if is_expected { tell!("{words}") } else { fail(words) }
+    }));
+}
+
+pub fn write(words: fmt::Arguments) {
+    let _ = std::io::stderr().write_all(format!("{} {words}\n", heading()).as_bytes());
+}
+
+/// Notes one more of something, so that a sweep can show that its seeds were not idle.
+pub fn count(what: &'static str) {
+    *COUNTS.lock().entry(what).or_default() += 1;
+}
+
+pub fn pass() -> ! {
+    tell!("fingerprint {:016x}", host::with(|host| host.fingerprint));
+    tell!("{PASSED}{}", serde_json::json!(*COUNTS.lock()));
+    host::exit(0)
+}
+
+pub fn fail(reason: impl Display) -> ! {
+    tell!("{FAILED}{reason}");
+    host::exit(1)
+}
+
+fn heading() -> String {
+    if !host::is_simulated() {
+        return "the host:".into();
+    }
+    host::with(|host| format!("{:10.6} {:7}", host.now.as_secs_f64(), host.process_name()))
+}

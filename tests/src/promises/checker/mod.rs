@@ -1,0 +1,117 @@
+//! Holds a record against each promise. Nothing here touches a cluster or a clock.
+//!
+//! [`model`] replays the clients' statements, and [`answer_contents`], [`extra_searches`] and [`random_searches`] compare
+//! every answer with it.
+//! [`commit_chains`] finds which transactions committed, and [`commit_order`] asks whether each answer shows the
+//! right ones. [`request_errors`] looks at everything that was not an answer, and [`postgres`] at what
+//! only that database promises.
+
+mod answer_contents;
+mod commit_chains;
+mod commit_order;
+mod extra_searches;
+mod model;
+mod postgres;
+mod random_searches;
+mod request_errors;
+
+use std::fmt;
+
+use super::history::{Micros, RecordedRead, RunHistory};
+use super::statistics::RunStatistics;
+
+/// What can be found broken. `docs/promises.md` gives the words behind each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// An answer has exactly the rows, counts and scores of its snapshot.
+    Exact,
+    /// A transaction sees its own earlier commands.
+    OwnWrites,
+    /// An acknowledged commit is there for ever.
+    Durable,
+    /// No commit is acknowledged without a majority.
+    Majority,
+    /// What has not committed is not seen.
+    Invisible,
+    /// A commit whose outcome is unknown has one outcome.
+    OneOutcome,
+    /// An answer has all of a transaction or none.
+    Atomic,
+    /// All snapshots are points in one order of commits.
+    OneOrder,
+    /// A snapshot has whatever was acknowledged or seen before it was asked for.
+    Fresh,
+    /// A snapshot's answer never changes.
+    Stable,
+    /// A token serves while it is open, and not afterwards.
+    Tokens,
+    /// Every error is a documented one.
+    Errors,
+    /// The cluster works without a minority, turns green again, and verifies.
+    Recovers,
+    /// Not Snapdex's promise, but the run's: that enough happened to mean something.
+    Enough,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// What shows it.
+    pub evidence: String,
+    /// When it showed, unless only the end of the run did.
+    pub at: Option<Micros>,
+}
+
+/// Every violation in `record`, the gravest kinds first.
+pub fn judge(record: &RunHistory) -> Vec<Violation> {
+    let mut verdict = Verdict::default();
+    let model = model::ReferenceModel::replay(record, &mut verdict);
+    answer_contents::check(record, &model, &mut verdict);
+    random_searches::check(record, &model, &mut verdict);
+    if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
+        commit_order::check(record, &model, &chains, &mut verdict);
+    }
+    request_errors::check(record, &mut verdict);
+    record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
+    record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
+    let tally = RunStatistics::of(record);
+    for (name, due) in [("asides", record.extra_searches_due), ("reports", record.reports_due)] {
+        if tally.get(name) < due {
+            verdict.broken(Promise::Enough, format!("{name}: {}, not {due}", tally.get(name)));
+        }
+    }
+    tally.shortfalls().iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
+    if record.cache_hits < record.cache_hits_due {
+        let evidence = format!("cache hits: {}, not {}", record.cache_hits, record.cache_hits_due);
+        verdict.broken(Promise::Enough, evidence);
+    }
+    verdict.0.sort_by_key(|violation| violation.promise);
+    verdict.0
+}
+
+#[derive(Default)]
+struct Verdict(Vec<Violation>);
+
+impl Verdict {
+    fn broken(&mut self, promise: Promise, evidence: impl Into<String>) {
+        self.0.push(Violation { promise, evidence: evidence.into(), at: None });
+    }
+
+    fn broken_at(&mut self, promise: Promise, at: Micros, evidence: String) {
+        self.0.push(Violation { promise, evidence, at: Some(at) });
+    }
+
+    fn broken_by(&mut self, promise: Promise, read: &RecordedRead, what: impl fmt::Display) {
+        let RecordedRead { via, snapshot, token, span, .. } = read;
+        let read = format!("{via:?} during {span:?}, with token {token:?}, at {snapshot:?}");
+        self.broken_at(promise, span.until, format!("{what} [{read}]"));
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:?}: {}", self.promise, self.evidence)
+    }
+}

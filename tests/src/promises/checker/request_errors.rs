@@ -1,0 +1,108 @@
+//! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
+
+use super::{Promise, Verdict, postgres};
+use crate::promises::history::{
+    ReadChannel, RecordedRead, RequestError, RequestKind, RunHistory, TimeSpan, TokenLifetime,
+    Transaction, TransactionOutcome,
+};
+
+pub fn check(record: &RunHistory, verdict: &mut Verdict) {
+    record.reads.iter().for_each(|read| check_read(record, read, verdict));
+    for read in &record.reads {
+        let of_extra_search =
+            read.extra_search.as_ref().and_then(|(_, reply)| reply.as_ref().err());
+        let of_report = read.report.as_ref().and_then(|(_, reply)| reply.as_ref().err());
+        for refusal in of_extra_search.into_iter().chain(of_report) {
+            check_read(
+                record,
+                &RecordedRead { reply: Err(refusal.clone()), ..read.clone() },
+                verdict,
+            );
+        }
+    }
+    for (at, request, refusal) in &record.errors {
+        let rebuilding = record.rebuilds.iter().any(|span| span.contains(*at));
+        let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));
+        let no_index = *request == RequestKind::Pin && refusal.is_not_found() && rebuilding;
+        let bad_disk = postgres::blames_the_disk(record, *at, refusal);
+        if !is_documented(*request, refusal) && !no_index && !no_room && !bad_disk {
+            verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
+        }
+    }
+    for Transaction { stamp, began, end, outcome, .. } in &record.transactions {
+        let within = record.outages.iter().find(|it| it.from < *began && end.until < it.until);
+        if let (TransactionOutcome::Acknowledged, Some(outage)) = (outcome, within) {
+            let evidence = format!("{stamp} began, and was acknowledged, within {outage:?}");
+            verdict.broken_at(Promise::Majority, end.until, evidence);
+        }
+    }
+}
+
+fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut Verdict) {
+    let token = read.token.and_then(|token| record.tokens.get(&token));
+    let closed_from = token.and_then(|token| token.closed_from);
+    match &read.reply {
+        Ok(_) if closed_from.is_some_and(|closed| closed < read.span.from) => {
+            verdict.broken_by(Promise::Tokens, read, format!("{token:?} was answered"));
+        }
+        Ok(_) => {}
+        Err(refusal) if postgres::excuses(record, read, refusal) => {}
+        Err(refusal) if refusal.is_not_found() => {
+            let taken = read.snapshot.taken.from;
+            let answered = read.span.until;
+            let meets = |span: &TimeSpan| span.from < answered && taken < span.until;
+            // A takeover leaves only pins and transactions behind.
+            let held = read.token.is_some() || !matches!(read.via, ReadChannel::Http(_));
+            if record.rebuilds.iter().any(meets) || (held && record.takeovers.iter().any(meets)) {
+                return;
+            }
+            match token {
+                Some(token) if !refusal.is("42P01") && !was_open(record, read, token) => {}
+                Some(_) => {
+                    verdict.broken_by(Promise::Tokens, read, format!("{token:?}: {refusal:?}"))
+                }
+                None => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
+            }
+        }
+        Err(refusal) if is_documented(RequestKind::Statement, refusal) => {}
+        Err(refusal) => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
+    }
+}
+
+/// Whether the token of `read` was certainly open when the reply came.
+///
+/// A deposed leader may go on running a transaction that its successor has already aborted. So a
+/// transaction's token also needs proof that the leader outlived the reply: a commit by the same
+/// session, which ends with its leader, or an answer that the true leader had to vouch for.
+fn was_open(record: &RunHistory, read: &RecordedRead, token: &TokenLifetime) -> bool {
+    let replied = read.span.until;
+    let maker = token.maker;
+    let made_it = record.transactions.iter().find(|it| Some(it.stamp) == maker);
+    let committed = |later: &Transaction| {
+        later.outcome == TransactionOutcome::Acknowledged
+            && made_it.is_some_and(|it| it.session == later.session && it.began <= later.began)
+    };
+    let vouched_for = |later: &RecordedRead| {
+        let asked = if later.token.is_some() { later.span } else { later.snapshot.taken };
+        later.snapshot.own.map(|(stamp, _)| stamp) == maker && replied < asked.from
+    };
+    replied <= token.open_until
+        && (maker.is_none()
+            || record.transactions.iter().any(committed)
+            || record.answers().any(|(later, _)| vouched_for(later)))
+}
+
+/// Whether a well-formed request may get this. 57P01 is how PostgreSQL ends a session.
+fn is_documented(request: RequestKind, refusal: &RequestError) -> bool {
+    match refusal {
+        RequestError::Silence => true,
+        RequestError::Malformed(_) => false,
+        RequestError::Http(status, _) => matches!(status, 429 | 503),
+        RequestError::Sql(code, _) => match code.as_str() {
+            "57P03" | "57P01" | "53000" => true,
+            "40001" | "40P01" | "57014" => request != RequestKind::Connect,
+            "08007" => request == RequestKind::Commit,
+            _ => false,
+        },
+    }
+}

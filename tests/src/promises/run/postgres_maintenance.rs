@@ -1,0 +1,115 @@
+//! What PostgreSQL needs done around the clients: to be set up, vacuumed, and tidied after them.
+//!
+//! The server is told of a standby that does not exist, and only a commit that asks to waits for it.
+//! The janitor ends each such wait a little later. It also rolls back what was prepared by a client
+//! that never heard so.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::Result;
+use rand::RngExt;
+
+use super::client::{Client, SharedRunState};
+use super::{HASTY, PATIENT};
+use crate::Sql;
+use crate::promises::history::{
+    RequestKind, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
+};
+use crate::promises::table::LANES;
+
+const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+/// The settings hold from the next start. The log is short, so that its files are soon used again.
+pub fn set_up(sql: &mut Sql) -> Result<()> {
+    let statements = [
+        "CREATE EXTENSION pg_walinspect; CREATE TABLE flushes (n int)",
+        "CREATE TABLE skew (id bigint PRIMARY KEY, n bigint)",
+        &format!("INSERT INTO skew SELECT n, 0 FROM generate_series(0, 2 * {LANES}) n"),
+        // After a crash every file is synced, one by one, and most of them are the templates'.
+        "ALTER DATABASE template0 IS_TEMPLATE false; ALTER DATABASE template1 IS_TEMPLATE false",
+        "DROP DATABASE template0",
+        "DROP DATABASE template1",
+        "ALTER SYSTEM SET synchronous_commit = local",
+        "ALTER SYSTEM SET synchronous_standby_names = 'nobody'",
+        "ALTER SYSTEM SET min_wal_size = '32MB'",
+        "ALTER SYSTEM SET max_wal_size = '64MB'",
+        "ALTER SYSTEM SET checkpoint_warning = 0",
+        "ALTER SYSTEM SET log_min_error_statement = panic",
+    ];
+    statements.iter().try_for_each(|statement| sql.run(statement).map(drop))
+}
+
+/// Does `work` with the janitor at hand, if the database is PostgreSQL.
+pub fn beside<T>(shared: &SharedRunState, work: impl FnOnce() -> T) -> T {
+    let done = AtomicBool::new(!shared.plan.postgres);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut maintainer = Client::new(shared, shared.plan.seed, HASTY);
+            while !done.load(Ordering::SeqCst) {
+                if maintainer.connect() {
+                    maintainer.end_stalls();
+                    maintainer.roll_back_orphans();
+                }
+            }
+        });
+        let outcome = work();
+        done.store(true, Ordering::SeqCst);
+        outcome
+    })
+}
+
+/// Writes down what every backend is waiting for, to be kept with a failure.
+pub fn keep_activity(shared: &SharedRunState) {
+    let query = "SELECT pid, backend_type, state, wait_event, now() - query_start, \
+                 pg_blocking_pids(pid), left(query, 80) FROM pg_stat_activity";
+    let mut client = Client::new(shared, 0, PATIENT);
+    if shared.plan.postgres && client.connect() {
+        let rows = client.try_sql(query).unwrap_or_default().rows;
+        let lines = String::from_iter(rows.iter().map(|row| row.join(" | ") + "\n"));
+        _ = std::fs::write(shared.cluster.dir().join("activity.txt"), lines);
+    }
+}
+
+impl Client<'_> {
+    /// Has PostgreSQL remove all the rows that it can, and now and then the log too.
+    pub fn vacuum(&mut self) {
+        let from = self.shared.now();
+        if self.connect() && self.sql(RequestKind::Statement, "VACUUM items").is_ok() {
+            self.shared.postgres(|it| it.vacuums.push(self.shared.since(from)));
+        }
+        if self.rng.random_bool(0.1) {
+            _ = self.try_sql("CHECKPOINT");
+        }
+    }
+
+    fn end_stalls(&mut self) {
+        let stalled = self.stamps(&format!("SELECT application_name {STALLED}"));
+        let from = self.shared.now();
+        self.think(if stalled.is_empty() { 60 } else { 500 });
+        for stamp in stalled {
+            let until = self.shared.now();
+            let named = format!("application_name = '{stamp}'");
+            let cancel = format!("SELECT {stamp}, pg_cancel_backend(pid) {STALLED} AND {named}");
+            if self.stamps(&cancel) == [stamp] {
+                self.shared.postgres(|it| it.stalls.insert(stamp, TimeSpan { from, until }));
+            }
+        }
+    }
+
+    fn roll_back_orphans(&mut self) {
+        for stamp in self.stamps("SELECT gid FROM pg_prepared_xacts") {
+            let given_up =
+                |it: &Transaction| it.stamp == stamp && it.outcome == TransactionOutcome::Aborted;
+            let given_up = self.shared.record().transactions.iter().rev().any(given_up);
+            if given_up {
+                _ = self.try_sql(&format!("ROLLBACK PREPARED '{stamp}'"));
+            }
+        }
+    }
+
+    fn stamps(&mut self, query: &str) -> Vec<TransactionNumber> {
+        let rows = self.try_sql(query).unwrap_or_default().rows;
+        rows.iter().filter_map(|row| row.first()?.parse().ok()).collect()
+    }
+}
