@@ -31,7 +31,6 @@
 mod apply;
 mod checkpoint;
 mod commit_replay;
-mod dense_doc_set;
 mod error;
 mod folder;
 mod incarnation_chain;

@@ -21,9 +21,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use snapdex_mvcc::{Horizon, Position, Snapshot};
-use snapdex_segment::View;
+use snapdex_segment::{Doc, DocBitmap, View};
 
-use crate::dense_doc_set::DenseDocSet;
 use crate::merge_policy::ReplicaLimits;
 use crate::sparse_doc_set::SparseDocSet;
 use crate::undo_log::{UndoLog, UndoRecord};
@@ -236,10 +235,10 @@ fn flip<'a>(
         }
         return (view, versions);
     }
-    let mut visible = DenseDocSet::of(&view);
+    let mut visible = DocBitmap::visible(&view, Doc(0)..Doc(view.part().len()));
     for (shown, hidden) in steps {
-        visible.extend(shown.iter());
-        visible.remove(hidden.iter());
+        shown.iter().for_each(|doc| visible.insert(doc));
+        hidden.iter().for_each(|doc| visible.remove(doc));
     }
-    (visible.into_view(view.part().clone()), versions)
+    (visible.to_view(view.part().clone()), versions)
 }

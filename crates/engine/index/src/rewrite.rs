@@ -20,9 +20,8 @@
 use std::sync::Arc;
 
 use snapdex_mvcc::{Horizon, Position};
-use snapdex_segment::{Doc, DocMap, Part, SegmentWriter};
+use snapdex_segment::{Doc, DocBitmap, DocMap, Part, SegmentWriter};
 
-use crate::dense_doc_set::DenseDocSet;
 use crate::error::Result;
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::merge_policy::{OutputVersionKinds, VersionCounts, VersionKind};
@@ -67,8 +66,7 @@ impl SegmentRewrite {
         let mut live = None;
         // The live output is written last, since its map is the one that must be kept.
         for (id, kinds) in plan.outputs.iter().rev() {
-            let taken: Vec<DenseDocSet> =
-                inputs.iter().map(|input| docs_of(input, kinds)).collect();
+            let taken: Vec<DocBitmap> = inputs.iter().map(|input| docs_of(input, kinds)).collect();
             let path = folder.path(&FileName::Segment(*id));
             let keep = |input: usize, doc| taken[input].contains(doc);
             let (segment, map) = segment_writer.write(&path, &parts, keep)?;
@@ -123,18 +121,18 @@ impl SegmentRewrite {
 }
 
 /// The versions of a part that belong in segments of these kinds.
-fn docs_of(part_state: &PartState, kinds: &[VersionKind]) -> DenseDocSet {
+fn docs_of(part_state: &PartState, kinds: &[VersionKind]) -> DocBitmap {
     let live = || part_state.newest.docs().chain(part_state.unresolved.docs());
-    let mut docs = DenseDocSet::none(part_state.docs);
+    let mut docs = DocBitmap::with_room(part_state.docs);
     if kinds.contains(&VersionKind::Removable) {
-        docs.extend((0..part_state.docs).map(Doc));
-        docs.remove(live().chain(part_state.undo_log.pinned()));
+        docs = DocBitmap::all(Doc(0)..Doc(part_state.docs));
+        live().chain(part_state.undo_log.pinned()).for_each(|doc| docs.remove(doc));
     }
     if kinds.contains(&VersionKind::Pinned) {
-        docs.extend(part_state.undo_log.pinned());
+        part_state.undo_log.pinned().for_each(|doc| docs.insert(doc));
     }
     if kinds.contains(&VersionKind::Live) {
-        docs.extend(live());
+        live().for_each(|doc| docs.insert(doc));
     }
     docs
 }
@@ -148,13 +146,17 @@ impl DocRenumbering {
         inputs: &[Arc<PartState>],
         unresolved: UnresolvedChanges,
     ) -> PartState {
-        let mut live = DenseDocSet::none(segment.len());
+        let mut live = DocBitmap::with_room(segment.len());
         for (input, part_state) in inputs.iter().enumerate() {
-            live.extend(part_state.newest.docs().filter_map(|doc| self.0.get(input, doc)));
+            part_state
+                .newest
+                .docs()
+                .filter_map(|doc| self.0.get(input, doc))
+                .for_each(|doc| live.insert(doc));
         }
         let undo_log =
             self.records(inputs.iter().map(|part_state| part_state.undo_log.iter())).collect();
-        PartState::new(id, live.into_view(segment), undo_log, unresolved)
+        PartState::new(id, live.to_view(segment), undo_log, unresolved)
     }
 
     fn unresolved(&self, inputs: &[Arc<PartState>]) -> UnresolvedChanges {

@@ -25,9 +25,8 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Writer};
 use snapdex_planted_bugs::Bug;
 use snapdex_schema::Mapping;
-use snapdex_segment::{Part, Segment};
+use snapdex_segment::{Part, Segment, View};
 
-use crate::dense_doc_set::DenseDocSet;
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::part_state::PartState;
@@ -69,7 +68,8 @@ struct UndoLogFile {
 /// A segment's state, as it was when the segment was written.
 #[derive(Serialize, Deserialize)]
 struct InitialPartState {
-    visible: DenseDocSet,
+    /// The words of the newest view's bitmap.
+    visible: Vec<u64>,
     undo_log: Vec<Arc<UndoRecord>>,
     unresolved: UnresolvedChanges,
 }
@@ -77,7 +77,7 @@ struct InitialPartState {
 /// Writes the origin file of a new segment.
 pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartState) -> Result<()> {
     let origin = InitialPartState {
-        visible: DenseDocSet::of(&part_state.newest),
+        visible: part_state.newest.words().collect(),
         undo_log: part_state.undo_log.iter().cloned().collect(),
         unresolved: part_state.unresolved.clone(),
     };
@@ -130,11 +130,12 @@ impl SavedPartState {
 
         let InitialPartState { visible, undo_log, mut unresolved } =
             folder.read(&FileName::Origin(self.id))?;
-        if !visible.fits(docs) || unresolved.docs().any(|doc| doc.0 >= docs) {
+        if visible.len() != docs.div_ceil(64) as usize || unresolved.docs().any(|doc| doc.0 >= docs)
+        {
             return Err(mismatch());
         }
         unresolved.retain(|writer| self.writers.binary_search(&writer).is_ok());
-        let visible = visible.into_view(Part::Segment(Arc::new(segment)));
+        let visible = View::from_words(Part::Segment(Arc::new(segment)), visible);
         let mut part_state =
             PartState::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
 

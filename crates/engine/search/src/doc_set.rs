@@ -4,7 +4,7 @@
 //! block, and the loads of scattered docs overlap. A set is a sorted list while it is sparse and a
 //! bitmap otherwise, so no set takes much more than one bit per doc of its part.
 //!
-//! The crate has several types for sets of docs. Each adds one thing to another:
+//! A search has several types for sets of docs. Each adds one thing to another:
 //!
 //! | type | is | is used for |
 //! |---|---|---|
@@ -20,10 +20,10 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use snapdex_schema::Result;
 use snapdex_segment::{
-    Doc, Ordinal, Postings, PostingsChunk, RangePostings, TermDictionary, View, push_bits, set_bits,
+    Doc, DocBitmap, Ordinal, Postings, PostingsChunk, RangePostings, TermDictionary, View, and,
+    and_not, push_bits, set_bits,
 };
 
-use crate::bitmap::{DocBitmap, and, and_not};
 use crate::deadline::Deadline;
 
 /// About how many docs a block has.

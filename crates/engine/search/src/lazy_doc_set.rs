@@ -5,9 +5,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use snapdex_schema::FieldId;
-use snapdex_segment::{Doc, Part, View, ViewId};
+use snapdex_segment::{Doc, DocBitmap, Part, View, ViewId};
 
-use crate::bitmap::DocBitmap;
 use crate::doc_set::DocSet;
 
 /// The hidden docs of one term, in one view of a segment. It stands for the term's visible docs.

@@ -23,7 +23,6 @@
 
 mod aggregation;
 mod aggregation_shape;
-mod bitmap;
 mod cache;
 mod column_encoding;
 mod deadline;

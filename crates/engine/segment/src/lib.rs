@@ -21,6 +21,7 @@
 
 mod bitmap;
 mod column;
+mod doc_bitmap;
 mod error;
 mod field_values;
 mod ids;
@@ -42,6 +43,7 @@ pub use column::{
     KeyColumn, KeyRef, KeywordColumn, LengthColumn, NumericColumn, RangeFilter, ZoneMap,
     abbreviate, double_to_number, is_whole_text, number_to_double,
 };
+pub use doc_bitmap::{DocBitmap, and, and_not, count_bits};
 pub use error::SegmentError;
 pub use field_values::{BorrowedValue, FieldValueReader};
 pub use ids::{Doc, Ordinal};

@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use snapdex_query::Query;
 use snapdex_schema::Result;
-use snapdex_segment::Doc;
+use snapdex_segment::{Doc, DocBitmap};
 
 use super::collector::AggregationCollector;
 use super::part_scan::{AggregationContext, PartScan, ScanPurpose};
 use super::row_block::{BLOCK_ROWS, RowBlock};
-use crate::bitmap::DocBitmap;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LeafDocs;
 

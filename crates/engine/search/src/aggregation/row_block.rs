@@ -5,9 +5,9 @@ use std::ops::{AddAssign, Mul, Range};
 
 use bytemuck::{Pod, cast_slice};
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, bits_where, bounds_of, compact, count_where, push_bits, vectorised};
-
-use crate::bitmap::count_bits;
+use snapdex_segment::{
+    Doc, bits_where, bounds_of, compact, count_bits, count_where, push_bits, vectorised,
+};
 
 /// A bucket's index among those of one collector. Ordinals start at 0 and have no gaps.
 pub(super) type BucketOrdinal = u32;

@@ -5,7 +5,7 @@
 //! global ordinal and finds its group.
 
 use snapdex_schema::{FieldId, Result};
-use snapdex_segment::{Doc, Ordinal, look_up};
+use snapdex_segment::{Doc, DocBitmap, Ordinal, look_up};
 
 use super::column_readers::KeywordColumnReader;
 use super::part_scan::PartScan;
@@ -13,7 +13,6 @@ use super::row_block::{
     BLOCK_ROWS, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, RowBlock, RowSelection,
     count_buckets, each_nonzero, map_into, update,
 };
-use crate::bitmap::DocBitmap;
 use crate::doc_set::DocSet;
 
 /// Marks a term whose group has not been looked up yet.

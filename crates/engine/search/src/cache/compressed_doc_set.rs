@@ -5,9 +5,8 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{cast_slice, cast_slice_mut};
-use snapdex_segment::{Doc, View, push_bits};
+use snapdex_segment::{Doc, DocBitmap, View, push_bits};
 
-use crate::bitmap::DocBitmap;
 use crate::doc_set::DocSet;
 
 const RUN_DOCS: usize = BitPacker4x::BLOCK_LEN;

@@ -12,12 +12,11 @@
 use std::borrow::Cow;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, LengthColumn, push_bits, set_bits};
+use snapdex_segment::{Doc, LengthColumn, and_not, count_bits, push_bits, set_bits};
 
 use super::phrase::PhraseMatcher;
 use super::postings_cursor::PostingsCursor;
 use super::value_filters::{KeywordSetFilter, NumberRangeFilter, NumberSetFilter};
-use crate::bitmap::{and_not, count_bits};
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 

@@ -16,9 +16,8 @@ use std::ops::{Range, RangeInclusive};
 
 use smallvec::SmallVec;
 use snapdex_schema::Result;
-use snapdex_segment::{ColumnSketch, Doc, Postings, RangePostings};
+use snapdex_segment::{ColumnSketch, Doc, DocBitmap, Postings, RangePostings};
 
-use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 

@@ -16,11 +16,10 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use snapdex_schema::Result;
-use snapdex_segment::{Doc, Postings, View};
+use snapdex_segment::{Doc, DocBitmap, Postings, View};
 
 use super::filter::Filter;
 use super::numeric_range::{COST_TO_READ_VALUE, RangePostingsLookup, SKETCH_DOCS_PER_COST};
-use crate::bitmap::DocBitmap;
 use crate::deadline::Deadline;
 use crate::doc_set::{BLOCK_DOCS, DocSet, WINDOW_WORDS};
 

@@ -3,9 +3,10 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use snapdex_segment::{Doc, Positions, Postings, count_through, equal_bits, set_bits, vectorised};
+use snapdex_segment::{
+    Doc, Positions, Postings, and, count_through, equal_bits, set_bits, vectorised,
+};
 
-use crate::bitmap::and;
 use crate::doc_set::BitmapWindow;
 
 /// Looking one doc up in a list costs about as much as turning this many postings into bits.

@@ -1,14 +1,17 @@
 //! A bitmap over a range of a part's docs.
 //!
 //! In a sorted segment a query's matches often lie together, so a bitmap need not begin at doc 0.
+//!
+//! A [`View`] is designed for small changes: it is copy-on-write, and maintains totals. Searches,
+//! seals, merges and recovery visit many docs, so they work on this uncompressed bitmap instead.
 
 use std::ops::Range;
 
-use snapdex_segment::{ColumnSketch, Doc, PostingsChunk, View, push_bits, vectorised};
+use crate::{ColumnSketch, Doc, Part, PostingsChunk, View, push_bits, vectorised};
 
 /// One bit per doc. Docs before and after the stored words are not in the set.
 #[derive(Clone, Default)]
-pub(crate) struct DocBitmap {
+pub struct DocBitmap {
     /// The index that the first stored word would have in a bitmap of the whole part.
     first: usize,
     words: Vec<u64>,
@@ -71,6 +74,7 @@ impl DocBitmap {
         view.mask(self.first, &mut self.words);
     }
 
+    /// How many docs are in the set.
     pub fn len(&self) -> u64 {
         count_bits(&self.words)
     }
@@ -87,11 +91,30 @@ impl DocBitmap {
         }
     }
 
+    /// Whether the set has no docs.
+    pub fn is_empty(&self) -> bool {
+        self.words.iter().all(|&word| word == 0)
+    }
+
+    /// A view of `part` that shows these docs.
+    pub fn to_view(&self, part: Part) -> View {
+        View::from_words(part, (0..self.span().end).map(|at| self.word(at)))
+    }
+
+    /// Adds one doc.
+    #[inline]
+    pub fn insert(&mut self, doc: Doc) {
+        let at = doc.index() / 64;
+        self.words_mut(at..at + 1)[0] |= 1 << (doc.0 % 64);
+    }
+
+    /// Adds the docs of another bitmap.
     pub fn add_bitmap(&mut self, other: &DocBitmap) {
         let words = self.words_mut(other.span());
         words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
     }
 
+    /// The memory that the stored words take.
     pub fn size_bytes(&self) -> usize {
         size_of_val(&self.words[..])
     }
@@ -113,11 +136,14 @@ impl DocBitmap {
         firsts.zip(self.words.chunks_mut(words))
     }
 
+    /// Whether `doc` is in the set.
     #[inline]
     pub fn contains(&self, doc: Doc) -> bool {
         self.word(doc.index() / 64) >> (doc.0 % 64) & 1 == 1
     }
 
+    /// Removes a doc, if it is in the set.
+    #[inline]
     pub fn remove(&mut self, doc: Doc) {
         if let Some(word) = self.words.get_mut((doc.index() / 64).wrapping_sub(self.first)) {
             *word &= !(1 << (doc.0 % 64));
@@ -195,7 +221,8 @@ impl DocBitmap {
     }
 }
 
-pub(crate) fn count_bits(words: &[u64]) -> u64 {
+/// How many bits are set in `words`.
+pub fn count_bits(words: &[u64]) -> u64 {
     vectorised(
         #[inline(always)]
         || words.iter().map(|word| u64::from(word.count_ones())).sum(),
@@ -204,12 +231,12 @@ pub(crate) fn count_bits(words: &[u64]) -> u64 {
 
 /// Clears the bits that `others` lacks.
 #[inline]
-pub(crate) fn and(words: &mut [u64], others: &[u64]) {
+pub fn and(words: &mut [u64], others: &[u64]) {
     words.iter_mut().zip(others).for_each(|(word, other)| *word &= other);
 }
 
 /// Clears the bits that `others` has.
 #[inline]
-pub(crate) fn and_not(words: &mut [u64], others: &[u64]) {
+pub fn and_not(words: &mut [u64], others: &[u64]) {
     words.iter_mut().zip(others).for_each(|(word, other)| *word &= !other);
 }
