@@ -320,7 +320,7 @@ impl RelaySession {
         let name = definition.name.clone();
         let index = link.create_generation(definition).await?;
         let generation = index.generation();
-        self.backfill = Ok(Some((index.clone(), index.backfill_sender())));
+        self.backfill = Ok(Some((index.clone(), BackfillSender::new(index.clone()))));
         let builder = self.xid;
         let capture = CaptureTarget { generation, projection };
         let begin = move |main_thread: &mut MainThread| {

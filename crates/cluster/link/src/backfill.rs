@@ -22,7 +22,8 @@ pub struct BackfillSender {
 }
 
 impl BackfillSender {
-    pub(crate) fn new(index: Index) -> BackfillSender {
+    /// A sender of rows to `index`, for one task.
+    pub fn new(index: Index) -> BackfillSender {
         let runs = index.streams().iter().map(|_| EncodedChanges::default()).collect();
         BackfillSender { index, runs, full: Vec::new() }
     }

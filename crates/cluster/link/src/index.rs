@@ -6,7 +6,6 @@ use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 
-use crate::BackfillSender;
 use crate::stream::ChangeStream;
 
 /// The most that the mapped columns of one row may hold.
@@ -46,11 +45,6 @@ impl Index {
     /// What it indexes.
     pub fn definition(&self) -> &Arc<IndexDefinition> {
         &self.definition
-    }
-
-    /// A sender of backfill rows, for one task.
-    pub fn backfill_sender(&self) -> BackfillSender {
-        BackfillSender::new(self.clone())
     }
 
     /// Declares that the backfill contained every row that `snapshot` sees, and waits until that is

@@ -17,6 +17,7 @@
 //! This crate does no I/O, and does not depend on the kind of database.
 
 mod feed;
+mod high_water_mark;
 mod horizon;
 mod ids;
 mod incarnation;
@@ -24,8 +25,9 @@ mod snapshot;
 mod stream;
 
 pub use feed::{Commit, FeedBatch, FeedEvent, FeedRecord};
+pub use high_water_mark::{HighWaterMark, HighWaterMarks};
 pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
 pub use incarnation::{IncarnationNonce, IncarnationStart};
 pub use snapshot::{OwnChanges, RolledBackCommands, RunningWriters, Snapshot, WriterOutcome};
-pub use stream::{Change, ChangeBatch, HighWaterMark, HighWaterMarks};
+pub use stream::{Change, ChangeBatch};

@@ -11,9 +11,9 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use snapdex_schema::Result;
 
+use crate::cached_aggregations::CachedAggregations;
 use crate::json::read_object;
 use crate::options::{JsonOptions, member, text};
-use crate::parse_cache::CachedAggregations;
 
 /// JSON within the limits on size and depth, not yet bound to a mapping.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -16,6 +16,7 @@ macro_rules! refuse {
 }
 
 mod body;
+mod cached_aggregations;
 mod calendar;
 mod decimal;
 mod definition;

@@ -8,13 +8,14 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde_json::Value;
 use serde_json::value::RawValue;
-use snapdex_schema::{Mapping, Result};
+use snapdex_schema::Result;
 
+use crate::Body;
+use crate::cached_aggregations::CachedAggregations;
 use crate::json::{read_member, read_object_around};
-use crate::{Aggregation, Body};
 
 const MAX_ENTRIES: usize = 256;
 const MAX_TEXT_BYTES: usize = 8 << 10;
@@ -22,24 +23,6 @@ const MAX_TEXT_BYTES: usize = 8 << 10;
 /// The parsed aggregations of recent bodies. The cache is cleared when it is full.
 #[derive(Default)]
 pub struct AggregationParseCache(RwLock<HashMap<Box<str>, Arc<CachedAggregations>>>);
-
-/// The `aggs` of a body.
-#[derive(Debug)]
-pub(crate) struct CachedAggregations {
-    pub text: Box<RawValue>,
-    pub tree: Value,
-    bound: Mutex<Option<Arc<BoundAggregations>>>,
-}
-
-/// Aggregations bound to a mapping, with every input that their parsing depended on.
-#[derive(Debug)]
-pub(crate) struct BoundAggregations {
-    pub mapping: Mapping,
-    pub typed_keys: bool,
-    /// How many clauses they count towards the request's limit.
-    pub clauses: usize,
-    pub aggregations: Arc<[Aggregation]>,
-}
 
 impl AggregationParseCache {
     /// Like [`Body::parse`].
@@ -67,30 +50,12 @@ impl AggregationParseCache {
             return None;
         }
         let tree = read_member(text).filter(Value::is_object)?;
-        let known =
-            Arc::new(CachedAggregations { text: aggs.to_owned(), tree, bound: Mutex::default() });
+        let known = Arc::new(CachedAggregations::new(aggs, tree));
         let mut entries = self.0.write();
         if entries.len() >= MAX_ENTRIES {
             entries.clear();
         }
         entries.insert(text.into(), known.clone());
         Some(known)
-    }
-}
-
-impl CachedAggregations {
-    pub fn bound_to(&self, mapping: &Mapping, typed_keys: bool) -> Option<Arc<BoundAggregations>> {
-        let bound = self.bound.lock().clone()?;
-        (bound.typed_keys == typed_keys && bound.mapping == *mapping).then_some(bound)
-    }
-
-    pub fn keep(&self, bound: BoundAggregations) {
-        *self.bound.lock() = Some(Arc::new(bound));
-    }
-}
-
-impl PartialEq for CachedAggregations {
-    fn eq(&self, other: &CachedAggregations) -> bool {
-        self.tree == other.tree
     }
 }

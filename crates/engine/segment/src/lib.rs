@@ -25,6 +25,7 @@ mod doc_bitmap;
 mod error;
 mod field_values;
 mod ids;
+mod occurrence;
 mod paged_bitmap;
 mod paging;
 mod part;

@@ -56,7 +56,7 @@ impl<'a> PartReader<'a> {
     pub fn terms(&self, field: FieldId) -> TermDictionary<'_> {
         match &self.source {
             _ if !self.kind(field).is_string() => TermDictionary::none(),
-            PartRef::Tail(tail) => tail.field(field).terms(),
+            PartRef::Tail(tail) => TermDictionary::growing(tail.field(field).terms()),
             PartRef::Segment(segment) => segment.terms(field),
         }
     }

@@ -7,8 +7,8 @@ use snapdex_schema::{FieldType, Mapping, Result};
 
 use super::field::ParseContext;
 use super::{composite, histogram, order, query, ranges};
+use crate::cached_aggregations::BoundAggregations;
 use crate::options::{JsonOptions, count, flag, object, repeated, text};
-use crate::parse_cache::BoundAggregations;
 use crate::{
     Aggregation, AggregationKind, Body, Bool, Filters, Metric, MetricKind, Order, OrderBy, Query,
     Terms,

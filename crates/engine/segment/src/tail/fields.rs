@@ -14,7 +14,7 @@ use crate::column::{
     StoredText, number_of, split,
 };
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{Occurrence, TermDictionary};
+use crate::occurrence::Occurrence;
 
 /// The longest text whose terms are brought into the cache before they are added.
 const MAX_PROBED_BYTES: usize = 64 << 10;
@@ -206,10 +206,6 @@ impl<'a> TailField<'a> {
         }
     }
 
-    pub fn terms(&self) -> TermDictionary<'a> {
-        TermDictionary::growing(self.tail_terms())
-    }
-
     pub fn keywords(&self) -> KeywordColumn<'a> {
         let is_array = self.arrays.kind == FieldType::Keyword { array: true };
         let spans = is_array.then(|| OffsetTable::ending_at(self.per_doc(&self.arrays.code_ends)));
@@ -237,7 +233,7 @@ impl<'a> TailField<'a> {
     /// Adds a prefetch request for each term that pushing `value` would add.
     pub(super) fn probe(&self, value: &Value, probes: &mut impl Extend<TermPrefetch<'a>>) {
         let mut add =
-            |term: &str| probes.extend([TermPrefetch::new(self.tail_terms(), term.as_bytes())]);
+            |term: &str| probes.extend([TermPrefetch::new(self.terms(), term.as_bytes())]);
         match value {
             // A very long text would push its own first words out of the cache again.
             Value::Text(text) if text.len() > MAX_PROBED_BYTES => {}
@@ -254,7 +250,7 @@ impl<'a> TailField<'a> {
     }
 
     #[inline]
-    fn tail_terms(&self) -> TailTerms<'a> {
+    pub fn terms(&self) -> TailTerms<'a> {
         self.arrays.terms.at(&self.state.terms, Doc(self.docs as u32), self.epoch)
     }
 

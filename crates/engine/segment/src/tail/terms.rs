@@ -23,14 +23,14 @@ use super::columns::GrowingStringArray;
 use super::hash_table::AtomicHashTable;
 use crate::column::StringArray;
 use crate::ids::{Doc, Ordinal};
-use crate::terms::{Occurrence, TermDictionary, by_doc};
+use crate::occurrence::{Occurrence, by_doc};
 
 /// The terms of one field, numbered as they first appeared.
 #[derive(Default)]
 pub(super) struct GrowingTerms {
     hasher: RandomState,
     texts: GrowingStringArray,
-    /// Each term's [head](TermDictionary::head), by which a range of terms is found.
+    /// Each term's [head](TailTerms::head), by which a range of terms is found.
     heads: AppendVec<u32>,
     lists: AppendVec<OccurrenceList>,
 }
@@ -116,7 +116,7 @@ impl GrowingTerms {
         self.find(state, label, term, appender.epoch()).unwrap_or_else(|| {
             let ordinal = Ordinal(state.len);
             self.texts.push(term, appender);
-            self.heads.push(TermDictionary::head(term), appender);
+            self.heads.push(TailTerms::head(term), appender);
             let list = OccurrenceList {
                 label,
                 occurrences: AppendVec::default(),
@@ -160,6 +160,12 @@ impl TermsState {
 }
 
 impl<'a> TailTerms<'a> {
+    /// The first four bytes of a term. They sort as the term does, except for ties.
+    pub fn head(term: &[u8]) -> u32 {
+        let padded = || std::array::from_fn(|at| term.get(at).copied().unwrap_or(0));
+        u32::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded))
+    }
+
     pub fn heads(&self) -> &'a [u32] {
         &self.terms.heads.read(self.epoch)[..self.state.len as usize]
     }

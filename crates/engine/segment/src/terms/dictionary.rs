@@ -44,11 +44,6 @@ impl<'a> TermDictionary<'a> {
         i64::from_be_bytes(term.first_chunk().copied().unwrap_or_else(padded)) ^ i64::MIN
     }
 
-    /// The first four bytes of a term. They sort as the term does, except for ties.
-    pub(crate) fn head(term: &[u8]) -> u32 {
-        ((Self::sparse_index_entry(term) ^ i64::MIN) >> 32) as u32
-    }
-
     pub(crate) fn none() -> Self {
         Self::sealed(0, StringArray::default(), PackedInts::default(), StringArray::default(), None)
     }
@@ -167,7 +162,7 @@ impl<'a> TermDictionary<'a> {
     ) {
         const LANES: usize = 32;
         let head = |bound, unbounded| match bound {
-            Bound::Included(text) | Bound::Excluded(text) => Self::head(text),
+            Bound::Included(text) | Bound::Excluded(text) => TailTerms::head(text),
             Bound::Unbounded => unbounded,
         };
         let least = head(bounds.0, u32::MIN);

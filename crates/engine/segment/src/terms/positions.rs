@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use super::doc_gaps::BLOCK_DOCS;
-use super::occurrence::Occurrence;
 use crate::column::PackedInts;
+use crate::occurrence::Occurrence;
 
 /// The positions of one block of [`Postings`](super::Postings).
 pub struct Positions<'a> {

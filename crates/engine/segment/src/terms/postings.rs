@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 
 use super::doc_gaps::BLOCK_DOCS;
 use super::impact::{BlockMax, Impact};
-use super::occurrence::{Occurrence, by_doc};
 use super::positions::{PositionSource, Positions};
 use super::postings_format::PostingsReader;
 use crate::bitmap::push_bits;
 use crate::ids::Doc;
+use crate::occurrence::{Occurrence, by_doc};
 
 /// A cursor over one term's docs, visible or not, in ascending order. It only moves forwards, and
 /// starts before its first block.

@@ -21,11 +21,11 @@ use super::doc_gaps::{
     BLOCK_DOCS, DocGapEncoding, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
 };
 use super::impact::{BlockMax, Impact, Norms};
-use super::occurrence::{Occurrence, by_doc};
 use super::postings::PostingsChunk;
 use crate::bitmap::decode_bitmap_range;
 use crate::column::{BitWriter, PackedInts, partition_point};
 use crate::ids::Doc;
+use crate::occurrence::{Occurrence, by_doc};
 use crate::simd::prefetch;
 
 const LAST_DOC_BITS: u8 = 32;

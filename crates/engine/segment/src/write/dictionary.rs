@@ -12,11 +12,10 @@ use super::MergeContext;
 use super::file_writer::SegmentFileWriter;
 use super::term_merger::{InputTerm, TermMerger};
 use crate::ids::{Doc, Ordinal};
+use crate::occurrence::Occurrence;
 use crate::reader::PartReader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
-use crate::terms::{
-    DecodeBuffers, Norms, Occurrence, OccurrenceReader, PostingsWriter, TermDictionary,
-};
+use crate::terms::{DecodeBuffers, Norms, OccurrenceReader, PostingsWriter, TermDictionary};
 
 const LONG_LIST_DOCS: usize = 1 << 14;
 const STRETCH_DOCS: usize = 1 << 16;

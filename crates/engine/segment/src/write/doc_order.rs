@@ -13,8 +13,9 @@ use snapdex_schema::{FieldType, IndexSort, Mapping};
 use super::term_merger::TermMerger;
 use crate::column::{KeyColumn, KeyRef, KeywordColumn, NumericColumn};
 use crate::ids::Doc;
+use crate::occurrence::Occurrence;
 use crate::reader::PartReader;
-use crate::terms::{Occurrence, TermDictionary};
+use crate::terms::TermDictionary;
 
 /// Where each doc of a [`write`](crate::write())'s inputs went.
 #[derive(Debug)]

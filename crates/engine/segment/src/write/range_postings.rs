@@ -14,8 +14,9 @@ use super::doc_window::WINDOW_DOCS;
 use super::file_writer::SegmentFileWriter;
 use crate::column::{NumericColumn, ZoneMapBuilder};
 use crate::ids::Doc;
+use crate::occurrence::Occurrence;
 use crate::segment::layout::{ColumnSketchLayout, RangePostingsLayout};
-use crate::terms::{ColumnSketch, Occurrence, PostingsWriter, RangePostings};
+use crate::terms::{ColumnSketch, PostingsWriter, RangePostings};
 
 /// A segment with more docs than this is sampled.
 const UNSAMPLED_DOCS: usize = 2048;

@@ -124,7 +124,7 @@ impl GenerationGuard {
             let sent = sent.clone();
             senders.spawn(async move {
                 let next_piece = || pieces.lock().next();
-                let mut sender = capture.index.backfill_sender();
+                let mut sender = BackfillSender::new(capture.index.clone());
                 while let Some(piece) = next_piece() {
                     sender = send_piece(sender, &capture, piece, &sent).await?;
                 }
