@@ -2,7 +2,8 @@
 //!
 //! An index has two shards, each on one node, and the third node coordinates. Pausing the node with
 //! the empty shard holds a search in its first round for as long as a test likes, while the one row
-//! goes on changing. Scores need a second round, which then asks for that row as it used to be.
+//! goes on changing. The inner aggregation needs a second round, which then asks for that row as it
+//! used to be. A search of one round would already have the row, and could rightly answer with it.
 
 use std::thread::{self, JoinHandle};
 
@@ -10,7 +11,8 @@ use snapdex_tests::Response;
 
 use super::*;
 
-const SEARCH: &str = r#"{"query": {"match": {"title": "boots"}}}"#;
+const SEARCH: &str = r#"{"query": {"match": {"title": "boots"}},
+    "aggs": {"outer": {"terms": {"field": "n"}, "aggs": {"inner": {"terms": {"field": "n"}}}}}}"#;
 const INDEX: &str = r#"{"settings": {"number_of_shards": 2, "number_of_replicas": 0},
     "mappings": {"properties": {"title": {"type": "text"}, "n": {"type": "long"}}}}"#;
 
@@ -94,6 +96,21 @@ impl StalledSearchFixture {
 
 fn value_in(response: Response) -> Result<u64> {
     response.ok()?["hits"]["hits"][0]["_source"]["n"].as_u64().context("the row was not found")
+}
+
+/// The other tests rest on this.
+#[test]
+fn the_search_takes_two_rounds() -> Result<()> {
+    let stage = StalledSearchFixture::set()?;
+    stage.cluster.resume(&stage.stalled)?;
+    let node = stage.node(&stage.coordinator)?;
+    // A retry would count as a round too, so one search is not enough to tell.
+    for _ in 0..10 {
+        let before = node.metric("snapdex_search_rounds_total")?;
+        node.post("/t/_search", SEARCH)?.ok()?;
+        assert!(node.metric("snapdex_search_rounds_total")? >= before + 2);
+    }
+    Ok(())
 }
 
 #[test]
