@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use nix::time::{ClockId, clock_gettime};
+use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, coop};
@@ -57,6 +58,12 @@ const MAX_ROUGH_USAGE: Duration = Duration::from_millis(1);
 const WORKERS_PER_DETACHED_THREAD: usize = 8;
 /// Tokio takes a worker's tasks back after `block_in_place`, unless a new thread has them by then.
 const HANDOVER_TIME: Duration = Duration::from_millis(1);
+
+/// The number of threads that are handing over their worker. When `block_in_place` returns, it takes
+/// its worker back if no thread has that worker, even if another thread is just handing it over. So
+/// a detached thread waits until this is zero, and holds the lock while `block_in_place` returns.
+static HANDOVERS: Mutex<usize> = Mutex::new(0);
+static HANDOVER_ENDED: Condvar = Condvar::new();
 
 static DETACHED_THREADS: LazyLock<Semaphore> = LazyLock::new(|| {
     let workers = Handle::current().metrics().num_workers();
@@ -177,11 +184,18 @@ pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
 fn detach() {
     if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
         let permits = &*DETACHED_THREADS;
-        block_in_place(|| {
+        *HANDOVERS.lock() += 1;
+        let _no_handovers = block_in_place(|| {
             std::thread::sleep(HANDOVER_TIME);
             // A busy machine may need longer. Once a task has run, some other thread is a worker.
             let _ = futures::executor::block_on(tokio::spawn(async {}));
+            *HANDOVERS.lock() -= 1;
+            HANDOVER_ENDED.notify_all();
+
             DETACHED.set(futures::executor::block_on(permits.acquire()).ok());
+            let mut handovers = HANDOVERS.lock();
+            HANDOVER_ENDED.wait_while(&mut handovers, |count| *count > 0);
+            handovers
         });
     }
 }
@@ -273,7 +287,8 @@ fn thread_cpu_time() -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+    use std::sync::{Barrier, mpsc};
 
     use futures::FutureExt;
     use futures::future::join_all;
@@ -300,7 +315,15 @@ mod tests {
         let (done, is_done) = oneshot::channel();
         let future = future.map(|()| done.send(()).unwrap());
         tokio::spawn(run(future.boxed(), BACKGROUND.handle().clone()));
-        is_done.await.expect("the session panicked");
+        let outcome = tokio::time::timeout(2 * TIMEOUT, is_done).await;
+        outcome.expect("the session did not finish").expect("the session panicked");
+    }
+
+    /// Blocks the thread until a new task has run on `runtime`.
+    fn block_until_another_task_runs(runtime: &Handle) {
+        let (sender, receiver) = mpsc::channel();
+        runtime.spawn(async move { sender.send(()) });
+        receiver.recv_timeout(TIMEOUT).expect("a session kept the only worker");
     }
 
     #[tokio::test]
@@ -348,5 +371,63 @@ mod tests {
         for _ in 0..5 {
             join_all((0..4).map(|_| as_session(session()))).await;
         }
+    }
+
+    #[tokio::test]
+    async fn long_statements_leave_the_only_foreground_thread_free() {
+        let session = |foreground: Handle| async move {
+            for _ in 0..10 {
+                let began = thread_cpu_time();
+                while thread_cpu_time() - began < MAX_ROUGH_USAGE {}
+                yield_now().await;
+            }
+            // The statement has proved long, so none of its later slices may use the foreground.
+            for _ in 0..10 {
+                block_until_another_task_runs(&foreground);
+                yield_now().await;
+            }
+        };
+        join_all((0..6).map(|_| as_session(session(Handle::current())))).await;
+    }
+
+    /// The first session has the permit, and the second waits for it. The first finishes while the
+    /// third is handing over the only worker. The second must not take that worker.
+    #[test]
+    fn a_detached_thread_does_not_take_the_worker_that_another_is_handing_over() {
+        // A pause makes the race likely. Correct code passes however long it really lasts.
+        const RACE_WINDOW: Duration = Duration::from_millis(200);
+        static STARTED_THREADS: AtomicUsize = AtomicUsize::new(0);
+        static THIRD_HANDOVER: Barrier = Barrier::new(2);
+        let on_thread_start = || {
+            // The worker has the first thread, and each handover starts another.
+            if STARTED_THREADS.fetch_add(1, SeqCst) == 3 {
+                THIRD_HANDOVER.wait();
+                std::thread::sleep(RACE_WINDOW);
+            }
+        };
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).enable_time().on_thread_start(on_thread_start);
+        builder.build().unwrap().block_on(async {
+            let (has_permit, first_has_permit) = oneshot::channel();
+            let first = tokio::spawn(as_session(async {
+                count_work(4 * MAX_FOREGROUND_BYTES).unwrap();
+                has_permit.send(()).unwrap();
+                THIRD_HANDOVER.wait();
+                // As if the thread were preempted at the end of the slice. Otherwise it would
+                // become the worker itself.
+                DETACHED.set(None);
+                std::thread::sleep(RACE_WINDOW);
+            }));
+            first_has_permit.await.unwrap();
+            let session = || async {
+                count_work(4 * MAX_FOREGROUND_BYTES).unwrap();
+                block_until_another_task_runs(&Handle::current());
+            };
+            let second = tokio::spawn(as_session(session()));
+            tokio::time::sleep(RACE_WINDOW).await;
+            as_session(session()).await;
+            second.await.unwrap();
+            first.await.unwrap();
+        });
     }
 }
