@@ -9,14 +9,14 @@ use snapdex_schema::{Result, Row, Value};
 use crate::Index;
 use crate::stream::{EncodedChanges, encode};
 
-const RUN_BYTES: usize = 32 << 10;
+const BUFFER_BYTES: usize = 32 << 10;
 const FLUSH_BYTES: usize = 512 << 10;
 
 /// Sends one scanner's part of a backfill. An index may have many senders at once.
 pub struct BackfillSender {
     index: Index,
     /// The buffer that is being filled for each shard.
-    runs: Vec<EncodedChanges>,
+    buffers: Vec<EncodedChanges>,
     /// The full buffers, with the numbers of their shards.
     full: Vec<(usize, EncodedChanges)>,
 }
@@ -24,8 +24,8 @@ pub struct BackfillSender {
 impl BackfillSender {
     /// A sender of rows to `index`, for one task.
     pub fn new(index: Index) -> BackfillSender {
-        let runs = index.streams().iter().map(|_| EncodedChanges::default()).collect();
-        BackfillSender { index, runs, full: Vec::new() }
+        let buffers = index.streams().iter().map(|_| EncodedChanges::default()).collect();
+        BackfillSender { index, buffers, full: Vec::new() }
     }
 
     /// Takes one row, whose routing column holds `routing`. It waits if that shard is behind.
@@ -46,23 +46,23 @@ impl BackfillSender {
     /// its shard will fail.
     pub fn add_encoded(&mut self, routing: &Value, append_row: impl FnOnce(&mut Vec<u8>)) {
         let shard = usize::from(self.index.route(routing).shard().number);
-        let run = &mut self.runs[shard];
-        run.push_backfill(append_row);
-        if run.size_bytes() >= RUN_BYTES {
-            let next = EncodedChanges::with_capacity(RUN_BYTES + RUN_BYTES / 8);
-            self.full.push((shard, std::mem::replace(run, next)));
+        let encoded = &mut self.buffers[shard];
+        encoded.push_backfill(append_row);
+        if encoded.size_bytes() >= BUFFER_BYTES {
+            let next = EncodedChanges::with_capacity(BUFFER_BYTES + BUFFER_BYTES / 8);
+            self.full.push((shard, std::mem::replace(encoded, next)));
         }
     }
 
     /// Whether enough has been added that the caller should [`flush`](Self::flush).
     pub fn is_full(&self) -> bool {
-        self.full.iter().map(|(_, run)| run.size_bytes()).sum::<usize>() >= FLUSH_BYTES
+        self.full.iter().map(|(_, encoded)| encoded.size_bytes()).sum::<usize>() >= FLUSH_BYTES
     }
 
     /// Queues the full buffers. It waits for any shard that is behind.
     pub async fn flush(&mut self) -> Result<()> {
-        while let Some((shard, run)) = self.full.last_mut() {
-            self.index.streams()[*shard].send_run(run).await?;
+        while let Some((shard, encoded)) = self.full.last_mut() {
+            self.index.streams()[*shard].send_encoded(encoded).await?;
             self.full.pop();
         }
         Ok(())
@@ -71,8 +71,8 @@ impl BackfillSender {
     /// Queues the remaining rows. This must be called before [`Index::complete_backfill`].
     pub async fn finish(mut self) -> Result<()> {
         self.flush().await?;
-        for (stream, run) in self.index.streams().iter().zip(&mut self.runs) {
-            stream.send_run(run).await?;
+        for (stream, encoded) in self.index.streams().iter().zip(&mut self.buffers) {
+            stream.send_encoded(encoded).await?;
         }
         Ok(())
     }

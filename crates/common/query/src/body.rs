@@ -108,13 +108,13 @@ impl Body {
     pub fn to_text(&self) -> String {
         #[derive(Serialize)]
         #[serde(untagged)]
-        enum Member<'a> {
+        enum BodyMember<'a> {
             Read(&'a Value),
             Known(&'a RawValue),
         }
         let members = self.members.iter().map(|(name, value)| match (&self.known, name.as_str()) {
-            (Some(known), "aggs" | "aggregations") => (name, Member::Known(&known.text)),
-            _ => (name, Member::Read(value)),
+            (Some(known), "aggs" | "aggregations") => (name, BodyMember::Known(&known.text)),
+            _ => (name, BodyMember::Read(value)),
         });
         let mut text = Vec::with_capacity(1024);
         let printed = serde_json::Serializer::new(&mut text).collect_map(members);

@@ -43,8 +43,8 @@ impl<T: Clone> SharedList<T> {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
-        let runs = self.earlier.iter().flat_map(|runs| runs.iter()).chain(&self.last);
-        runs.flat_map(SharedChunk::items)
+        let chunks = self.earlier.iter().flat_map(|chunks| chunks.iter()).chain(&self.last);
+        chunks.flat_map(SharedChunk::items)
     }
 
     /// The last item first.
@@ -55,15 +55,16 @@ impl<T: Clone> SharedList<T> {
     /// The items that `is_early` accepts, last first. They must come before all the others, since
     /// the last is found by binary search.
     pub fn iter_back_from(&self, is_early: impl Fn(&T) -> bool) -> impl Iterator<Item = &T> {
-        let begins_early = |run: &&SharedChunk<T>| run.items().next().is_some_and(&is_early);
+        let begins_early = |chunk: &&SharedChunk<T>| chunk.items().next().is_some_and(&is_early);
         let earlier = self
             .earlier
             .as_ref()
-            .map(|runs| runs.range(..runs.partition_point(|run| begins_early(&run))));
-        let mut runs = earlier.into_iter().flatten().chain(self.last.as_ref().filter(begins_early));
-        let slots = runs.next_back().map_or(&[][..], SharedChunk::own_slots);
+            .map(|chunks| chunks.range(..chunks.partition_point(|chunk| begins_early(&chunk))));
+        let mut chunks =
+            earlier.into_iter().flatten().chain(self.last.as_ref().filter(begins_early));
+        let slots = chunks.next_back().map_or(&[][..], SharedChunk::own_slots);
         let early = &slots[..slots.partition_point(|slot| slot.get().is_some_and(&is_early))];
-        runs.flat_map(SharedChunk::items).chain(early.iter().filter_map(OnceLock::get)).rev()
+        chunks.flat_map(SharedChunk::items).chain(early.iter().filter_map(OnceLock::get)).rev()
     }
 
     pub fn push_back(&mut self, item: T) {
@@ -88,7 +89,7 @@ impl<T: Clone> SharedList<T> {
     /// Takes the first item, if it is `wanted`. Its slot keeps a clone until the whole chunk is
     /// freed.
     pub fn pop_front_if(&mut self, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
-        let earliest = self.earlier.as_ref().and_then(|runs| runs.front());
+        let earliest = self.earlier.as_ref().and_then(|chunks| chunks.front());
         let is_earlier = earliest.is_some();
         let item = earliest.or(self.last.as_ref())?.items().next().filter(|it| wanted(it))?.clone();
         if is_earlier {

@@ -29,7 +29,7 @@ impl StreamProgress {
         changes.into_iter().skip(repeats)
     }
 
-    /// Advances past a batch of this many `changes`, and returns how many of them were applied
+    /// Advances past a batch of `changes` changes, and returns how many of them were applied
     /// before, or `None` if it is to be ignored.
     pub fn advance(
         &mut self,

@@ -107,7 +107,7 @@ impl PagedBitmap {
         })
     }
 
-    /// About how much memory this many pages take, with the pointers to those of `docs` docs.
+    /// About how much memory `pages` pages take, with the pointers for a part of `docs` docs.
     pub fn size_bytes(pages: usize, docs: u32) -> usize {
         let directories = (docs as usize).div_ceil(PAGE_DOCS * PAGES_PER_DIRECTORY);
         pages * size_of::<Page>()

@@ -59,7 +59,7 @@ impl ViewId {
 }
 
 impl ViewDiffLog {
-    /// The origin of a new tree, for a segment of this many docs.
+    /// The origin of a new tree, for a segment with `docs` docs.
     pub fn new(docs: u32) -> Self {
         ViewDiffLog::with_room((docs as usize / DOCS_PER_FLIP).clamp(MIN_FLIPS, MAX_FLIPS))
     }

@@ -120,7 +120,7 @@ impl ChangeStream {
     }
 
     /// Empties `run` into the queue, once there is room.
-    pub async fn send_run(&self, run: &mut EncodedChanges) -> Result<()> {
+    pub async fn send_encoded(&self, run: &mut EncodedChanges) -> Result<()> {
         self.room().await?;
         self.update_queue(|queue| queue.append(run));
         Ok(())

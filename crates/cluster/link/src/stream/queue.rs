@@ -16,7 +16,7 @@ const MAX_BATCH_BYTES: usize = 256 << 10;
 pub struct ChangeQueue {
     capacity_bytes: usize,
     /// Each will become one batch. The last may still grow.
-    runs: VecDeque<EncodedChanges>,
+    buffers: VecDeque<EncodedChanges>,
     bytes: usize,
     /// The last serial that was assigned.
     last: Serial,
@@ -41,8 +41,8 @@ pub enum FlushUrgency {
 impl ChangeQueue {
     /// An empty queue, whose first change will be number 1.
     pub fn new(capacity_bytes: usize) -> ChangeQueue {
-        let (runs, last, taken, wanted) = Default::default();
-        ChangeQueue { capacity_bytes, runs, bytes: 0, last, taken, wanted, is_closed: false }
+        let (buffers, last, taken, wanted) = Default::default();
+        ChangeQueue { capacity_bytes, buffers, bytes: 0, last, taken, wanted, is_closed: false }
     }
 
     /// Whether a writer that can wait should push now.
@@ -55,20 +55,20 @@ impl ChangeQueue {
         self.add(1, |last| last.push(change))
     }
 
-    /// Like [`push`](Self::push), for all the changes in `run`, which is left empty.
-    pub fn append(&mut self, run: &mut EncodedChanges) -> Serial {
-        self.add(run.changes(), |last| last.append(run))
+    /// Like [`push`](Self::push), for all the changes in `encoded`, which is left empty.
+    pub fn append(&mut self, encoded: &mut EncodedChanges) -> Serial {
+        self.add(encoded.changes(), |last| last.append(encoded))
     }
 
     fn add(&mut self, changes: u64, add_to: impl FnOnce(&mut EncodedChanges)) -> Serial {
         self.last.0 += changes;
-        let growing = self.runs.pop_back_if(|last| last.size_bytes() < MAX_BATCH_BYTES);
+        let growing = self.buffers.pop_back_if(|last| last.size_bytes() < MAX_BATCH_BYTES);
         let mut last = growing.unwrap_or_default();
         let before = last.size_bytes();
         add_to(&mut last);
         if !self.is_closed && last.changes() > 0 {
             self.bytes += last.size_bytes() - before;
-            self.runs.push_back(last);
+            self.buffers.push_back(last);
         }
         self.last
     }
@@ -80,7 +80,7 @@ impl ChangeQueue {
 
     /// When to [`take`](Self::take).
     pub fn due(&self) -> FlushUrgency {
-        if self.runs.is_empty() {
+        if self.buffers.is_empty() {
             FlushUrgency::Never
         } else if self.wanted > self.taken
             || self.bytes >= MAX_BATCH_BYTES.min(self.capacity_bytes / 4)
@@ -93,15 +93,15 @@ impl ChangeQueue {
 
     /// Takes the changes for one batch off the front.
     pub fn take(&mut self) -> EncodedChanges {
-        let run = self.runs.pop_front().unwrap_or_default();
-        self.bytes -= run.size_bytes();
-        self.taken.0 += run.changes();
+        let encoded = self.buffers.pop_front().unwrap_or_default();
+        self.bytes -= encoded.size_bytes();
+        self.taken.0 += encoded.changes();
         assert!(self.taken <= self.last, "every change in a batch must have been given a serial");
-        run
+        encoded
     }
 
     /// Throws away what it holds, and whatever is pushed from now on.
     pub fn close(&mut self) {
-        (self.runs, self.bytes, self.is_closed) = (VecDeque::new(), 0, true);
+        (self.buffers, self.bytes, self.is_closed) = (VecDeque::new(), 0, true);
     }
 }

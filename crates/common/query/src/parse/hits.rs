@@ -12,12 +12,12 @@ use crate::options::{
 use crate::{Nulls, Scalar, SortBy, SortKey};
 
 /// `sort` and `search_after`.
-pub struct Sort {
+pub struct ParsedSort {
     pub keys: Vec<SortKey>,
     pub after: Option<Vec<Option<Scalar>>>,
 }
 
-pub fn sort(context: &ParseContext, items: &[Value], after: Option<&Value>) -> Result<Sort> {
+pub fn sort(context: &ParseContext, items: &[Value], after: Option<&Value>) -> Result<ParsedSort> {
     let no_options = json!({});
     let mut named = Vec::new();
     for item in items {
@@ -41,7 +41,7 @@ pub fn sort(context: &ParseContext, items: &[Value], after: Option<&Value>) -> R
             format: None,
         });
     }
-    Ok(Sort { keys, after })
+    Ok(ParsedSort { keys, after })
 }
 
 /// A key, and its field if it has one.

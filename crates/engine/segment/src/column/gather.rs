@@ -94,7 +94,7 @@ mod avx512 {
     const GATHERED_MASK: u64 = (1 << 25) - 1;
     /// What two registers hold.
     const WINDOW_BYTES: usize = 128;
-    /// Windows are tried if the indexes for each span at most this on average. Places are not
+    /// Windows are tried if the indexes for each span at most this on average. Indexes are not
     /// evenly spread, and a window that turns out too small costs a mispredicted branch.
     const MAX_MEAN_WINDOW_BITS: usize = 6 * WINDOW_BYTES;
 

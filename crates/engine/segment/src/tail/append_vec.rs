@@ -4,9 +4,9 @@
 //! reader therefore only ever sees elements that are complete and will not change.
 //!
 //! A full array is copied to a larger buffer. Readers may still be in the old one, so it is freed
-//! by *epoch-based reclamation*. Each state of a tail holds the [`Epoch`] in which it was
-//! published. An epoch owns the buffers that were outgrown while it lasted, and it holds the next
-//! epoch:
+//! by *epoch-based reclamation*. Each state of a tail holds the [`ReclamationEpoch`] in which it
+//! was published. An epoch owns the buffers that were outgrown while it lasted, and it holds the
+//! next epoch:
 //!
 //! ```text
 //!   an old state ──► epoch 1 ──► epoch 2 ──► epoch 3 ◄── the newest state
@@ -43,14 +43,14 @@ pub(super) struct AppendVec<T> {
 
 /// Proof that no buffer which a tail had when this epoch began, or has had since, is freed.
 #[derive(Default)]
-pub(super) struct Epoch {
+pub(super) struct ReclamationEpoch {
     /// The buffers that were outgrown in this epoch, and the next epoch.
-    end: OnceLock<(Vec<RawBuffer>, Arc<Epoch>)>,
+    end: OnceLock<(Vec<RawBuffer>, Arc<ReclamationEpoch>)>,
 }
 
 /// The right to append to one tail's arrays. A tail has at most one at a time.
 pub(super) struct Appender<'a> {
-    epoch: &'a Epoch,
+    epoch: &'a ReclamationEpoch,
     outgrown: Vec<RawBuffer>,
     added_bytes: usize,
 }
@@ -66,7 +66,7 @@ unsafe impl Sync for RawBuffer {}
 impl<T: Send + Sync> AppendVec<T> {
     /// The elements so far.
     #[inline]
-    pub fn read<'a>(&'a self, _: &'a Epoch) -> &'a [T] {
+    pub fn read<'a>(&'a self, _: &'a ReclamationEpoch) -> &'a [T] {
         // The length is loaded first. The buffer is then the one that it was published in, or a
         // later one, to which those elements were copied before it was published.
         let len = self.len.load(Acquire);
@@ -95,7 +95,7 @@ impl<T: Send + Sync> AppendVec<T> {
     {
         let len = self.len.load(Relaxed);
         let buffer = self.reserve(len, elements.len(), appender);
-        // SAFETY: as in `push`. No slice can exist of the indexes beyond `len`, so nothing
+        // SAFETY: as in `push`. No slice can exist of the elements beyond `len`, so nothing
         // overlaps.
         unsafe { ptr::copy_nonoverlapping(elements.as_ptr(), buffer.add(len), elements.len()) };
         self.len.store(len + elements.len(), Release);
@@ -174,7 +174,7 @@ impl Drop for RawBuffer {
     }
 }
 
-impl Drop for Epoch {
+impl Drop for ReclamationEpoch {
     /// Frees the later epochs in a loop, since a long chain would overflow the stack.
     fn drop(&mut self) {
         let mut end = self.end.take();
@@ -186,14 +186,14 @@ impl Drop for Epoch {
 
 impl<'a> Appender<'a> {
     /// Begins to append in a tail's newest epoch, to which the caller has the only right.
-    pub fn new(epoch: &'a mut Arc<Epoch>) -> Self {
+    pub fn new(epoch: &'a mut Arc<ReclamationEpoch>) -> Self {
         assert!(epoch.end.get().is_none(), "an earlier append to this tail panicked");
         Appender { epoch, outgrown: Vec::new(), added_bytes: 0 }
     }
 
     /// The epoch, for reading while appending.
     #[inline]
-    pub fn epoch(&self) -> &'a Epoch {
+    pub fn epoch(&self) -> &'a ReclamationEpoch {
         self.epoch
     }
 
@@ -203,11 +203,11 @@ impl<'a> Appender<'a> {
     }
 
     /// Ends the epoch if any buffer was outgrown, and then returns the next.
-    pub fn finish(mut self) -> Option<Arc<Epoch>> {
+    pub fn finish(mut self) -> Option<Arc<ReclamationEpoch>> {
         self.end_epoch()
     }
 
-    fn end_epoch(&mut self) -> Option<Arc<Epoch>> {
+    fn end_epoch(&mut self) -> Option<Arc<ReclamationEpoch>> {
         if self.outgrown.is_empty() {
             return None;
         }
@@ -227,7 +227,7 @@ impl Drop for Appender<'_> {
 mod tests {
     use super::*;
 
-    fn append(epoch: &mut Arc<Epoch>, work: impl FnOnce(&mut Appender)) {
+    fn append(epoch: &mut Arc<ReclamationEpoch>, work: impl FnOnce(&mut Appender)) {
         let mut appender = Appender::new(epoch);
         work(&mut appender);
         if let Some(next) = appender.finish() {
@@ -259,7 +259,7 @@ mod tests {
 
     #[test]
     fn outgrown_buffers_are_freed_with_the_last_state_that_could_read_them() {
-        let mut epoch = Arc::<Epoch>::default();
+        let mut epoch = Arc::<ReclamationEpoch>::default();
         let oldest = epoch.clone();
         let mut second = None;
         // So many epochs would overflow the stack if each dropped the next.

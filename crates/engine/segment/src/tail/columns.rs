@@ -1,6 +1,6 @@
 //! The tail's growing arrays, which are read as a segment's columns are.
 
-use super::append_vec::{AppendVec, Appender, Epoch};
+use super::append_vec::{AppendVec, Appender, ReclamationEpoch};
 use crate::column::{OffsetTable, PackedInts, StringArray};
 
 /// An array with `BYTES` bytes per value. Unless that is 8, values are read back unsigned.
@@ -16,13 +16,13 @@ impl<const BYTES: usize> GrowingInts<BYTES> {
 
     /// How many values it has by now.
     #[inline]
-    pub fn len(&self, epoch: &Epoch) -> usize {
+    pub fn len(&self, epoch: &ReclamationEpoch) -> usize {
         self.0.read(epoch).len()
     }
 
     /// The first `len` values.
     #[inline]
-    pub fn ints<'a>(&'a self, len: usize, epoch: &'a Epoch) -> PackedInts<'a> {
+    pub fn ints<'a>(&'a self, len: usize, epoch: &'a ReclamationEpoch) -> PackedInts<'a> {
         PackedInts::packed(self.0.read(epoch)[..len].as_flattened(), 8 * BYTES as u8)
     }
 }
@@ -42,7 +42,7 @@ impl GrowingStringArray {
 
     /// The first `len` strings.
     #[inline]
-    pub fn strings<'a>(&'a self, len: usize, epoch: &'a Epoch) -> StringArray<'a> {
+    pub fn strings<'a>(&'a self, len: usize, epoch: &'a ReclamationEpoch) -> StringArray<'a> {
         StringArray {
             spans: OffsetTable::ending_at(self.ends.ints(len, epoch)),
             bytes: self.bytes.read(epoch),

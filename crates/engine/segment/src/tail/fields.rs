@@ -6,7 +6,7 @@
 
 use snapdex_schema::{FieldStorage, FieldType, Value, analysis};
 
-use super::append_vec::{Appender, Epoch};
+use super::append_vec::{Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
 use super::terms::{GrowingTerms, TailTerms, TermPrefetch, TermsState};
 use crate::column::{
@@ -50,7 +50,7 @@ pub(crate) struct TailField<'a> {
     arrays: &'a GrowingField,
     state: &'a FieldState,
     docs: usize,
-    epoch: &'a Epoch,
+    epoch: &'a ReclamationEpoch,
 }
 
 impl GrowingField {
@@ -71,7 +71,12 @@ impl GrowingField {
 
     /// The field as it was in a state with `docs` docs.
     #[inline]
-    pub fn at<'a>(&'a self, state: &'a FieldState, docs: u32, epoch: &'a Epoch) -> TailField<'a> {
+    pub fn at<'a>(
+        &'a self,
+        state: &'a FieldState,
+        docs: u32,
+        epoch: &'a ReclamationEpoch,
+    ) -> TailField<'a> {
         TailField { arrays: self, state, docs: docs as usize, epoch }
     }
 

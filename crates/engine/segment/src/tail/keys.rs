@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use snapdex_schema::{Key, KeyType};
 
-use super::append_vec::{AppendVec, Appender, Epoch};
+use super::append_vec::{AppendVec, Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
 use super::hash_table::AtomicHashTable;
 use crate::column::{KeyColumn, KeyRef};
@@ -47,13 +47,13 @@ impl GrowingKeys {
     }
 
     /// How many docs there are by now.
-    pub fn len(&self, epoch: &Epoch) -> usize {
+    pub fn len(&self, epoch: &ReclamationEpoch) -> usize {
         self.older.read(epoch).len()
     }
 
     /// The keys of the first `docs` docs.
     #[inline]
-    pub fn keys<'a>(&'a self, docs: usize, epoch: &'a Epoch) -> KeyColumn<'a> {
+    pub fn keys<'a>(&'a self, docs: usize, epoch: &'a ReclamationEpoch) -> KeyColumn<'a> {
         match &self.column {
             GrowingKeyColumn::Int(ints) => KeyColumn::ints(ints.ints(docs, epoch), None),
             GrowingKeyColumn::Text(texts) => KeyColumn::texts(texts.strings(docs, epoch)),
@@ -65,7 +65,7 @@ impl GrowingKeys {
         &'a self,
         newest: &AtomicHashTable,
         key: KeyRef<'_>,
-        epoch: &'a Epoch,
+        epoch: &'a ReclamationEpoch,
     ) -> impl Iterator<Item = Doc> + use<'a> {
         let first = self.newest_doc(newest, key, epoch);
         // This is read after the table, so it reaches as far as any doc that was found there.
@@ -73,7 +73,12 @@ impl GrowingKeys {
         std::iter::successors(first, |doc| older[doc.index()])
     }
 
-    fn newest_doc(&self, newest: &AtomicHashTable, key: KeyRef<'_>, epoch: &Epoch) -> Option<Doc> {
+    fn newest_doc(
+        &self,
+        newest: &AtomicHashTable,
+        key: KeyRef<'_>,
+        epoch: &ReclamationEpoch,
+    ) -> Option<Doc> {
         let has_key = |doc: u32| self.keys(doc as usize + 1, epoch).get(Doc(doc)) == key;
         newest.find(self.hash(key), has_key).map(Doc)
     }

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use snapdex_schema::{FieldId, Mapping, Row, Value};
 
-use self::append_vec::{Appender, Epoch};
+use self::append_vec::{Appender, ReclamationEpoch};
 use self::fields::{FieldState, GrowingField, TailField};
 use self::hash_table::AtomicHashTable;
 use self::keys::GrowingKeys;
@@ -50,7 +50,7 @@ const ROWS_AT_ONCE: usize = 3;
 pub struct Tail {
     shared: Arc<SharedTailArrays>,
     contents: TailContents,
-    epoch: Arc<Epoch>,
+    epoch: Arc<ReclamationEpoch>,
 }
 
 /// What all the states of one tail have in common.
@@ -60,7 +60,7 @@ pub(crate) struct SharedTailArrays {
     fields: Vec<GrowingField>,
     /// The newest state. Only appenders take this lock, and it makes sure that there is one at a
     /// time.
-    newest: Mutex<(TailContents, Arc<Epoch>)>,
+    newest: Mutex<(TailContents, Arc<ReclamationEpoch>)>,
 }
 
 /// How much of the shared arrays a state has, and what is true of that much.
@@ -79,7 +79,7 @@ impl Tail {
         let fields = vec![FieldState::default(); mapping.fields.len()];
         let contents =
             TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
-        let epoch = Arc::<Epoch>::default();
+        let epoch = Arc::<ReclamationEpoch>::default();
         let fields = mapping.fields.iter().map(|it| GrowingField::new(it.kind, mapping.source));
         let shared = SharedTailArrays {
             keys: GrowingKeys::new(mapping.key_type),
@@ -178,7 +178,7 @@ impl Tail {
 
 impl SharedTailArrays {
     /// Prefetches what pushing `rows` will read, so that the cache misses overlap.
-    fn prefetch(&self, contents: &TailContents, rows: &[&Row], epoch: &Epoch) {
+    fn prefetch(&self, contents: &TailContents, rows: &[&Row], epoch: &ReclamationEpoch) {
         let mut probes = SmallVec::<[_; 64]>::new();
         for row in rows {
             for ((field, state), value) in self.fields.iter().zip(&contents.fields).zip(&row.values)

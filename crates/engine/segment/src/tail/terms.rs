@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use foldhash::fast::RandomState;
 use smallvec::SmallVec;
 
-use super::append_vec::{AppendVec, Appender, Epoch};
+use super::append_vec::{AppendVec, Appender, ReclamationEpoch};
 use super::columns::GrowingStringArray;
 use super::hash_table::AtomicHashTable;
 use crate::column::StringArray;
@@ -49,7 +49,7 @@ pub(crate) struct TailTerms<'a> {
     state: &'a TermsState,
     /// The first doc that the state does not have.
     end: Doc,
-    epoch: &'a Epoch,
+    epoch: &'a ReclamationEpoch,
 }
 
 struct OccurrenceList {
@@ -76,7 +76,12 @@ pub(super) struct TermPrefetch<'a>(TailTerms<'a>, u32);
 impl GrowingTerms {
     /// The terms as they were in a state that has the docs before `end`.
     #[inline]
-    pub fn at<'a>(&'a self, state: &'a TermsState, end: Doc, epoch: &'a Epoch) -> TailTerms<'a> {
+    pub fn at<'a>(
+        &'a self,
+        state: &'a TermsState,
+        end: Doc,
+        epoch: &'a ReclamationEpoch,
+    ) -> TailTerms<'a> {
         TailTerms { terms: self, state, end, epoch }
     }
 
@@ -135,7 +140,7 @@ impl GrowingTerms {
         state: &TermsState,
         label: InlineTermKey,
         term: &[u8],
-        epoch: &Epoch,
+        epoch: &ReclamationEpoch,
     ) -> Option<Ordinal> {
         // The table may have later terms too, for which this slice has no list.
         let lists = &self.lists.read(epoch)[..state.len as usize];

@@ -34,7 +34,7 @@ pub struct ColumnSketch<'a> {
 impl ColumnSketch<'_> {
     pub(crate) const MAX_BINS: usize = 32;
 
-    /// How many slices it takes to number this many bins.
+    /// How many slices it takes to number `bins` bins.
     pub(crate) fn slice_count(bins: usize) -> usize {
         bins.next_power_of_two().trailing_zeros() as usize
     }

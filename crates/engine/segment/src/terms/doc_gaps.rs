@@ -31,7 +31,7 @@ const MAX_WORDS: usize = 24;
 const MIN_PATCHED_DOCS: usize = 6;
 
 /// A word of a bitmap, little-endian.
-type Word = [u8; 8];
+type BitmapWord = [u8; 8];
 
 /// How one block's gaps are coded.
 #[derive(Clone, Copy)]
@@ -164,7 +164,7 @@ fn first_word(after: Option<u32>) -> Doc {
 
 /// The doc of a bitmap's first bit, its words, and what follows it.
 #[inline]
-pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[Word], &[u8])> {
+pub(super) fn read_bitmap(bytes: &[u8], after: Option<u32>) -> Option<(Doc, &[BitmapWord], &[u8])> {
     let (&len, bytes) = bytes.split_first().filter(|it| usize::from(*it.0) <= MAX_WORDS)?;
     let (bytes, rest) = bytes.split_at_checked(8 * usize::from(len))?;
     Some((first_word(after), bytes.as_chunks().0, rest))
