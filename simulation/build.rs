@@ -1,4 +1,5 @@
-//! Says whether the simulated host can be built here, and links it so that its runs can repeat.
+//! Detects whether the simulated operating system can be built on this platform, and sets the linker
+//! options that make runs repeatable.
 
 fn main() {
     let is =

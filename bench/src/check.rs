@@ -1,10 +1,10 @@
-//! Whether the answers were right.
+//! Checks the answers that the benchmark received.
 //!
-//! The database works an answer out by reading the whole table, which takes seconds of every core
-//! that it has. So under load the driver only keeps answers, each with a pin of its snapshot, and
-//! the scans come afterwards. What the driver can judge by itself, it judges at once.
+//! The database computes an answer by reading the whole table, which uses all of its cores for seconds. So
+//! under load the driver only saves answers, each with a pin of its snapshot, and runs the scans
+//! afterwards. Checks that need no scan are made at once.
 //!
-//! A scan gives the hits of one search. But it can give the totals and facets of many, each as a
+//! One scan gives the hits of only one search. It can give the totals and facets of many, each as a
 //! `filter` aggregation, so those are checked for a much larger sample.
 
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ const WRONG_ANSWERS_SHOWN: u64 = 5;
 /// This many samples of each kind are checked, however long scans take.
 const MIN_TURNS: u32 = 3;
 
-/// The ways in which an answer comes to be checked.
+/// The kinds of answer that are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// A search with no token, sent while no commit was under way, against a scan.
@@ -56,7 +56,7 @@ pub struct SampledAnswers {
     pub answers: Vec<Bytes>,
 }
 
-/// The answers that wait for a scan, and the verdicts so far.
+/// The answers that wait for a scan, and the results of the checks so far.
 #[derive(Default)]
 pub struct AnswerChecker {
     /// A peer is wrong only if it differs from its database when it has caught up.

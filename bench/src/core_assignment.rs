@@ -1,8 +1,8 @@
-//! Who runs on which cores.
+//! Divides the machine's cores among the nodes, the stores and the driver.
 //!
-//! The headline is a rate for each core of the search nodes, so nothing else may use those cores,
-//! and the nodes may use no others. A process inherits the cores of the thread that starts it, and
-//! so sizes its pools to them.
+//! The main result is a rate per core of the search nodes. So nothing else may use those cores, and the
+//! nodes may use no others. A process inherits the CPU affinity of the thread that starts it, and sizes its
+//! thread pools to match.
 
 use std::collections::BTreeSet;
 use std::{fmt, fs};

@@ -1,15 +1,15 @@
-//! The driver of Larkspur, the benchmark: a faceted search, exact at its snapshot, while the
-//! database takes writes.
+//! The driver of the Larkspur benchmark: a faceted search, exact at its snapshot, while the database takes
+//! writes.
 //!
 //! ```text
-//!   scenarios ──► peak ──► traffic ──► system        what is measured, and how it is reached
-//!       │                     │
-//!       └──────► check ◄──────┘                      answers kept under load, judged afterwards
+//!   scenarios ──► peak_search ──► traffic ──► system    the system under test
+//!       │                            │
+//!       └─────────► check ◄──────────┘                  answers are saved under load, and checked later
 //! ```
 //!
-//! A scenario is a short script over steps of traffic, and knows nothing of the system that it
-//! measures. A system knows nothing of scenarios but the shape that they ask for. The two in
-//! `cleanup` are the exception, since they work Snapdex's own levers.
+//! A scenario is a short script of traffic steps, and does not depend on the system that it measures. A
+//! system knows only the cluster topology that a scenario asks for. The two scenarios in `cleanup` are the
+//! exception, because they use controls that only Snapdex has.
 
 mod check;
 mod cleanup;

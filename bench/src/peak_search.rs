@@ -1,14 +1,15 @@
-//! Finding the highest rate that can be held.
+//! Finds the highest rate that the system can sustain.
 //!
-//! Short trials stride away from a first guess until they have passed at one rate and broken at
-//! another, and then close in on the edge. A trial is too short to meet every merge and checkpoint,
-//! so a rate counts only once it has been held.
+//! A *trial* is a short run at one rate, and a *hold* is a full-length run. Trials move away from a first
+//! guess until one rate has passed and another has failed, and then narrow that interval. A trial is too
+//! short to include every merge and checkpoint, so a rate counts only after a hold has passed.
 //!
-//! A hold that breaks soon says so, while one that passes takes all its time. So holds begin at the
-//! edge and come down to the peak in small steps, which grow only if many are needed.
+//! A failing hold ends early, while a passing hold takes its full time. So holds start at the limit that
+//! the trials found and go down in small steps, which grow only if many are needed.
 //!
-//! Writes age a cluster, so trials beyond what it can hold would spoil the holds that follow. Where
-//! there is a target, it is therefore held first, and only holds climb from there.
+//! Writes leave dead versions behind, so trials above the sustainable rate would spoil the holds that
+//! follow. If there is a target rate, it is therefore held first, and only holds are used to climb from
+//! there.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Measurements, all kept, so that their percentiles are exact.
+//! Stores every measurement, so that percentiles are exact.
 
 use std::time::Duration;
 

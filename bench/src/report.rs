@@ -1,4 +1,4 @@
-//! What a run found: one set of named figures, printed for people and then as a line of JSON.
+//! The results of a run: named figures, printed first for people and then as one line of JSON.
 
 use std::fmt;
 

@@ -1,6 +1,6 @@
-//! What happened in one seed: the faults, the clients' doings and the processes' logs, in order.
+//! The event log of one seed: the faults, the clients' actions and the processes' logs, in order.
 //!
-//! It is always written, and the same whether or not anyone reads it, so looking changes nothing.
+//! It is always written, whether or not it is printed, so printing it cannot change a run.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -11,19 +11,19 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::host;
 
-/// These mark a story's verdict.
+/// These mark a event log's verdict.
 pub const PASSED: &str = "PASSED: ";
 pub const FAILED: &str = "FAILED: ";
 
 static COUNTS: Mutex<BTreeMap<&str, u64>> = Mutex::new(BTreeMap::new());
 
-/// Adds a line to the story.
+/// Adds a line to the event log.
 macro_rules! tell {
     ($($words:tt)*) => { $crate::event_log::write(format_args!($($words)*)) };
 }
 pub(crate) use tell;
 
-/// Takes in the processes' logs, and makes a panic the end of the story.
+/// Takes in the processes' logs, and makes a panic the end of the event log.
 pub fn begin() {
     let stamp: fn(&mut Writer<'_>) -> fmt::Result = |line| line.write_str(&heading());
     let logs = tracing_subscriber::fmt().with_timer(stamp).with_ansi(false).with_target(false);

@@ -1,14 +1,14 @@
-//! A whole cluster, its clients and its faults, all decided by one seed.
+//! Deterministic simulation of a whole cluster, its clients and its faults, from one seed.
 //!
 //! ```text
-//!   sweep ── a process a seed ──► run ──► clients ──► model        is every answer right?
-//!                                  │         │
-//!                                faults ─► cluster                 real stores and real nodes
-//!                                  └───────► host                  threads, time, network, disks
+//!   seed_sweep ── one process per seed ──► run ──► clients ──► model    checks every answer
+//!                                           │         │
+//!                                         faults ─► cluster             real stores and real nodes
+//!                                           └───────► host              threads, time, network, disks
 //! ```
 //!
-//! Nothing of the product is modelled: `host` stands in for the operating system, and the stores and
-//! nodes run on it just as they do on Linux. `docs/simulation.md` says how to use it.
+//! No part of the product is mocked: `host` replaces the operating system, and the stores and nodes run on
+//! it as they do on Linux. `docs/simulation.md` explains how to use it.
 
 #[cfg(has_host)]
 mod clients;

@@ -32,7 +32,7 @@ pub struct RowValue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransactionId(pub usize);
 
-/// How many turns of each account there have been.
+/// The number of committed transactions of each account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommitCounts([usize; ACCOUNTS]);
 

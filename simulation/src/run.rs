@@ -1,10 +1,11 @@
-//! One seed, from an empty cluster to its verdict.
+//! Runs one seed, from an empty cluster to a pass or a failure.
 //!
 //! ```text
-//!   start ─► fill the table ─► perhaps a lasting fault ─► clients and faults ─► calm ─► everything works again, in time
+//!   start ─► fill the table ─► perhaps a persistent fault ─► clients and faults ─► faults end ─► check recovery
 //! ```
 //!
-//! Each seed has only some kinds of fault, so that no kind is always there to hide another's effect.
+//! Each seed enables only some kinds of fault (swarm testing), so that one kind cannot always hide
+//! another's effect.
 
 use std::rc::Rc;
 use std::time::Duration;

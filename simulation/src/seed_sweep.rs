@@ -1,4 +1,4 @@
-//! The command: it runs each seed in a process of its own, and reports on them all.
+//! The `simulate` command. It runs each seed in its own process, and prints a summary.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -15,7 +15,7 @@ use snapdex_planted_bugs::Bug;
 use crate::event_log::{FAILED, PASSED};
 use crate::faults::Fault;
 
-/// A seed takes about a second. One that takes this long has blocked behind the host's back.
+/// A seed takes about a second. One that takes this long has blocked in a call that is not simulated.
 const HUNG_AFTER: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Files in memory, so that nothing waits for a real disk.
@@ -23,7 +23,7 @@ const SCRATCH: &str = "/dev/shm";
 
 /// Run whole clusters under faults, on a simulated operating system
 ///
-/// One seed prints its story. A range prints the story of the first that fails.
+/// One seed prints its event log. A range prints the event log of the first that fails.
 #[derive(Parser)]
 struct Arguments {
     /// A seed, or a range such as 0..10000
@@ -32,13 +32,13 @@ struct Arguments {
     /// Switch on a planted bug
     #[arg(long, value_name = "NAME")]
     plant: Option<Bug>,
-    /// Draw from these kinds of fault alone
+    /// Use only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Go on after a seed has failed
     #[arg(long)]
     keep_going: bool,
-    /// Run each seed twice, and fail it if its stories differ
+    /// Run each seed twice, and fail it if its event logs differ
     #[arg(long)]
     twice: bool,
     /// Run this seed, in this process and folder
@@ -50,7 +50,7 @@ struct Arguments {
 struct SweepResults {
     passed: u64,
     counts: BTreeMap<String, u64>,
-    /// The story of each seed that failed.
+    /// The event log of each seed that failed.
     failures: BTreeMap<u64, String>,
 }
 

@@ -1,11 +1,12 @@
-//! Every history of two small models, where the simulations try only many.
+//! Exhaustive model checking of two protocols. The simulations sample histories, and these tests explore
+//! all of them within small bounds.
 //!
-//! `visibility` has commit, the feed and cleanup, and `rejoin` has Raft with disks that are rolled
-//! back and members that change. Each calls the real rule, and models what is around it.
+//! `visibility` models commit, the feed and cleanup. `rejoin` models Raft with disks that are rolled back
+//! and with membership changes. Each calls the product's real rule, and models its environment.
 //!
-//! A model that finds nothing may just be unable to. So each names its *guards*, the conditions
-//! that the design says are needed, and for each guard a test takes it out and requires a history
-//! that breaks a promise. The ignored tests are the same at larger sizes:
+//! A model that finds no violation may be too weak to find one. So each model lists its *safeguards*, the
+//! conditions that the design says are needed. For each safeguard, a test removes it and requires a history
+//! that breaks a promise. The ignored tests are the same with larger bounds:
 //!
 //! ```text
 //! cargo test -p snapdex-model -- --include-ignored --nocapture

@@ -1,4 +1,4 @@
-//! A client that hides nothing: it sends single messages, and puts each reply into words.
+//! A low-level PostgreSQL client. It sends single protocol messages, and describes each reply as text.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;

@@ -5,8 +5,8 @@
 //!
 //! - The order in which a statement locks rows. PostgreSQL is kept to its index, and so to the
 //!   order of keys.
-//! - The victim of a deadlock. The stand-in picks whoever closes the circle. PostgreSQL picks
-//!   whoever looks first, so a session counts as blocked only once it says that it has looked.
+//! - The victim of a deadlock. The stand-in picks the session that closes the circle. PostgreSQL picks
+//!   the session that checks first, so a session counts as blocked only once it says that it has looked.
 //! - Which of two sessions that wait for the same one goes first. One of them is cancelled.
 
 use std::collections::BTreeMap;
@@ -208,7 +208,7 @@ fn statement(random: &mut Random, status: &str, step: usize) -> String {
             random.pick(&["COMMIT", "COMMIT", "COMMIT", "ROLLBACK"]).into()
         }
         ("Z T", 5..7) => "SAVEPOINT later".into(),
-        // Only the outermost is released. Whoever waits for a write under a released savepoint goes
+        // Only the outermost is released. A session that waits for a write under a released savepoint goes
         // on waiting in PostgreSQL, but not here, after a rollback to an outer one.
         ("Z T", 7) if random.chance(0.3) => "RELEASE first".into(),
         _ => access(random, step),

@@ -1,5 +1,5 @@
-//! The judge can fail. Each test takes the record of a real run that kept every promise, makes it
-//! tell of one that did not, and expects to hear which.
+//! Shows that the checker can fail. Each test takes the history of a real run that kept every promise,
+//! falsifies it, and expects the checker to report the right violation.
 
 use std::sync::LazyLock;
 

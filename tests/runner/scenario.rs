@@ -175,7 +175,7 @@ impl Scenario {
         }
         if tags.contains("waits") {
             if self.stage.cluster.is_postgres() {
-                // A deadlock's victim is then whoever closes the circle, as in the stand-in.
+                // A deadlock's victim is then the session that closes the circle, as in the stand-in.
                 self.session(who)?.run(|sql: &mut Sql| sql.run("SET deadlock_timeout = '1h'"))?;
             }
             self.session(who)?.start(job)?;

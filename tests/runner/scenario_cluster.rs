@@ -1,4 +1,4 @@
-//! A script's cluster, and the faults that it is under.
+//! A scenario's cluster, and the faults that are active in it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -127,7 +127,7 @@ impl ScenarioCluster {
     }
 }
 
-/// The copy belongs to whoever makes it, as a careless backup would.
+/// The copy belongs to the user that makes it, as with a careless backup.
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     let status = Command::new("cp").args(["-R", "--preserve=mode"]).args([from, to]).status()?;
     ensure!(status.success(), "cannot copy {}", from.display());

@@ -1,4 +1,4 @@
-//! Nodes that a cluster did not start with, and nodes that change their address.
+//! Adds nodes to a running cluster, and changes the addresses of nodes.
 
 use anyhow::{Context, Result};
 

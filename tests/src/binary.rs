@@ -1,4 +1,5 @@
-//! The binary under test. Cargo builds another package's binary for no test, so it is asked to.
+//! Finds the binary under test. Cargo does not build another package's binary for a test, so this module
+//! runs Cargo to build it.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

@@ -1,11 +1,11 @@
-//! A disk, a clock and routes for each process, which a test can fill, break and set.
+//! Gives each process its own disk, clock and network routes, which a test can control.
 //!
-//! A small library is loaded into the processes, and stands between them and the C library. So the
-//! binary under test is the real one, and the test needs no privileges.
+//! A small library (`fault_shim.c`) is loaded with `LD_PRELOAD`, and intercepts calls to the C library. So
+//! the binary under test is the real one, and the test needs no privileges.
 //!
-//! `kill -9` leaves the page cache, so it cannot show a missing sync. For that, a machine that is
-//! *watched* keeps a diary of its syncs and of what each write replaces, and a power cut undoes the
-//! writes that no sync followed. Names in folders are never lost.
+//! `kill -9` leaves the page cache intact, so it cannot reveal a missing sync. For that, the library can
+//! log the syncs of a *watched* process and the bytes that each write replaces. A simulated power cut
+//! undoes the writes that no sync followed. Directory entries are never lost.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

@@ -36,7 +36,7 @@ fn a_million_rows_commit_together() -> Result<()> {
     expect_all(&own);
     assert_eq!(total(&hats(0)?), 0);
 
-    // Whoever looks during the commit sees all of it or none.
+    // A search during the commit sees all of it or none.
     std::thread::scope(|scope| {
         let commit = scope.spawn(|| sql.run("COMMIT"));
         for node in (0..).take_while(|_| !commit.is_finished()) {

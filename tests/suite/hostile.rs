@@ -1,4 +1,4 @@
-//! Clients that take all the memory or connections that they can get, and stop nobody else.
+//! Clients that take all the memory or connections that they can get must not stop other clients.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

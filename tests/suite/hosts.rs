@@ -1,4 +1,4 @@
-//! The check that is meant for separate hosts, tried on one.
+//! Runs the workload for separate hosts (`check-hosts`) on a single machine.
 
 use std::cell::Cell;
 

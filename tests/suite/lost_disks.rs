@@ -1,4 +1,5 @@
-//! More disks are lost than a cluster can survive. It must then refuse to answer, and be mendable.
+//! More disks are lost than a cluster can survive. It must then refuse to answer, and it must be possible
+//! to repair it.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -112,7 +113,7 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
         }
         Ok(())
     };
-    // The old map's log has later memberships than the new one's will, and other keepers in them.
+    // The old map's log has later memberships than the new one's will, and other map voters in them.
     for _ in 0..3 {
         ensure!(cluster.command(&["drain", "node-2"])?.status.success());
         ensure!(cluster.command(&["drain", "node-2", "--undo"])?.status.success());
@@ -130,7 +131,7 @@ fn a_disk_from_before_every_node_was_emptied_catches_up() -> Result<()> {
     wait_for("green health", is_green)?;
     assert_eq!(total(&cluster.http(2).search("shop", "{}")?), ROWS);
 
-    // The new map must also go on changing, with that node among its keepers.
+    // The new map must also go on changing, with that node among its map voters.
     sql.run("SELECT snapdex.rebuild_index('shop')")?;
     wait_for("green health", is_green)?;
     for node in 1..4 {

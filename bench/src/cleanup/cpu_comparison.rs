@@ -1,8 +1,8 @@
-//! Comparing the CPU that two nodes take for the same requests, on a machine that is never quiet.
+//! Compares the CPU time that two nodes need for the same requests, on a noisy machine.
 //!
-//! The nodes share their cores and take turns, a batch at a time, so whatever else the machine is
-//! doing falls on both alike. Who goes first alternates. The first batch only warms them up, and
-//! the spread of the others' ratios shows how far the ratio of their sums can be trusted.
+//! The nodes share their cores and run alternate batches, so other load on the machine affects both
+//! equally. The node that goes first also alternates. The first batch is a warm-up. The spread of the other
+//! batches' ratios shows how reliable the overall ratio is.
 
 use std::time::{Duration, Instant};
 

@@ -1,8 +1,8 @@
-//! Whether what a cluster holds levels off.
+//! Checks whether a cluster's memory, disk and version counts stop growing.
 //!
-//! Logs and merges make every figure a saw, so a quarter of the run is known by its peak. A figure
-//! is level if the last quarter's is little above the second's. One that grew steadily from nothing
-//! would double between them.
+//! Logs and merges make each figure a sawtooth, so each quarter of the run is represented by its peak. A
+//! figure has levelled off if its peak in the last quarter is only a little above that in the second. A
+//! figure that grew steadily from zero would double between them.
 
 use serde_json::{Map, Value, json};
 

@@ -1,7 +1,8 @@
-//! The scenarios that cleanup is judged by: what dead versions cost, and what a long report holds.
+//! The scenarios that measure cleanup: the cost of dead versions, and the space that a long-running report
+//! retains.
 //!
-//! They hunt for no peak, and they reach for levers that only Snapdex has, so they are not scripts.
-//! They share the traffic, the checks and the figures of those that are.
+//! They do not search for a peak rate, and they use controls that only Snapdex has, so they do not
+//! implement `ScenarioScript`. They share their traffic, checks and figures with the other scenarios.
 
 mod cpu_comparison;
 pub mod dead_versions;

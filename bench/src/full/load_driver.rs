@@ -1,13 +1,13 @@
 //! The stage that sends traffic: one driver's part in one round.
 //!
 //! ```text
-//!   step ─► still moment ─► step ─► still moment ─► … ─► step ─► sellers end ─► still moment
+//!   step ─► write pause ─► step ─► write pause ─► … ─► step ─► sellers end ─► write pause
 //! ```
 //!
-//! All drivers keep one timetable, so between two steps there is a moment in which nobody commits.
-//! Each then closes its ledger, and samples fresh searches, for which only one snapshot is correct.
-//! It writes down when it did all that, and the judge passes over the samples that another driver's
-//! commits may have overlapped. Meanwhile the first driver reads the pinned report, and the health.
+//! All drivers follow one timetable, so between two steps there is a pause in which no driver commits. Each
+//! driver then closes its ledger of commits and samples fresh searches, for which only one snapshot is
+//! correct. It records the times, so that the `judge` stage can skip samples that another driver's commits
+//! may have overlapped. The first driver also reads the pinned report and the cluster's health.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! `full`: the target itself, on a list of hosts.
+//! `full`: the full-size target, on a list of hosts.
 //!
 //! ```text
 //!   larkspur-store × 3, snapdex node × N ◄── build ──► the report's pin ─┐
@@ -7,10 +7,10 @@
 //!          └──────────────────────────────────────────────────────────►┘
 //! ```
 //!
-//! Whoever has the machines starts each stage on them, and gathers their files. Stages say nothing
-//! to one another: drivers agree by a start time and their arguments, and each writes to rows of its
-//! own. So a round can be chosen in the light of the last, faults can come from outside, and the
-//! answers can be judged when the machines have been given back.
+//! The operator starts each stage on the machines, and collects the stages' files. Stages do not
+//! communicate: drivers are coordinated only by a start time and their arguments, and each writes to its
+//! own rows. So each round can be chosen after seeing the previous one, faults can be injected from
+//! outside, and the answers can be checked after the machines have been released.
 
 mod build;
 mod load_driver;

@@ -1,6 +1,6 @@
-//! The files that stages leave, and that are gathered into one folder to be judged.
+//! The files that the stages write. They are collected in one folder for the `judge` stage.
 //!
-//! Times are seconds since 1970, each by its own machine's clock.
+//! Times are seconds since 1970, by the clock of the machine that wrote them.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

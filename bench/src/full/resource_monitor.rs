@@ -1,5 +1,5 @@
-//! The stage that records what the processes on one machine use. It knows each by its folder, so it
-//! follows one that is started again.
+//! The stage that records the resource use of the processes on one machine. It identifies a process by its
+//! folder, so it keeps tracking one that restarts.
 
 use std::fs::{self, File};
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! What a stage of `full` is asked to do.
+//! The command-line options of `full`.
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -18,10 +18,10 @@ pub struct FullOptions {
     /// Where stages leave their files, and find those of earlier ones
     #[arg(long, value_name = "PATH")]
     pub(crate) records: Option<PathBuf>,
-    /// Where the nodes serve searches
+    /// The nodes' HTTP addresses
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub(crate) http: Vec<String>,
-    /// Where the stores take sessions
+    /// The stores' SQL addresses
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub(crate) sql: Vec<String>,
     /// The folders of the processes to watch
@@ -37,7 +37,7 @@ pub struct FullOptions {
     /// With /pipelined after a step, a checkout's statements are sent without waiting for each reply
     #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
     pub(crate) steps: Vec<StepSpec>,
-    /// The most sampled searches to judge
+    /// The maximum number of sampled searches to check
     #[arg(long, value_name = "N", default_value_t = 600)]
     pub(crate) most_samples: usize,
 }

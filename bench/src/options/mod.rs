@@ -1,4 +1,4 @@
-//! What a run is asked to do.
+//! The command-line options.
 
 mod full;
 mod varied;
@@ -32,7 +32,7 @@ pub struct Options {
     #[arg(default_value_ifs = [("scenario", "dead", "33000000"), ("scenario", "report", "200000"), ("scenario", "wide", "2000000"), ("scenario", "text", "2000000"), ("scenario", "cliffs", "3000000"), ("scenario", "hostile", "1000000")])]
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
-    /// Turn off whatever the system keeps of earlier results
+    /// Turn off the system's result caches
     #[arg(long)]
     pub(crate) no_result_cache: bool,
     /// Keep no _source in the index
@@ -47,23 +47,23 @@ pub struct Options {
     /// The attacks that hostile runs [default: all]
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub(crate) attacks: Vec<String>,
-    /// Only load a peer, and save its folder here
+    /// Only load OpenSearch or PostgreSQL, and save its folder here
     #[arg(long, value_name = "PATH", conflicts_with = "start_from")]
     pub(crate) save_to: Option<PathBuf>,
-    /// Start a peer from a copy of a saved folder. Give the --rows and --seed that it was saved with
+    /// Start OpenSearch or PostgreSQL from a copy of a saved folder. Give the --rows and --seed that it was saved with
     #[arg(long, value_name = "PATH", requires = "seed")]
     pub(crate) start_from: Option<PathBuf>,
     /// Repeat the data and traffic of an earlier run [default: a new seed]
     #[arg(long, value_name = "N")]
     pub(crate) seed: Option<u64>,
-    /// How long a rate must be held. Trials and sellers scale with it; only 60 gives a result
+    /// How long a rate must be sustained. Other durations scale with it; only 60 gives a valid result
     #[arg(long, value_name = "N", default_value_t = 60)]
     #[arg(value_parser = value_parser!(u64).range(1..=3600))]
     pub(crate) hold_seconds: u64,
-    /// Hold this many searches or transactions a second, whatever p99 does, and seek no peak
+    /// Send this many searches or transactions per second, instead of searching for the peak rate
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub(crate) rate: Option<u32>,
-    /// How long the report lasts, in holds
+    /// How long the report scenario runs, in multiples of --hold-seconds
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     pub(crate) minutes: u32,
     /// Shards in the index [default: as the scenario says]
@@ -88,15 +88,15 @@ pub struct Options {
 /// The scenarios, by name.
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Scenario {
-    /// One node's share of the target: the search rate rises until p99 breaks
+    /// One node's share of the target: the search rate rises until p99 exceeds its limit
     Slice,
-    /// 60 shards on 6 nodes: the write rate rises until commit p99 breaks
+    /// 60 shards on 6 nodes: the write rate rises until commit p99 exceeds its limit
     Writes,
     /// One shard with 50 M dead versions, against the same shard clean
     Dead,
     /// A pinned report under writes, with cleanup and a restart: do memory and disk level off?
     Report,
-    /// Real text with text keys, unique queries and wide facets: CPU a search, by kind
+    /// Real text with text keys, unique queries and wide facets: CPU per search, by kind
     Text,
     /// Four tables drawn from the seed, and many kinds of request, under writes: CPU per search
     Varied,
@@ -108,7 +108,7 @@ pub enum Scenario {
     Hostile,
     /// Many small nodes on one machine: what each costs when idle, under load, and when one fails
     Wide,
-    /// The target itself, in stages on a list of hosts, or else small on this machine
+    /// The full-size target, in stages on a list of hosts, or a small rehearsal on this machine
     Full,
 }
 

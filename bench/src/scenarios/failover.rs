@@ -1,7 +1,7 @@
 //! `failover`: `slice` at 60% of its peak, while one process after another fails.
 //!
 //! ```text
-//!   peak ─► six times: ( fault ─► 10 s, measured ─► heal ─► green ─► 5 s ) ─► lasting faults ─► samples
+//!   peak ─► six times: ( fault ─► 10 s, measured ─► heal ─► green ─► 5 s ) ─► persistent faults ─► samples
 //! ```
 //!
 //! The node is one that leads a shard, and the store is the leader. Searches that fail are counted

@@ -1,17 +1,18 @@
-//! What sellers wait for, and what their open edits cost shoppers.
+//! Measures the latency of sellers' searches, and how much their uncommitted edits slow down shoppers.
 //!
-//! The sellers of the mix search a few times a minute, which is too seldom for a p99. So some
-//! hundreds more edit and search. Between them they write several times as many rows as the mix does.
+//! The sellers in the normal mix search a few times a minute, which is too seldom for a p99. So several
+//! hundred extra sellers edit and search. Together they write several times as many rows as the mix does.
 //!
-//! Open edits are a small effect beside a merge, a report or a busy host, any of which can double the
-//! p99 of a step. So steps with and without them take turns, and the median steps are compared:
+//! Uncommitted edits have a small effect compared with a merge, a report or a busy host, any of which can
+//! double the p99 of a step. So steps with and without the edits alternate, and the median steps are
+//! compared:
 //!
 //! ```text
 //!   ▫▫ open, settle ▪▪▪▪ roll back, settle ▫▫▫▫ open, settle ▪▪▪▪ … ▫▫
 //! ```
 //!
-//! The time to settle is for the seals that so many rows at once set off. They are the cost of writing
-//! the rows, which is the same whether or not their transactions stay open.
+//! The settling time lets the nodes seal the segments that so many rows produce. That is the cost of
+//! writing the rows, which is the same whether or not their transactions stay open.
 
 use anyhow::Result;
 use serde_json::{Value, json};

@@ -1,4 +1,4 @@
-//! Snapdex behind a balancer and relays, with the means to make its processes fail.
+//! Snapdex behind a load balancer and proxies, with methods that make its processes fail.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -26,7 +26,7 @@ const SLOW_LINK_DELAY: Duration = Duration::from_millis(100);
 /// What the disks say is free. Left alone, they would say that there is too little to merge in.
 const FREE_MEBIBYTES: i64 = 1 << 30;
 
-/// What befalls a process.
+/// A fault that can be injected into a process.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     Killed,

@@ -1,7 +1,7 @@
-//! A way to cut one process off from the others, or to delay it, while its clients still reach it.
+//! TCP proxies that can cut one process off from the others, or delay it, while its clients still reach it.
 //!
-//! Each process is given its own addresses for its peers, at which a relay passes the bytes on. A
-//! cut holds them back, as a network that lost every packet would, and closes nothing.
+//! Each process is given its own addresses for its peers, at which a proxy forwards the bytes. A cut holds
+//! the bytes back and closes no connection, like a network that loses every packet.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub enum NetworkFault {
     Delay(String, Duration),
 }
 
-/// The way between two processes.
+/// The link between two processes.
 #[derive(Clone)]
 struct ProxiedLink {
     ends: [String; 2],

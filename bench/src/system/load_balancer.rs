@@ -1,10 +1,10 @@
-//! What an application puts in front of a cluster to ride out a failure. It knows nothing of the
-//! faults but what any client could find out.
+//! A client-side load balancer, as an application would use to survive a failure. It is told nothing about
+//! the injected faults.
 //!
-//! It asks every node for an empty search, twenty times a second. A node that does not answer while
-//! another does is taken out, and a search that fails, or waits at such a node, is tried once more
-//! at another. In the same way it looks for the store that takes sessions, and when that changes it
-//! closes those that it has with the last.
+//! It probes every node with an empty search, twenty times a second. A node that does not answer while
+//! another does is taken out of rotation. A search that fails, or is waiting at such a node, is retried
+//! once at another node. The balancer also probes for the store that accepts sessions, and closes its
+//! sessions with the previous store when that changes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -1,4 +1,5 @@
-//! What an operator can see of Snapdex's cleanup, and do about it. No other system has the like.
+//! Reads Snapdex's cleanup statistics and controls its cleanup, as an operator would. The other systems
+//! have no equivalent.
 
 use std::fs;
 use std::path::Path;

@@ -1,8 +1,8 @@
-//! The folder, ports and processes of a peer.
+//! The folder, ports and processes of a system that Snapdex is compared with (a *peer*).
 //!
-//! Neither peer will run as root, so root runs them as `nobody`. Ports and paths are given on
-//! command lines and never written into the data. So a folder that has been loaded can be saved,
-//! and copied for each of several runs.
+//! Neither OpenSearch nor PostgreSQL runs as root, so root runs them as `nobody`. Ports and paths are given
+//! on command lines and never written into the data. So a loaded folder can be saved, and copied for each
+//! of several runs.
 
 use std::fs::{self, File};
 use std::os::unix::fs::chown;
@@ -95,7 +95,7 @@ impl ProcessSandbox {
         Ok(pid)
     }
 
-    /// Repeats `attempt` until it succeeds, unless a server dies or patience runs out.
+    /// Repeats `attempt` until it succeeds, unless a server dies or the time limit expires.
     pub async fn wait_for<F: Future<Output = Result<()>>>(
         &self,
         attempt: impl Fn() -> F,

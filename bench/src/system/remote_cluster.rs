@@ -1,4 +1,4 @@
-//! A cluster that somebody else has started, known only by its addresses.
+//! A cluster that is already running, and is known only by its addresses.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
-//! The searches of the passages. Each is made afresh, from the words of random rows.
+//! The searches of the `text` scenario. Each is generated from the words of random rows.
 //!
-//! They ask for no exact total, so OpenSearch may skip whatever cannot reach the top ten. Snapdex
-//! counts every match all the same.
+//! They do not ask for an exact total, so OpenSearch may skip documents that cannot reach the top ten.
+//! Snapdex still counts every match.
 
 use serde_json::{Value, json};
 use snapdex_larkspur::Random;

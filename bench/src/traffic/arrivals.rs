@@ -1,7 +1,8 @@
-//! Open-loop arrivals: requests fall due at random times, whatever has become of earlier ones.
+//! Open-loop arrivals: requests are due at random times, whether or not earlier ones have been answered.
 //!
-//! The times are a Poisson process, fixed by the seed. A request that is sent late still counts its
-//! latency from when it was due, so a stall in the driver or the system can hide nothing.
+//! The times are a Poisson process, fixed by the seed. Latency is measured from the time at which a request
+//! was due, even if it was sent late. This avoids coordinated omission: a stall in the driver or the system
+//! is always counted.
 
 use std::thread;
 use std::time::{Duration, Instant};

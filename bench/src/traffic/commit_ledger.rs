@@ -1,8 +1,8 @@
-//! The record of what was committed, from which the table can be worked out without asking it.
+//! A record of what was committed, from which the table's contents can be computed without querying it.
 //!
-//! Each row has one driver, whose ledger has its edits in the order in which they were acknowledged.
-//! That is the order of their commits, unless two overlapped. A row is *in doubt* if that could
-//! matter, or if a write to it failed, and such a row is read back when the table next stands still.
+//! Each row belongs to one driver, whose ledger lists its edits in the order in which they were
+//! acknowledged. That is their commit order, unless two overlapped. A row is *in doubt* if an overlap could
+//! matter, or if a write to it failed. Such a row is read back in the next write pause.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -40,7 +40,7 @@ pub struct MutableColumns {
     pub stock: i32,
 }
 
-/// One driver's commits, from one still moment to the next.
+/// One driver's commits, from one write pause to the next.
 #[derive(Default, Serialize, Deserialize)]
 pub struct CommitsBetweenPauses {
     pub pages: Vec<Vec<(i64, RowEdit)>>,

@@ -1,9 +1,9 @@
-//! The traffic that is there to be checked: the finance report, sampled searches and probes.
+//! The traffic that exists to be checked: the finance report, sampled searches and freshness probes.
 //!
-//! A fresh search does not say which snapshot it was given, and among thousands of commits a second
-//! no pin is sure to be the same one. So fresh searches are sampled in *still moments*: new writes
-//! wait, those under way finish, and the searches go out the instant that the last is acknowledged.
-//! Only one snapshot is then correct, and a replica that lags is as likely to show as it ever is.
+//! A fresh search does not say which snapshot it used, and at thousands of commits a second no pin is sure
+//! to have the same one. So fresh searches are sampled in *write pauses*: new writes wait, running writes
+//! finish, and the searches are sent as soon as the last write is acknowledged. Only one snapshot is then
+//! correct, and a lagging replica is most likely to be noticed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,7 +90,7 @@ async fn keep_sampling_pins(market: Arc<SharedTrafficState>) {
     }
 }
 
-/// Keeps the answers to fresh searches in several still moments.
+/// Keeps the answers to fresh searches in several write pauses.
 pub async fn sample_fresh_searches(market: &SharedTrafficState) -> Result<()> {
     let mut random = market.random();
     for _ in 0..WRITE_PAUSES {

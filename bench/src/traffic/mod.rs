@@ -1,8 +1,8 @@
-//! Everybody who uses Larkspur: shoppers, writers, sellers and the finance department.
+//! The simulated users of Larkspur: shoppers, writers, sellers and the finance department.
 //!
-//! Searches and short writes come in *steps*, each at fixed rates, and a step ends only when all
-//! its requests have. Sellers and the report outlast steps, and go on beside them. How many sellers
-//! there are follows the rate of writes.
+//! Searches and short writes run in *steps*, each at fixed rates. A step ends only when all its requests
+//! have ended. Sellers and the report run in the background, across steps. The number of sellers depends on
+//! the write rate.
 
 mod arrivals;
 mod commit_ledger;
@@ -35,7 +35,7 @@ use crate::check::{AnswerChecker, Kind};
 use crate::percentiles::SortedMeasurements;
 use crate::system::SystemUnderTest;
 
-/// The still moments in which a peer is compared with its database.
+/// The write pauses in which a peer is compared with its database.
 const MOMENTS_UNDER_LOAD: u32 = 8;
 const MOMENTS_AT_REST: u32 = 4;
 

@@ -1,9 +1,10 @@
-//! Which row a write goes to.
+//! Chooses the row for each write.
 //!
-//! Writes are drawn by rank, and the busiest rows are the first to be deleted. So an insert takes
-//! over the rank of a deleted row, and the skew lasts. A seller holds rows for a minute, and a
-//! short write that waited for one would measure only that, so the two keep off each other's rows.
-//! Short writes do meet one another. Several drivers deal the ranks and the new ids out among them.
+//! Rows are drawn by popularity rank, so the busiest rows are the first to be deleted. An insert therefore
+//! takes over the rank of a deleted row, which preserves the skew. A seller locks rows for a minute, and a
+//! short write that waited for such a lock would measure only that wait, so sellers and short writes avoid
+//! each other's rows. Short writes do conflict with one another. With several drivers, the ranks and the
+//! new ids are partitioned among them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::str::FromStr;

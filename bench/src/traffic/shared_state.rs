@@ -1,4 +1,4 @@
-//! What all the kinds of traffic share.
+//! The state that all kinds of traffic share.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub struct SharedTrafficState {
     pub ranks: Mutex<RowChooser>,
     pub ledger: Option<Mutex<CommitLedger>>,
     pub sessions: SessionPool,
-    /// Whoever may commit holds this shared, so the table stands still for one who holds it alone.
+    /// Every transaction that may commit holds this lock shared, so holding it exclusively pauses all writes.
     pub gate: RwLock<()>,
     /// The short transactions a second of the present step, or of the last.
     pub write_rate: watch::Sender<f64>,

@@ -1,12 +1,13 @@
-//! How often a peer's answers differ from its database's.
+//! Measures how often the answers of OpenSearch or a PostgreSQL standby (a *peer*) differ from its
+//! database's.
 //!
-//! Writes are held up for a still moment, as they are for Snapdex. Searches go to the peer, and a
-//! transaction takes the one snapshot that is then correct. Writes go on while SQL works out the
-//! same searches there. Only totals and the counts of facets are compared, since each system has
-//! its own scores and its own way with ties, and a total may stop at a bound if it says so.
+//! Writes are paused, as they are for Snapdex. Searches go to the peer, and a transaction takes the only
+//! snapshot that is then correct. Writes resume while SQL computes the same searches at that snapshot. Only
+//! totals and facet counts are compared, because each system scores and breaks ties differently. A total
+//! may be a lower bound if the response says so.
 //!
-//! The same is done once the peer has caught up. Nothing may differ then, or the set-up is at fault;
-//! so those searches ask for facets to be counted in full, which OpenSearch otherwise need not do.
+//! The check is repeated once the peer has caught up. Any difference then is a mistake in the set-up. Those
+//! searches ask for exact facet counts, which OpenSearch does not otherwise guarantee.
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -21,7 +22,7 @@ const SEARCHES_PER_WRITE_PAUSE: usize = 25;
 const FACET: &str = r#""terms":{"field""#;
 const FULL_FACET: &str = r#""terms":{"shard_size":1000000,"field""#;
 
-/// Compares some searches in each of several still moments.
+/// Compares some searches in each of several write pauses.
 pub async fn compare(market: &SharedTrafficState, kind: Kind, moments: u32) -> Result<()> {
     let in_one_moment = async |moment| {
         sleep(market.minute / 80 * moment).await;

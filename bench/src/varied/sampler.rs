@@ -1,7 +1,7 @@
-//! The parts of a request that are left to chance.
+//! Draws the random parts of a request.
 //!
-//! Values are borrowed from rows, so a common value is asked for as often as it occurs. Most come
-//! from one row for each request, so that its clauses have at least that row in common.
+//! Values are taken from rows, so a value is asked for as often as it occurs. Most of a request's values
+//! come from one row, so that its clauses have at least that row in common.
 
 use std::ops::RangeInclusive;
 

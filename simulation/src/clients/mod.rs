@@ -1,7 +1,8 @@
-//! The clients. They use SQL and HTTP as anyone would, and show the model every answer.
+//! The simulated clients. They use only SQL and HTTP, and check every answer against the model.
 //!
-//! A client does one errand after another, each with a patience of its own. When that runs out it
-//! is dropped wherever it stands, with its connection: that is how clients die.
+//! A client runs one operation after another, each with its own time limit. When the limit expires, the
+//! operation and its connection are dropped at whatever point they have reached. That simulates a client
+//! crash.
 
 mod operator;
 mod readers;
@@ -117,7 +118,7 @@ impl SharedClientState {
         });
     }
 
-    /// Does an errand again and again until it succeeds.
+    /// Repeats an operation until it succeeds.
     async fn insist(&self, operation: impl AsyncFn(&mut Session) -> ClientResult<()>) {
         let time_limit = Duration::from_secs(15);
         loop {

@@ -1,4 +1,4 @@
-//! Those who only read: at a fresh snapshot, in a long transaction, or at a pin.
+//! The read-only clients. They read at a fresh snapshot, in a long transaction, or at a pin.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Asking the cluster things, and reading its answers as rows.
+//! Sends SQL and HTTP requests to the cluster, and parses the answers into rows.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,7 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type ClientResult<T> = Result<T, AllowedError>;
 
-/// A way to fail that the interface allows. Any other ends the story.
+/// An error that the interface allows. Any other error fails the seed.
 pub enum AllowedError {
     /// Nothing says whether it took effect.
     Silence(String),

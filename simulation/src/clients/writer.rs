@@ -1,4 +1,4 @@
-//! One turn: a transaction that changes an account, looks at its own work, and commits or does not.
+//! A transaction that changes an account, searches its own changes, and then commits or aborts.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -26,7 +26,7 @@ struct Transaction<'a> {
 }
 
 impl SharedClientState {
-    /// Takes a turn, which mostly ends in a commit.
+    /// Runs one transaction, which usually commits.
     pub(super) async fn write(&self, session: &mut Session, account: usize) -> ClientResult<()> {
         let mut transaction = Transaction::begin(self, session, account).await?;
         for _ in 0..random_range(0..4) {
@@ -74,7 +74,7 @@ impl SharedClientState {
 }
 
 impl<'a> Transaction<'a> {
-    /// Locks the head, which also waits out any earlier turn whose fate is unknown.
+    /// Locks the head, which also waits out any earlier transaction whose outcome is unknown.
     async fn begin(
         shop: &'a SharedClientState,
         session: &'a mut Session,

@@ -1,7 +1,7 @@
-//! Disks that are lost, put back, damaged, slow, full or failing.
+//! Disks that are lost, rolled back, damaged, slow, full or failing.
 //!
-//! The promises make one assumption: at most a minority of any group loses what it had synced. So
-//! one store and one node may, and then no other until the cluster has said that it is green.
+//! The promises assume that at most a minority of any group loses synced data. So one store and one node
+//! may lose data, and then no other until the cluster reports green health.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -39,7 +39,7 @@ impl FaultInjector {
         }
     }
 
-    /// What pledges are for. The first server is away for long enough for the others to pair up.
+    /// What pairing promises are for. The first server is away for long enough for the others to pair up.
     pub(super) async fn restart_while_down(&self, victim: usize) {
         let role = self.with(victim, |server| server.role);
         let others: Vec<_> = self.of_role(role).into_iter().filter(|&at| at != victim).collect();

@@ -1,4 +1,4 @@
-//! What goes wrong. Each fault begins, lasts a while and ends, and any may overlap.
+//! Injects random faults. Each begins, lasts a while and ends, and any of them may overlap.
 
 mod disks;
 mod links;

@@ -1,8 +1,8 @@
-//! Faults that the cluster must work around by itself, while they last.
+//! Persistent faults, which the cluster must work around without help.
 //!
-//! The storm shows that no fault gives a wrong answer, and that all is well once it is over. That
-//! would not notice a cluster which stands still until somebody mends a link. So these faults also
-//! come one at a time to a green cluster, and are not undone until it has got over them.
+//! The random faults show that no fault causes a wrong answer, and that the cluster recovers when they end.
+//! They would not detect a cluster that stalls until a link is repaired. So these faults are also injected
+//! one at a time into a green cluster, and stay until it has recovered.
 
 use std::time::Duration;
 

@@ -1,11 +1,11 @@
-//! What would survive a power cut.
+//! Tracks which data would survive a power cut.
 //!
-//! Files are real, in a scratch folder that stands for the page cache. Beside them we note what each
-//! fsync has promised: a file's length, or a folder's names. A promise covers what was there when
-//! the call began, and holds from when it returns. Nothing more is assumed, so a synced file is lost
-//! if its folder was never synced.
+//! Files are real, in a temporary folder that plays the part of the page cache. This module records what
+//! each fsync has made durable: a file's length, or a folder's entries. An fsync covers what existed when
+//! the call began, and takes effect when it returns. Nothing more is assumed, so a synced file is lost if
+//! its folder was never synced.
 //!
-//! A length says all because the product only appends. Overwriting synced bytes would go unnoticed.
+//! A length is enough because the product only appends. An overwrite of synced bytes would go unnoticed.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

@@ -1,4 +1,4 @@
-//! Linux's epoll, as Tokio uses it: a source is reported once each time that something happens to it.
+//! Linux's epoll in edge-triggered mode, as Tokio uses it: a source is reported once for each event.
 
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
@@ -52,7 +52,7 @@ impl SimulatedOs {
         }
     }
 
-    /// Tells whoever watches `source` that something has happened to it.
+    /// Tells the epoll instances that watch `source` that something has happened to it.
     pub(super) fn notify(&mut self, source: PollSource) {
         let watchers = self.pollers.watchers.range((source, 0)..=(source, RawFd::MAX));
         let watchers: Vec<_> = watchers.map(|(watched, (poller, _))| (*watched, *poller)).collect();

@@ -1,4 +1,4 @@
-//! The names of the host's things. Each is a place in a list that only grows.
+//! Identifiers of the simulated operating system's objects. Each is an index into a list that only grows.
 
 /// A computer, with one address and one disk. The clients and the faults run on number 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

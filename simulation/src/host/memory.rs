@@ -1,7 +1,7 @@
 //! A heap and stacks whose addresses are the same in every run.
 //!
-//! Hash tables draw seeds from addresses, and the order in which they are walked reaches the wire.
-//! The system moves its heap and stacks about at random, so the simulation has its own.
+//! Hash tables derive their seeds from addresses, and their iteration order affects the messages that are
+//! sent. Linux randomises the addresses of the heap and stacks, so the simulation allocates its own.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_void;
@@ -14,7 +14,7 @@ pub const GUARD_BYTES: usize = 64 << 10;
 const MAX_ALIGN_BYTES: usize = 4096;
 
 /// The first byte that has never been handed out. These are atomic only for the compiler's sake: the
-/// baton orders all who touch them.
+/// run permit orders all who touch them.
 static END: AtomicUsize = AtomicUsize::new(0);
 /// For each power of two, a list of freed blocks, linked through their first words.
 static FREED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; 64];

@@ -1,20 +1,20 @@
 //! A simulated operating system, on which the product runs unchanged.
 //!
-//! A program's course depends only on what it is told by the system: which thread runs, the time,
-//! random bytes, what arrives on a socket, what survived on a disk. It asks for all of those through
-//! the C library, and a function that an executable defines takes the place of the library's. So
-//! `calls` defines them, and answers from one seed.
+//! A program's behaviour depends only on its inputs from the system: which thread runs, the time, random
+//! bytes, what arrives on a socket, and what survived on a disk. It gets all of these through the C
+//! library, and a function defined in an executable overrides the library's. So `libc_overrides` defines
+//! those functions, and derives their results from one seed.
 //!
 //! ```text
-//!   store, node, Tokio, raft-engine, std ──► calls ──► threads    who runs, and the clock
-//!                                                      network    TCP between machines
-//!                                                      pollers    epoll and eventfd
-//!                                                      disks      what has been synced
+//!   store, node, Tokio, raft-engine, std ──► libc_overrides ──► threads    scheduling and the clock
+//!                                                               network    TCP between machines
+//!                                                               epoll      epoll and eventfd
+//!                                                               disks      what has been synced
 //! ```
 //!
-//! Only one thread ever runs, so the host needs no locks. When none can, the clock jumps to the next
-//! alarm. A simulated process is a set of threads and sockets: to kill it is never to run them again.
-//! Nothing is tidied up, since each seed has a real process to itself.
+//! Only one thread runs at a time, so this module needs no locks. When no thread can run, the clock jumps
+//! to the next timer. A simulated process is a set of threads and sockets, and it is killed by never
+//! running them again. Nothing is freed, because each seed runs in its own real process.
 
 mod disks;
 mod epoll;
@@ -96,7 +96,7 @@ enum ProcessState {
 
 struct GlobalOsCell(RefCell<Option<SimulatedOs>>);
 
-// SAFETY: only `start` and `with` reach it, from the one thread that holds the baton.
+// SAFETY: only `start` and `with` reach it, from the one thread that holds the run permit.
 unsafe impl Sync for GlobalOsCell {}
 
 static HOST: GlobalOsCell = GlobalOsCell(RefCell::new(None));

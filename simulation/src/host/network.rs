@@ -1,9 +1,9 @@
 //! TCP between the machines.
 //!
-//! Each socket has a queue of segments on their way to its peer, which arrive in order or not at
-//! all. That is how a program sees a bad network: a lost packet holds up all behind it until it is
-//! sent again, a cut holds them until it is mended, and a connection can break with any part of its
-//! data delivered. Duplicates are the product's own, made when it tries again.
+//! Each socket has a queue of segments in flight to its peer, which arrive in order or not at all. That is
+//! how a bad network looks to a program: a lost packet delays all later ones until it is retransmitted, a
+//! cut delays them until it is repaired, and a connection can break after any prefix of its data. The
+//! network makes no duplicates, but the product's own retries do.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};

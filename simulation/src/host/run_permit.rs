@@ -1,13 +1,13 @@
-//! The right to run, which one real thread hands to the next.
+//! The permission to run, which one thread passes to the next.
 //!
-//! Simulated threads are real ones, so that stacks and thread-local values work as ever. All but one
-//! sleep here.
+//! Simulated threads are real threads, so that stacks and thread-local values work normally. All but one of
+//! them sleep in this module.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::libc_overrides::real_syscall;
 
-/// One thread's hand.
+/// One thread's permission to run, as a futex word.
 #[derive(Default)]
 pub struct RunPermit(AtomicU32);
 

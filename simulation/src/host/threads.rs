@@ -1,8 +1,8 @@
-//! Who runs next, and what time it is.
+//! The thread scheduler and the simulated clock.
 //!
-//! A thread runs until it waits for something, or now and then until it wakes another. The next is
-//! drawn at random from those that can run, so races come out differently from seed to seed. Each
-//! turn takes a few microseconds of simulated time, whatever work was done in it.
+//! A thread runs until it waits for something, or sometimes until it wakes another. The next thread is
+//! drawn at random from the runnable ones, so races have different outcomes with different seeds. Each time
+//! slice takes a few microseconds of simulated time, however much work was done in it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -90,7 +90,7 @@ pub fn maybe_give_way() {
     pause.into_iter().for_each(sleep);
 }
 
-/// Hands the baton on for the last time.
+/// Hands the run permit on for the last time.
 pub fn end(handle: libc::pthread_t) {
     let next = with(|host| {
         host.threads.handles.remove(&handle);

@@ -1,4 +1,4 @@
-//! The steps that a group can take, and what an observer knows that no member does.
+//! The transitions of a Raft group, and the global facts (ghost state) that the invariants need.
 
 use snapdex_consensus::rejoin_rule::{LogId, PairingPromise};
 
@@ -174,7 +174,7 @@ impl Group {
         })
     }
 
-    /// Giving a pledge is one step, and so is being released from it. In between the real messages,
+    /// Giving a pairing promise is one step, and so is being released from it. In between the real messages,
     /// the member is bound while its partner holds nothing, which only rules histories out.
     fn pairing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
         actions.extend(member.held.map(|_| Action::DropPromise(member.me)));
@@ -356,7 +356,7 @@ impl Group {
         self.settle();
     }
 
-    /// Whoever relies on nothing from a restarted peer hears of it at once. That leaves out no
+    /// A member that relies on nothing from a restarted peer hears of it at once. That leaves out no
     /// history, since the peer need not ask it anything, and spares all the orders of hearing.
     fn settle(&mut self) {
         for at in 0..self.members.len() {
@@ -367,7 +367,7 @@ impl Group {
             }
         }
         for member in &mut self.members {
-            // Any change of membership ends a pledge.
+            // Any change of membership ends a pairing promise.
             if member.held.is_some_and(|held| held.membership != member.membership()) {
                 member.held = None;
             }

@@ -40,12 +40,12 @@ pub struct Member {
     /// The peers that have restarted without its having heard.
     pub unheard: MemberSet,
     pub rejoin: InternedRejoinState,
-    /// The partner that it has pledged itself to.
+    /// The partner that it has given a pairing promise to.
     pub partner: Option<u8>,
     pub held: Option<HeldPairingPromise>,
 }
 
-/// A pledge that a member holds from another.
+/// A pairing promise that a member holds from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HeldPairingPromise {
     pub from: usize,
@@ -155,7 +155,7 @@ impl Member {
         }
     }
 
-    /// Whether it takes part in Raft with `peer`. A pledge lets a leader send its log to its learners.
+    /// Whether it takes part in Raft with `peer`. A pairing promise lets a leader send its log to its learners.
     pub fn talks_to(&self, scope: &ModelBounds, peer: usize, is_replicating: bool) -> bool {
         let is_its_learner =
             matches!(self.part, RaftRole::Leader { .. }) && self.newest().learners.has(peer);

@@ -1,13 +1,13 @@
-//! Raft with changes of membership, where disks are rolled back or emptied.
+//! A model of Raft with membership changes, in which disks are rolled back or emptied.
 //!
-//! Each member holds the real [`RejoinState`](snapdex_consensus::rejoin_rule::Rejoin), and works out its
-//! membership with the real functions. Raft around them is modelled, with each exchange of messages
-//! as one step. What a delay can do is kept: a candidate or a leader acts on its votes and
-//! acknowledgements in a later step, and goes on counting them until it hears of the restart.
+//! Each member holds the real `RejoinState`, and computes its membership with the real functions. The rest
+//! of Raft is modelled, with each exchange of messages as one step. The effect of delay is preserved: a
+//! candidate or a leader acts on its votes and acknowledgements in a later step, and keeps counting them
+//! until it learns of the sender's restart.
 //!
-//! The leader may make any single change, fit or not, and a member may stand at any time. Left out:
-//! log cuts, confirmations, vouching, and whether the group always recovers. The seeded simulation
-//! in `crates/cluster/consensus` has those.
+//! The leader may make any single membership change, whether or not the member is in sync, and a member may
+//! start an election at any time. The model omits log compaction, ReadIndex, vouching and liveness. The
+//! seeded simulation in `crates/cluster/consensus` covers those.
 
 mod group;
 mod member;
@@ -37,7 +37,7 @@ pub struct ModelBounds {
     /// Restarts with an older or an empty disk.
     losses: u8,
     deletions: u8,
-    /// Any of three voters may pledge itself to another, whether or not the third is down.
+    /// Any of three voters may give a pairing promise to another, whether or not the third is down.
     promises: u8,
     /// The steps with which every history begins.
     opening: &'static [Action],
@@ -52,7 +52,7 @@ pub enum Safeguard {
     Floor,
     /// It votes for no log below the bar.
     Bar,
-    /// Whoever hears of a restart stops counting what the earlier boot promised.
+    /// A member that learns of a restart stops counting what the earlier boot promised.
     Forgetting,
     /// Reports count only once everyone has heard of the restart.
     SecondRound,
@@ -68,11 +68,11 @@ pub enum Safeguard {
     KnowingWhy,
     /// A leader commits an entry of its own before it changes the membership.
     OwnEntryFirst,
-    /// A member that has given a pledge takes part with its partner only.
+    /// A member that has given a pairing promise takes part with its partner only.
     KeepingPromise,
-    /// So does a later boot of it, once the partner has reported the pledge.
+    /// So does a later boot of it, once the partner has reported the pairing promise.
     InheritingPromise,
-    /// The pledge's own term and log count towards the floor and the bar.
+    /// The pairing promise's own term and log count towards `min_term` and `min_log`.
     PromisedBounds,
 }
 

@@ -1,7 +1,7 @@
-//! The real rule, made cheap enough to be in millions of states.
+//! The real rejoin state, interned so that it is cheap enough to be in millions of model states.
 //!
-//! Far fewer values of it occur than states do. So they are shared, known by their hashes as the
-//! checker's states are, and each thread remembers what became of one when it was told something.
+//! It has far fewer distinct values than the model has states. So values are shared and identified by their
+//! hashes, as the checker's states are, and each thread caches the result of each transition.
 
 use std::cell::RefCell;
 use std::hash::{BuildHasher, Hash, Hasher};

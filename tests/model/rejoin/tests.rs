@@ -1,7 +1,9 @@
-//! The scopes that are checked. Member 0 leads at first, and of four machines 3 is the newcomer.
+//! The bounds that are checked. Member 0 is the first leader. With four machines, member 3 is the one that
+//! joins.
 //!
-//! Some guards matter only twenty steps in, which is too far for a quick search. Their scopes begin
-//! with an opening, and the checker finds the rest. The same scopes must hold with the guard in.
+//! Some safeguards matter only after twenty steps, which is too deep for a quick search. Their tests start
+//! with a fixed sequence of actions, and the checker explores the rest. The same bounds must pass with the
+//! safeguard enabled.
 
 use super::Safeguard::*;
 use super::group::Action::{self, *};
@@ -103,13 +105,13 @@ fn three_that_pair() -> ModelBounds {
     ModelBounds { promises: 1, ..three() }
 }
 
-/// 1 pledges itself to 0, restarts, and rejoins on the word of 0 alone.
+/// 1 gives a pairing promise to 0, restarts, and rejoins on the word of 0 alone.
 fn a_pairing_promise_outlives_a_boot() -> ModelBounds {
     const OPENING: &[Action] = &[PromiseTo(1, 0), Restart(1, 1), AskReport(1, 0)];
     ModelBounds { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
 }
 
-/// 0 pledges itself to 1, and goes on leading them and the learner 3.
+/// 0 gives a pairing promise to 1, and goes on leading them and the learner 3.
 fn a_paired_leader_with_a_learner(terms: u8, changes: u8) -> ModelBounds {
     ModelBounds {
         terms,

@@ -1,4 +1,4 @@
-//! The replica of the model. It reads of the database only the changes and records that it has had.
+//! The replica of the model. It can read only the changes and feed records that it has received.
 
 use snapdex_mvcc::{Horizon, Position, RolledBackCommands, Stamp, Writer, WriterOutcome};
 

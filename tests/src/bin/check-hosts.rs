@@ -10,7 +10,7 @@ use nix::sys::signal::{SigSet, Signal};
 use snapdex_tests::hosts::{self, Event, Settings};
 
 /// Writes and searches until Ctrl-C or SIGTERM, and checks that nothing acknowledged is lost, nothing
-/// aborted is seen, and no fresh search is stale. Run it on a machine that the faults spare.
+/// aborted is seen, and no fresh search is stale. Run it on a machine that gets no faults.
 #[derive(Parser)]
 struct Arguments {
     #[command(flatten)]

@@ -12,7 +12,7 @@ use anyhow::Result;
 use clap::Parser;
 use snapdex_tests::promises::{self, Fault, FaultSchedule, RunPlan, RunStatistics};
 
-/// Runs clients against a cluster while faults strike it, and judges what they saw.
+/// Runs clients against a cluster while injecting faults, and checks their answers.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed. It picks the cluster's shape and the faults. Seeds from 10000 draw every kind.
@@ -21,13 +21,13 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     runs: u64,
-    /// How many to run at a time. Each wants about two cores.
+    /// How many seeds to run at a time. Each needs about two cores.
     #[arg(long, default_value_t = 1)]
     jobs: usize,
-    /// For how long each run draws faults.
+    /// For how many seconds each run injects random faults.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// These faults in place of drawn ones, such as KillAll,EmptyDisk.
+    /// Inject these faults instead of random ones, such as KillAll,EmptyDisk.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// With PostgreSQL as the database, in place of the stand-in.
@@ -36,7 +36,7 @@ struct Arguments {
     /// Where the record, the timeline and the logs of a run that fails are kept.
     #[arg(long, default_value = "target/promises")]
     keep: PathBuf,
-    /// Runs nothing: judges a kept record.json again, and draws its timeline.svg beside it.
+    /// Runs no cluster: checks a saved record.json again, and draws its timeline.svg beside it.
     #[arg(long)]
     judge: Option<PathBuf>,
 }

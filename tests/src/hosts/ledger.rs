@@ -1,11 +1,11 @@
-//! What one writer has tried and been told, and the judge of what others see of its rows.
+//! One writer's transactions and their outcomes, and the check of what readers see of its rows.
 //!
-//! A writer's transactions follow one another, and each leaves its rows with a count and a sum that
-//! no other has, since amounts are random. So a [`CountAndSum`] names one transaction, and it is enough
-//! to ask whether that one may have committed, and whether a later one was already known to have.
+//! A writer runs one transaction at a time. Amounts are random, so each transaction leaves its rows with a
+//! unique [`CountAndSum`]. An answer therefore identifies one transaction. It is enough to check that this
+//! transaction may have committed, and that no later one was already known to have committed.
 //!
-//! A transaction is entered only as its commit is sent. So a balance of half a transaction, of one
-//! that is still open and of one that was rolled back are all alike: the ledger has never heard of it.
+//! A transaction enters the ledger only when its commit is sent. So a partial transaction, an open one and
+//! a rolled-back one are all detected in the same way: the ledger does not contain their count and sum.
 
 use std::collections::HashMap;
 

@@ -1,10 +1,10 @@
-//! A load that judges a cluster which somebody else runs, and breaks.
+//! A workload that checks a cluster on separate hosts, while an operator injects faults.
 //!
-//! The other checks start their own processes, and so can neither cut a machine's power nor leave
-//! loopback. This one knows only addresses. Its writers keep a ledger of what they were told, and every
-//! answer is judged against the ledgers as it comes. Any request may fail while the load runs. Once it
-//! has ended the cluster must turn green, and then the table must hold exactly the rows that were
-//! committed, and every node's index the same.
+//! The other tests start their own processes, so they cannot cut a real machine's power or use a real
+//! network. This one needs only addresses. Its writers keep a ledger of their transactions' outcomes, and
+//! every answer is checked against the ledgers as it arrives. Any request may fail while the workload runs.
+//! Afterwards the cluster must turn green, and the table and every node's index must hold exactly the
+//! committed rows.
 
 mod ledger;
 mod readers;

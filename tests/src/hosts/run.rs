@@ -41,12 +41,12 @@ pub struct Settings {
     /// How many sessions write.
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u64).range(1..1000))]
     pub writers: u64,
-    /// Where every outcome and every answer is written down.
+    /// The file in which every outcome and every answer is logged.
     #[arg(long, default_value = "record.txt")]
     pub record: PathBuf,
 }
 
-/// Whatever is counted and written down.
+/// An event that is counted and logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Event {
     /// A commit was acknowledged.

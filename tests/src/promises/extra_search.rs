@@ -1,8 +1,8 @@
-//! A second search at the snapshot of a read, which may have any shape.
+//! An extra search at the snapshot of a read, in one of a few common shapes.
 //!
-//! A read's own question must match every head, to say which snapshot it shows. An **aside** need
-//! not, so it can be one word, a phrase or a sort, with or without a facet, as users' searches are.
-//! There are few enough that each is asked again and again, and so finds what nodes keep of the last.
+//! A read's main query must match every head row, to identify its snapshot. The extra search need not, so
+//! it can be one term, a phrase or a sort, with or without a facet, like users' searches. There are few
+//! distinct ones, so each is repeated often and exercises the nodes' caches.
 
 use std::cmp::Ordering;
 
@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::run::ZONES_SHOWN;
 use super::table::{LANES, Row, RowPartition};
 
-/// The most hits that an aside asks for.
+/// The most hits that an extra search asks for.
 pub const MAX_HITS: usize = 20;
 /// An amount below this is cheap.
 pub const CHEAP: u64 = 500_000;
@@ -34,7 +34,7 @@ const TEXTS: [(TextMatchMode, &str); 13] = [
     (TextMatchMode::Everything, ""),
 ];
 
-/// What is asked.
+/// The parameters of the search.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ExtraSearch {
     /// Which of the texts it looks for in titles.

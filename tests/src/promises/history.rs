@@ -1,4 +1,5 @@
-//! What the clients sent and got back, and when. It is plain data, so it can be kept and doctored.
+//! The history of a run: what the clients sent and received, and when. It is plain data, so it can be
+//! saved, and falsified to test the checker.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,7 @@ pub type TransactionNumber = u64;
 /// Stands for the score of a hit that has none.
 pub const NO_SCORE: f64 = -1.0;
 
-/// A stretch of time.
+/// An interval of time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TimeSpan {
     /// Its start. For a request, this was read before it was sent.
@@ -51,11 +52,11 @@ pub struct RunHistory {
     pub faults: Vec<FaultEvent>,
     /// Each change in what ailed a process, in order. Every process has at least one.
     pub conditions: Vec<(Micros, String, ProcessCondition)>,
-    /// The most searches that the nodes, at any one time, said they had answered from kept counts.
+    /// The most searches that the nodes, at any one time, said they had answered from cached counts.
     pub cache_hits: u64,
     /// The fewest such that make the run mean what it should.
     pub cache_hits_due: u64,
-    /// The fewest answers to asides that do.
+    /// The fewest answers to extra searches that do.
     #[serde(default)]
     pub extra_searches_due: usize,
     /// The fewest answers to reports that do.
@@ -87,7 +88,7 @@ pub struct PostgresEvents {
     pub prepared: BTreeMap<TransactionNumber, Micros>,
     /// The transactions that had `synchronous_commit` off.
     pub unsynced: BTreeSet<TransactionNumber>,
-    /// Those whose commit failed to serialise after its note was logged, which follows the shards' word.
+    /// Those whose commit failed to serialise after its WAL record was written, which follows the shards' acknowledgement.
     pub failed_late: BTreeSet<TransactionNumber>,
     /// How many backends were killed, ended or paused in the middle of a commit.
     pub commits_struck: usize,
@@ -213,7 +214,7 @@ pub struct RecordedRead {
     pub report: Option<(RandomSearch, Result<RandomSearchAnswer, RequestError>)>,
 }
 
-/// What a report was told.
+/// The answer to a random search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RandomSearchAnswer {
     /// Its total and its hits.
@@ -244,7 +245,7 @@ impl ReadQuery {
     }
 }
 
-/// The ways to ask.
+/// How a read is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadChannel {
     /// `_search` or `_msearch` on this node, counted from 0.
@@ -255,7 +256,7 @@ pub enum ReadChannel {
     Select,
 }
 
-/// What a read was told.
+/// The answer to a read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReadAnswer {
     /// The sums of each lane.
@@ -264,7 +265,7 @@ pub struct ReadAnswer {
     pub page: Option<HitsPage>,
 }
 
-/// A lane's rows, boiled down. Amounts are random, so their sum is a checksum.
+/// A summary of a lane's rows. Amounts are random, so their sum is a checksum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionChecksum {
     /// The stamp in its head.
@@ -290,7 +291,7 @@ pub struct HitsPage {
     pub other_zones: u64,
 }
 
-/// Any reply but an answer.
+/// The failure of a request: an error, a timeout or a malformed reply.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestError {
     /// An HTTP status, and a body in the documented shape.

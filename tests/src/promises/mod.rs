@@ -1,15 +1,15 @@
-//! A check of Snapdex's promises from outside. `docs/promises.md` lists them.
+//! A black-box check of Snapdex's promises, in the style of Jepsen. `docs/promises.md` lists the promises.
 //!
-//! It has two halves, which share only the [`RunHistory`]. [`run`] starts a cluster, sets clients on
-//! it, injects faults, and writes down what was sent and what came back. [`checker`] reads that
-//! record afterwards, and works out from the clients' own statements what each answer had to be.
-//! It trusts neither the index, nor the database, nor `snapdex.scan`.
+//! It has two halves, which share only the [`RunHistory`]. [`run`] starts a cluster, runs clients against
+//! it, injects faults, and records every request and response. [`checker`] reads that history afterwards,
+//! and computes the correct answers from the clients' own statements. It does not trust the index, the
+//! database or `snapdex.scan`.
 //!
-//! What makes that cheap is the table's layout. Its rows are divided into **lanes**, and each lane
-//! has a **head** row. A transaction first writes its own number into the head of each lane that it
-//! will edit, and learns whose number was there. So the commits of a lane form a chain, and the
-//! heads in an answer say which snapshot the answer claims to be. Everything else in the answer
-//! follows from that claim, and the claim itself is held against the clock.
+//! The table's layout makes this cheap. Its rows are partitioned into **lanes**, and each lane has a
+//! **head** row. A transaction first writes its own number into the head of each lane that it will edit,
+//! and reads the number that was there. So the commits of a lane form a chain, and the heads in an answer
+//! identify the snapshot that the answer claims to show. The rest of the answer follows from that snapshot,
+//! and the snapshot is checked against the times of the requests.
 //!
 //! ```text
 //! lane 0:  0 ── 3 ── 7 ──── 12        an answer with the heads (7, 5) shows half of 7;

@@ -1,9 +1,9 @@
-//! A search of any shape, asked at the snapshot of a read.
+//! A randomly generated search (in the statistics, a *report*), sent at the snapshot of a read.
 //!
-//! A report has a random tree of filters, a random list of sort keys and a random tree of
-//! aggregations. Most of them name values of the routing column. Some require those values, so that
-//! only a few shards need be visited, and others only seem to. The judge works each one out from all
-//! the rows of its snapshot, so reports are asked less often than [asides](super::extra_search).
+//! It has a random tree of filters, a random list of sort keys and a random tree of aggregations. Most such
+//! searches name values of the routing column. Some require those values, so that only a few shards need to
+//! be searched, and others only appear to. The checker computes each one from all the rows of its snapshot,
+//! so they are sent less often than [extra searches](super::extra_search).
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
@@ -17,7 +17,7 @@ pub const WORDS: [&str; 3] = ["red", "coat", "hat"];
 /// The width of a histogram's buckets.
 pub const INTERVAL: u64 = 1_000_000;
 
-/// What is asked.
+/// The parameters of the search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RandomSearch {
     /// Which of [`WORDS`] must match and is scored, if any.

@@ -1,4 +1,4 @@
-//! How much happened in a run. One in which little happened breaks no promise, and proves none.
+//! Counts what happened in a run. A run in which too little happened proves nothing, so it fails.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,4 @@
-//! The table that the clients write, and each edit twice over: as SQL, and as a change to a map.
+//! The table that the clients write. Each edit has two forms: SQL, and a change to the model's map of rows.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::TransactionNumber;
 
-/// A set of rows that transactions take turns to edit.
+/// The number of a lane: a partition of the table's rows that one transaction edits at a time.
 pub type RowPartition = u64;
 
 /// One lane's rows, by key.

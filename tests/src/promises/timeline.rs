@@ -1,6 +1,5 @@
-//! A picture of a record, in SVG: what ailed each process, what the clients got, and when a promise
-//! broke. Time runs to the right, on a scale that is the same for every run. A mark's tooltip has
-//! its details.
+//! Draws a history as SVG: the faults of each process, the clients' results, and any violations. Time runs
+//! from left to right, at the same scale in every run. Each mark has a tooltip with its details.
 
 use std::collections::{BTreeMap, BTreeSet};
 

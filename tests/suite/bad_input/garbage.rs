@@ -1,6 +1,6 @@
-//! Bytes that are not the protocol of the port that they are sent to.
+//! Sends bytes that do not follow the protocol of the port.
 //!
-//! Noise alone is turned away at the door, so some of it follows a proper greeting, and is properly
+//! Pure noise is rejected at the handshake, so some of the noise follows a valid handshake and is validly
 //! framed.
 
 use std::io::{ErrorKind, Read, Write};
@@ -118,7 +118,7 @@ fn noise_in_postgres_messages() -> Result<()> {
     })
 }
 
-/// Whoever can greet a member as a peer is trusted, so this sends nothing that could be obeyed: each
+/// Any process that completes the peer handshake is trusted, so this sends nothing that could be obeyed: each
 /// body ends in the middle of its first number.
 #[test]
 fn noise_in_peer_frames() -> Result<()> {

@@ -1,4 +1,4 @@
-//! What the sessions of a run share: the cluster, a count of what they have done, and a verdict.
+//! The state that the sessions of a run share: the cluster, counts of what they have done, and the result.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

@@ -190,7 +190,7 @@ impl<'a> Writer<'a> {
             &self.open.tokens[self.random.below(self.open.tokens.len())];
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT";
         self.importer.run(&format!("{begin} '{id}'"))?;
-        // Whoever wants the table to themselves waits for us, so we must not wait behind them.
+        // A session that wants an exclusive lock on the table waits for us, so we must not queue behind it.
         let lock = format!("LOCK {TABLE} IN ACCESS SHARE MODE NOWAIT");
         if self.run.shape.is_postgres() && self.importer.run(&lock).is_err() {
             return self.importer.run("ROLLBACK").map(drop);

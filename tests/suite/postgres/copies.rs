@@ -1,5 +1,5 @@
-//! Copies of the database: a standby, a standby that is promoted, and a dump that is restored. Each
-//! has the catalogue's word that there is an index, and none may trust it.
+//! Copies of the database: a standby, a promoted standby, and a restored dump. The catalogue of each says
+//! that there is an index, and none of them may use it.
 
 use std::fs;
 use std::process::Command;

@@ -1,4 +1,5 @@
-//! Holding one answer against its tally: the total, each hit with its score and source, each bucket.
+//! Compares one answer with the expected result: the total, each hit with its score and source, and each
+//! bucket.
 
 use std::cmp::Reverse;
 

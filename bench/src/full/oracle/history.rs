@@ -1,4 +1,4 @@
-//! Every row at every moment, from the catalogue and the drivers' ledgers.
+//! Reconstructs every row at every write pause, from the catalogue and the drivers' ledgers.
 
 use std::ops::Range;
 

@@ -1,12 +1,12 @@
-//! Whether the answers were right, when the table is too large to be scanned even once for each.
+//! Checks the answers when the table is too large to be scanned once for each of them.
 //!
-//! One pass makes every listing from the catalogue, plays its recorded edits over it, and offers each
-//! state that it had to the searches that were asked while it had it. Rows stay in ranks throughout,
-//! and a row goes only to the searches that name one of its words, its category or its seller. So the
-//! pass costs little more than making the rows, however many searches there are.
+//! A single pass generates every listing and applies its recorded edits. Each state of the row is given to
+//! the sampled searches that ran while the row was in that state. Words and tags stay numeric ranks
+//! throughout, and a row goes only to the searches that name one of its words, its category or its seller.
+//! So the pass costs little more than generating the rows, however many searches there are.
 //!
-//! Moments are numbered from 0, which is the report's pin, before any write. None of this shares any
-//! code with the index, or with the database.
+//! Write pauses are numbered from 0, which is the report's pin, before any write. This module shares no
+//! code with the index or the database.
 
 mod expected;
 mod finance;
@@ -39,7 +39,7 @@ struct SampledSearch {
     answer: Bytes,
 }
 
-/// What a listing must have for a question to hear of it.
+/// What a listing must have to be given to a sampled search.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum MatchTrigger {
     Word(u32),

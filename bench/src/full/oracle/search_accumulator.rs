@@ -1,7 +1,8 @@
-//! What one search has counted of the rows so far.
+//! Accumulates the expected result of one search, row by row.
 //!
-//! No row can be scored until all have been counted. But a score depends only on a title's length and
-//! on how often it has each word, and there are few such *profiles*. So a page of hits is kept for each.
+//! No row can be scored until all rows have been counted. But a score depends only on a title's length and
+//! its term frequencies (`TitleTermStats`), and these have few distinct combinations. So one page of hits
+//! is kept for each combination.
 
 use std::iter::Sum;
 

@@ -1,8 +1,8 @@
-//! The functions of the C library that the simulation takes over.
+//! The functions of the C library that the simulation overrides.
 //!
-//! Each does what the real one would unless its caller is a simulated thread. They cover what Rust's
-//! standard library, Tokio and the product's other dependencies use, and no more. A thread that
-//! blocks in some other way keeps the baton, and its seed is reported as hung.
+//! Each calls the real function unless its caller is a simulated thread. They cover only what Rust's
+//! standard library, Tokio and the product's other dependencies use. A thread that blocks in any other way
+//! never passes on the run permit, and its seed is reported as hung.
 
 mod files;
 mod sockets;

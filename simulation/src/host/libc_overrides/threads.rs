@@ -129,7 +129,7 @@ take_over! {
 }
 
 /// The life of a real thread. It ends without the C library's tidying, which would run the
-/// destructors of its thread-local values after it had given up the baton.
+/// destructors of its thread-local values after it had given up the run permit.
 extern "C" fn begin(launch: *mut c_void) -> *mut c_void {
     // SAFETY: `pthread_create` leaked it for us, and nothing changes it.
     let launch = unsafe { &*launch.cast::<ThreadStart>() };

@@ -1,4 +1,4 @@
-//! Whether each answer is, in every figure, the state that its heads claim it is.
+//! Checks that every figure in an answer matches the state that its head rows identify.
 
 use std::cmp::Reverse;
 

@@ -1,8 +1,8 @@
-//! Which transactions committed, and in what order within each lane.
+//! Determines which transactions committed, and in what order within each lane.
 //!
-//! The database's last rows name the last commit of each lane, and each commit names its parent.
-//! That chain must have every commit that was acknowledged, and may have those whose outcome was
-//! unknown. Whatever else anyone saw was either never committed, or committed and then lost.
+//! The database's final rows name the last commit of each lane, and each commit names its parent. That
+//! chain must include every acknowledged commit, and may include those whose outcome was unknown. Any other
+//! transaction that a client saw either never committed, or was committed and then lost.
 
 use std::collections::HashMap;
 

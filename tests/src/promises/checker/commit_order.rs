@@ -1,9 +1,9 @@
-//! Whether each answer shows the right commits.
+//! Checks that each answer shows the right commits.
 //!
-//! An answer's heads give a **cut**: how far along each lane's chain its snapshot is. A
-//! transaction's own lanes count as they were when it locked them. Cuts must split no transaction,
-//! must not cross each other, must keep up with real time without running ahead of it, and must be
-//! the same whenever the snapshot is.
+//! An answer's head rows give a *cut*: the position of its snapshot in each lane's chain of commits. A
+//! transaction's own lanes count as they were when it locked them. A cut must not split a transaction or
+//! cross another cut. It must be consistent with real time, and two answers at the same snapshot must have
+//! the same cut.
 
 use std::collections::HashMap;
 

@@ -1,7 +1,8 @@
-//! Whether the answer to an aside is that of the states which its read showed.
+//! Checks the answer to each extra search against the states that its read showed.
 //!
-//! An aside takes or leaves all the rows of a lane that have one title and are alike in being cheap.
-//! So a state need keep only each such **class**'s counts, and its first few rows in each order.
+//! Within a lane, an extra search matches either all or none of the rows that have the same title and the
+//! same `cheap` flag. So a state stores only the counts of each such class, and its first few rows in each
+//! sort order.
 
 use std::collections::BTreeMap;
 

@@ -1,10 +1,11 @@
-//! Holds a record against each promise. Nothing here touches a cluster or a clock.
+//! Checks a recorded history against each promise. Nothing here uses a cluster or a clock.
 //!
-//! [`model`] replays the clients' statements, and [`answer_contents`], [`extra_searches`] and [`random_searches`] compare
-//! every answer with it.
-//! [`commit_chains`] finds which transactions committed, and [`commit_order`] asks whether each answer shows the
-//! right ones. [`request_errors`] looks at everything that was not an answer, and [`postgres`] at what
-//! only that database promises.
+//! - [`model`] replays the clients' statements.
+//! - [`answer_contents`], [`extra_searches`] and [`random_searches`] compare every answer with the model.
+//! - [`commit_chains`] finds which transactions committed.
+//! - [`commit_order`] checks that each answer shows the right commits.
+//! - [`request_errors`] checks the requests that failed.
+//! - [`postgres`] checks the promises that apply only to PostgreSQL.
 
 mod answer_contents;
 mod commit_chains;

@@ -25,7 +25,7 @@ pub struct PartitionState {
     pub classes: Vec<RowClass>,
 }
 
-/// Some rows, boiled down.
+/// A summary of some rows.
 pub struct RowSummary {
     pub sums: PartitionChecksum,
     /// Those that may be hits.

@@ -1,7 +1,7 @@
-//! What is promised only of PostgreSQL, and the little that it is excused.
+//! Checks the promises that apply only to PostgreSQL, and allows the few extra errors that it may return.
 //!
-//! Its relay takes every token with it when it ends, and the next refuses older snapshots. That
-//! excuses a refusal, and only of a snapshot that such an end can have reached. It excuses no answer.
+//! When the relay exits, all tokens close, and the next relay refuses older snapshots. So an error is
+//! allowed for a snapshot that a relay restart may have affected. A wrong answer is never allowed.
 
 use super::{Promise, Verdict};
 use crate::promises::history::{

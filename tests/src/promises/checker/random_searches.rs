@@ -1,7 +1,7 @@
-//! Whether the answer to each report is what the rows of its snapshot give, worked out row by row.
+//! Checks the answer to each random search, by computing it row by row from the rows of its snapshot.
 //!
-//! Any answered read at the same snapshot tells which rows those are. So a report is judged even if
-//! its own read was refused, as happens when it needs only shards that are up while others are down.
+//! Any answered read at the same snapshot identifies those rows. So a random search is checked even if its
+//! own read failed. That happens when some shards are down, and the search needs only the others.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -1,4 +1,5 @@
-//! Whether the cluster refused what it had to, nothing that it must not, and in documented words.
+//! Checks that the cluster refused what it had to refuse and nothing that it had to accept, with the
+//! documented error codes.
 
 use super::{Promise, Verdict, postgres};
 use crate::promises::history::{

@@ -26,7 +26,7 @@ use crate::promises::table::{LANES, RowPartition};
 use crate::{Cluster, Http, Process, binary, wait_for};
 
 const TOKENS_OFFERED: usize = 8;
-/// The chance that a read with an aside also has a report.
+/// The chance that a read with an extra search also has a report.
 const REPORT_CHANCE: f64 = 0.25;
 
 /// The state of a run.
@@ -59,7 +59,7 @@ pub struct HeldToken {
     pub snapshot: Snapshot,
 }
 
-/// One thread's connections and dice.
+/// One thread's connections and random number generator.
 pub struct Client<'a> {
     pub shared: &'a SharedRunState<'a>,
     pub rng: StdRng,
@@ -117,7 +117,7 @@ impl<'a> SharedRunState<'a> {
     }
 
     /// Runs `snapdex ARGUMENTS`, and returns what it printed if it failed. A broken cluster can keep
-    /// a command waiting for ever, so one that outlasts all patience is ended, and recorded.
+    /// a command waiting for ever, so one that exceeds the time limit is ended, and recorded.
     pub fn command(&self, arguments: &[&str]) -> anyhow::Result<()> {
         let mut printed = tempfile::tempfile()?;
         let mut command = Command::new(binary());
@@ -135,7 +135,7 @@ impl<'a> SharedRunState<'a> {
         Ok(())
     }
 
-    /// Notes how many searches the nodes have answered from kept counts since they started.
+    /// Notes how many searches the nodes have answered from cached counts since they started.
     pub fn note_cache_hits(&self) {
         let hits_of = |node: usize| -> anyhow::Result<u64> {
             let metrics = self.cluster.http(node).get("/metrics")?.text;

@@ -5,7 +5,7 @@
 //! | 0 to 4 | four clients that contend for them, one or two lanes at a time, in short transactions |
 //! | 5, 6 | a client each, in long transactions with many savepoints and searches |
 //! | 7 | a client that edits thousands of rows at a time, of up to 72,000 in a large run; in a run with reports, also one that waits for its lock |
-//! | 8 | the saboteur, to learn whether the cluster can commit |
+//! | 8 | the fault injector, to learn whether the cluster can commit |
 //!
 //! Some clients are hasty, and move on to a new leader. Others are patient, and stay with the old.
 
@@ -127,7 +127,7 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     Ok((cluster, record))
 }
 
-/// Sets the clients to work and the saboteur on the cluster, and then has the last word.
+/// Runs the clients and the fault injector, and then makes the final checks.
 fn exercise(shared: &SharedRunState, network: &ProxyNetwork, machines: &FaultShim) -> Result<()> {
     let cluster = shared.cluster;
     let plan = shared.plan;

@@ -1,10 +1,10 @@
-//! A network that can be cut, made of a proxy on loopback for each ordered pair of processes.
+//! A network that can be partitioned, made of one loopback proxy for each ordered pair of processes.
 //!
-//! Each process's machine diverts its connections to its own proxies, whatever addresses its peers
-//! tell it. A cut holds back the bytes that go one way, whichever end opened the connection, as lost packets
-//! would. When it heals, they arrive late, or else their connections are reset.
+//! The fault shim redirects each process's connections to its own proxies, whatever addresses its peers
+//! announce. A cut holds back the bytes in one direction, whichever end opened the connection, as lost
+//! packets would. When it heals, the bytes arrive late, or their connections are reset.
 //!
-//! TCP hides a lost packet, so loss shows as what it causes: stalls, and connections that break.
+//! TCP hides lost packets, so loss is simulated by its effects: stalls and broken connections.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
@@ -20,10 +20,10 @@ use crate::{FaultShim, Process};
 /// How long TCP waits before it sends a lost packet again.
 const STALL: Duration = Duration::from_millis(200);
 
-/// From one process to another, by name.
+/// The link from one process to another, by their names.
 pub type DirectedLink = (String, String);
 
-/// What a bad way does to each piece that it carries.
+/// What a bad link does to each chunk of bytes that it carries.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkImpairment {
     /// It is late by up to this.
@@ -67,7 +67,7 @@ impl ProxyNetwork {
         Ok(network)
     }
 
-    /// Makes these ways bad, and all others good.
+    /// Makes these links bad, and all others good.
     pub fn spoil(&self, ways: impl IntoIterator<Item = (DirectedLink, LinkImpairment)>) {
         self.switch.state().flaws = ways.into_iter().collect();
     }

@@ -1,5 +1,5 @@
-//! What a run is to be. The seed fixes the cluster's shape, the faults and each client's dice; how
-//! they interleave is up to the machine, so a failure is replayed by judging its record again.
+//! The plan of a run. The seed fixes the cluster's topology, the faults and each client's random choices.
+//! It does not fix how threads interleave, so a failure is reproduced by checking its saved history again.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 /// Seeds below this keep the meaning that they had when there were fewer faults and one question.
 const FIRST_WIDE_SEED: u64 = 10_000;
-/// And those below this, the meaning that they had before there were asides.
+/// And those below this, the meaning that they had before there were extra searches.
 const FIRST_VARIED_SEED: u64 = 30_000;
 /// And those below this, the meaning that they had before there were faults that last.
 const FIRST_LASTING_SEED: u64 = 100_000;
@@ -72,7 +72,7 @@ pub enum Fault {
     IsolateLeader,
     /// One process cannot send, or cannot receive.
     OneWay,
-    /// Ways between processes are cut at random.
+    /// Links between processes are cut at random.
     RandomCuts,
     /// The index is dropped and built again, while a process is killed.
     Rebuild,
@@ -82,9 +82,9 @@ pub enum Fault {
     MapLeader,
     /// The store's leader and a node sleep through an election, and wake cut off, with searches waiting.
     DeposedLeader,
-    /// Ways between processes are slow.
+    /// Links between processes are slow.
     Delay,
-    /// Ways between processes stall, and break in the middle of a message.
+    /// Links between processes stall, and break in the middle of a message.
     Loss,
     /// Wall clocks jump to and fro, by seconds or by years, and the store's leader changes.
     ClockJumps,
@@ -110,7 +110,7 @@ pub enum Fault {
     LoseNodes,
     /// The index is rebuilt in place with another number of shards, while processes are struck.
     Reshard,
-    /// A node joins and another is drained and removed, with blows in the middle of the moves.
+    /// A node joins and another is drained and removed, with other faults in the middle of the moves.
     Drain,
     /// A node joins, and another dies and is removed.
     Remove,
@@ -118,7 +118,7 @@ pub enum Fault {
     AbandonNode,
     /// Another fault, on a bad network and with wrong clocks.
     OnBadNetwork,
-    /// A store and a node lose data, while other disks fail, ways are cut and processes struck.
+    /// A store and a node lose data, while other disks fail, links are cut and processes struck.
     PileUp,
     /// A shard's leader loses its links with the database, or the leading store those with the nodes.
     PartialCut,
@@ -128,7 +128,7 @@ pub enum Fault {
     RestartWhileDown,
     /// Two of a shard's three nodes come back empty, and the third has missed some commits.
     TwoLostDisks,
-    /// Two members pledge while the third is away. Then one gets an older or empty disk, and can
+    /// Two members exchange pairing promises while the third is away. Then one gets an older or empty disk, and can
     /// reach only a member that has missed commits.
     StalePairingPromise,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
@@ -202,7 +202,7 @@ impl RunPlan {
         self.is_wide() && self.shards() <= 6 && self.seed % 4 != 3
     }
 
-    /// Whether its reads have asides.
+    /// Whether its reads have extra searches.
     pub(super) fn is_varied(&self) -> bool {
         self.seed >= FIRST_VARIED_SEED
     }

@@ -1,8 +1,8 @@
-//! What PostgreSQL needs done around the clients: to be set up, vacuumed, and tidied after them.
+//! Sets PostgreSQL up, vacuums it, and cleans up after the clients.
 //!
-//! The server is told of a standby that does not exist, and only a commit that asks to waits for it.
-//! The janitor ends each such wait a little later. It also rolls back what was prepared by a client
-//! that never heard so.
+//! The server is configured with a synchronous standby that does not exist, and only commits that ask for
+//! it wait for that standby. This module ends each such wait a little later. It also rolls back
+//! transactions that were prepared without their client learning of it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -40,7 +40,7 @@ pub fn set_up(sql: &mut Sql) -> Result<()> {
     statements.iter().try_for_each(|statement| sql.run(statement).map(drop))
 }
 
-/// Does `work` with the janitor at hand, if the database is PostgreSQL.
+/// Does `work` with the maintenance client at hand, if the database is PostgreSQL.
 pub fn beside<T>(shared: &SharedRunState, work: impl FnOnce() -> T) -> T {
     let done = AtomicBool::new(!shared.plan.postgres);
     thread::scope(|scope| {

@@ -1,6 +1,7 @@
-//! Just enough of PostgreSQL's protocol for a client that can give up waiting, and can die.
+//! A minimal PostgreSQL client that can time out and can simulate a crash.
 //!
-//! A driver says goodbye when it is dropped, and waits for ever. This does neither.
+//! An ordinary driver sends a `Terminate` message when it is dropped, and waits for a reply without a time
+//! limit. This client does neither.
 
 use std::io::{self, BufReader, Read, Write};
 use std::net::TcpStream;

@@ -1,7 +1,7 @@
-//! The questions that reads ask, and how their answers are taken apart.
+//! The queries that reads send, and the parsing of their answers.
 //!
-//! Each sums every lane, counts the commonest zones, and asks for a page of one lane with scores. So
-//! one answer has every visible row in it, and goes through each round that a search can have.
+//! Each query sums every lane, counts the most common zones, and asks for a page of one lane with scores.
+//! So one answer depends on every visible row, and needs every round that a search can have.
 
 use serde_json::{Value, json};
 
@@ -68,7 +68,7 @@ pub fn searched(response: &Value) -> Result<ReadAnswer, RequestError> {
     parse_search(response).ok_or_else(|| RequestError::Malformed(response.to_string()))
 }
 
-/// The answer to an aside.
+/// The answer to an extra search.
 pub fn paged(response: &Value) -> Result<HitsPage, RequestError> {
     parse_page(response).ok_or_else(|| RequestError::Malformed(response.to_string()))
 }

@@ -1,4 +1,4 @@
-//! The clients that only read: afresh, at other clients' tokens, and at pins that they keep.
+//! The read-only clients. They read at fresh snapshots, at other clients' tokens, and at their own pins.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -56,7 +56,7 @@ impl Client<'_> {
         self.roll_back();
     }
 
-    /// Asks a few times at a pin that is only just made, which is how an aside gets a fresh snapshot.
+    /// Asks a few times at a pin that is only just made, which is how an extra search gets a fresh snapshot.
     pub fn browse(&mut self) {
         let Some(pin) = self.pin() else { return };
         let node = self.any_node();

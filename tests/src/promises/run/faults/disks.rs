@@ -239,7 +239,7 @@ impl FaultInjector<'_> {
 
     /// Damages a few files of a process that is not running just now.
     fn damage(&mut self, fault: Fault, name: &str) -> Result<()> {
-        // Which files there are depends on timing, so they get dice of their own.
+        // Which files there are depends on timing, so they get their own random number generator.
         let process = self.cluster.process(name)?;
         let mut rng = StdRng::from_rng(&mut self.rng);
         let wanted = self.pick(&[1, 1, 2, 8]);

@@ -108,7 +108,7 @@ impl FaultInjector<'_> {
         all.iter().try_for_each(|name| self.machines.set_clock(name, 0)).and(struck)
     }
 
-    /// Clients with a few milliseconds' patience make large changes, and ask for searches.
+    /// Clients with a time limit of a few milliseconds make large changes, and ask for searches.
     pub(super) fn hang_ups(&mut self) -> Result<()> {
         self.note(Fault::HangUps, &[]);
         let habit = WriterProfile { widest: 1500, steps: 2, think_ms: 0, searches: 0.3, ..BULK };

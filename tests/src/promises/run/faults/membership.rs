@@ -17,7 +17,7 @@ use crate::promises::run::{Fault, HASTY};
 use crate::{TIMEOUT, wait_for};
 
 const USUAL_COPY_RATE: u64 = 100 << 20;
-/// Slow enough that a blow can fall in the middle of a copy.
+/// Slow enough that a fault can fall in the middle of a copy.
 const SLOW_COPY_RATE: u64 = 64 << 10;
 
 impl<'a> FaultInjector<'a> {

@@ -1,11 +1,11 @@
-//! Does each fault to a green cluster, and undoes it.
+//! Injects each fault into a green cluster, and then undoes it.
 //!
-//! A fault that leaves every majority in touch is held until the rest of the cluster has committed
-//! a write and answered a search. The others are held for a time that the seed draws. Either way
-//! the cluster must then turn green again.
+//! A fault that leaves every majority connected stays until the rest of the cluster has committed a write
+//! and answered a search. Other faults stay for a time that the seed determines. In both cases the cluster
+//! must then turn green again.
 //!
-//! The plainest faults are here. The rest are in [`links`], [`disks`], [`persistent`], [`membership`] and [`postgres`],
-//! and [`primitives`] has the single acts that all are made of.
+//! The simplest faults are here. The others are in [`links`], [`disks`], [`persistent`], [`membership`] and
+//! [`postgres`]. [`primitives`] has the actions that all of them are composed of.
 
 mod disks;
 mod links;

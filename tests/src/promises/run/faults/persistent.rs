@@ -1,4 +1,5 @@
-//! Faults that the cluster must work around by itself. None is undone until it has.
+//! Persistent faults, which the cluster must work around without help. Each stays until the cluster has
+//! done so.
 
 use std::{fs, thread};
 
@@ -66,7 +67,7 @@ impl<'a> FaultInjector<'a> {
             is_emptied.then(|| self.cluster.wipe(other)).transpose()?;
             self.stay_down_beside(victim, other)?;
             if turn == 1 && self.shared.plan.has_reports() && self.rng.random_bool(0.3) {
-                // The first comes back too early, while a pledge to the second still stands.
+                // The first comes back too early, while a pairing promise to the second still stands.
                 self.note(Fault::RestartWhileDown, &["back first", victim]);
                 self.restart(victim)?;
                 self.idle(4000);
@@ -97,8 +98,8 @@ impl<'a> FaultInjector<'a> {
         self.restart_slowly(losers)
     }
 
-    /// A pledge lets one member answer for another. It must not let a member that has lost commits
-    /// vote with one that never had them, whether the pledge still stands or has been released.
+    /// A pairing promise lets one member answer for another. It must not let a member that has lost commits
+    /// vote with one that never had them, whether the pairing promise still stands or has been released.
     pub(super) fn stale_pairing_promise(&mut self, all: &[&str]) -> Result<()> {
         let absent = self.some_leader()?;
         let peers = self.peers_of(absent);
@@ -128,7 +129,7 @@ impl<'a> FaultInjector<'a> {
 
         let mut laggard = absent;
         if self.rng.random() {
-            // The pledges are released, and the forgetter's former partner is the one to lag.
+            // The pairing promises are released, and the forgetter's former partner is the one to lag.
             match is_killed {
                 true => self.restart(absent)?,
                 false => self.heal(),
@@ -227,7 +228,7 @@ impl<'a> FaultInjector<'a> {
         self.progress(&[victim])
     }
 
-    /// Waits until both survivors of each group of three that `down` is in have given their pledges.
+    /// Waits until both survivors of each group of three that `down` is in have given their pairing promises.
     fn wait_until_paired(&self, down: &str) -> Result<()> {
         wait_for(&format!("the survivors of {down} to pair up"), || {
             let status = self.status_without(down)?;

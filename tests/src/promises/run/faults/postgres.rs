@@ -175,7 +175,7 @@ impl<'a> FaultInjector<'a> {
             self.inject(second)
         });
         shared.doubting.store(false, Ordering::SeqCst);
-        // The last blow falls among the commits.
+        // The last fault falls among the commits.
         self.idle(100);
         match self.rng.random_range(0..3) {
             0 => struck.and_then(|()| self.kill_child(|this| this.cluster.relay_pid())),
@@ -230,7 +230,7 @@ impl<'a> FaultInjector<'a> {
         self.write_and_rebuild()
     }
 
-    /// The relay may mend the damage or call the index stale, but must not overlook it. It may have to
+    /// The relay may repair the damage or call the index stale, but must not overlook it. It may have to
     /// start again to do so, as late as the last prepared transaction's commit.
     fn damage_relay(&mut self, server: &Process) -> Result<()> {
         let shared = self.shared;

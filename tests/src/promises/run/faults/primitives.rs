@@ -1,4 +1,4 @@
-//! The single acts that faults are made of, each of which leaves its mark in the record.
+//! The primitive actions that faults are composed of. Each is recorded in the history.
 
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
@@ -118,7 +118,7 @@ impl<'a> FaultInjector<'a> {
         self.machines.set_disk(name, disk)
     }
 
-    /// Cuts ways, and marks the processes that lose the most of theirs.
+    /// Cuts links, and marks the processes that lose the most of theirs.
     pub(super) fn cut(&self, ways: Vec<DirectedLink>) {
         let lost = |name: &str| ways.iter().filter(|(from, to)| from == name || to == name).count();
         let members = self.members();

@@ -17,7 +17,7 @@ use crate::promises::table::{self, EditKind, Row, RowEdit, RowPartition, TITLES,
 
 const FILL_ROWS: u64 = 1000;
 
-/// A manner of writing.
+/// The parameters of one writer's transactions.
 #[derive(Clone, Copy)]
 pub struct WriterProfile {
     /// How many keys each of its lanes has.

@@ -42,7 +42,7 @@ impl Writer<'_, '_> {
                 }
             }
             Err(refusal) => {
-                // If it was prepared after all, the janitor will roll it back.
+                // If it was prepared after all, the maintenance client will roll it back.
                 let outcome = self.client.outcome_of(&refusal);
                 if self.client.roll_back() && refusal.is("40001") {
                     note.inspect(|query| self.look_for_note(query));
@@ -52,7 +52,7 @@ impl Writer<'_, '_> {
         }
     }
 
-    /// Sets the scene. Of a transaction that is doomed, it returns a query that counts its notes.
+    /// Prepares the conflict. For a transaction that must fail, it returns a query that counts its WAL records.
     fn arrange(&mut self, doomed: bool, two_phase: bool) -> Result<Option<String>, RequestError> {
         let shared = self.client.shared;
         let stamp = self.transaction.stamp;
@@ -94,7 +94,7 @@ impl Writer<'_, '_> {
         Ok(query)
     }
 
-    /// A writer logs its note once its shards have its changes, so that shows how far it got.
+    /// A writer writes its WAL record once its shards have its changes, so that shows how far it got.
     fn look_for_note(&mut self, query: &str) {
         _ = self.client.try_sql("INSERT INTO flushes DEFAULT VALUES");
         if self.client.try_sql(query).is_ok_and(|it| it.value().is_ok_and(|notes| notes != "0")) {
