@@ -25,7 +25,7 @@ const MIN_TURNS: u32 = 3;
 
 /// The kinds of answer that are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Kind {
+pub enum CheckKind {
     /// A search with no token, sent while no commit was under way, against a scan.
     Fresh,
     /// The totals and facets of many such searches, against one scan.
@@ -50,7 +50,7 @@ pub enum Kind {
 
 /// Answers that one scan can check.
 pub struct SampledAnswers {
-    pub kind: Kind,
+    pub kind: CheckKind,
     pub pin: PinnedSnapshot,
     pub body: String,
     pub answers: Vec<Bytes>,
@@ -61,11 +61,11 @@ pub struct SampledAnswers {
 pub struct AnswerChecker {
     /// A peer is wrong only if it differs from its database when it has caught up.
     is_of_peer: bool,
-    waiting: Mutex<BTreeMap<Kind, Vec<SampledAnswers>>>,
+    waiting: Mutex<BTreeMap<CheckKind, Vec<SampledAnswers>>>,
     verdicts: Mutex<CheckResults>,
 }
 
-pub type CheckResults = BTreeMap<Kind, CheckCounts>;
+pub type CheckResults = BTreeMap<CheckKind, CheckCounts>;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct CheckCounts {
@@ -86,7 +86,7 @@ impl AnswerChecker {
     }
 
     /// Counts one answer as checked, and as wrong if `verdict` says why.
-    pub fn record(&self, kind: Kind, verdict: Result<()>) {
+    pub fn record(&self, kind: CheckKind, verdict: Result<()>) {
         let mut verdicts = self.verdicts.lock();
         let verdicts = verdicts.entry(kind).or_default();
         verdicts.checked += 1;
@@ -111,7 +111,7 @@ impl AnswerChecker {
                 let expected = system.scan(&pin, &body).await.context("cannot scan")?;
                 for (place, answer) in answers.iter().enumerate() {
                     let verdict = match kind {
-                        Kind::FreshCounts => compare_counts(&body, place, answer, &expected),
+                        CheckKind::FreshCounts => compare_counts(&body, place, answer, &expected),
                         _ => compare(&body, answer, &expected),
                     };
                     self.record(kind, verdict);
@@ -154,29 +154,29 @@ impl AnswerChecker {
         })
     }
 
-    fn is_promised(&self, kind: Kind) -> bool {
-        !self.is_of_peer || kind == Kind::AtRest
+    fn is_promised(&self, kind: CheckKind) -> bool {
+        !self.is_of_peer || kind == CheckKind::AtRest
     }
 }
 
-impl Kind {
+impl CheckKind {
     fn name(self) -> &'static str {
         match self {
-            Kind::Fresh => "fresh_searches",
-            Kind::FreshCounts => "fresh_counts",
-            Kind::Pinned => "pinned_searches",
-            Kind::Report => "reports",
-            Kind::ReportBySql => "reports_against_sql",
-            Kind::Twin => "searches_against_the_clean_shard",
-            Kind::AtRest => "searches_at_rest",
-            Kind::Seller => "seller_searches",
-            Kind::SellerTotal => "seller_totals",
-            Kind::Probe => "freshness_probes",
+            CheckKind::Fresh => "fresh_searches",
+            CheckKind::FreshCounts => "fresh_counts",
+            CheckKind::Pinned => "pinned_searches",
+            CheckKind::Report => "reports",
+            CheckKind::ReportBySql => "reports_against_sql",
+            CheckKind::Twin => "searches_against_the_clean_shard",
+            CheckKind::AtRest => "searches_at_rest",
+            CheckKind::Seller => "seller_searches",
+            CheckKind::SellerTotal => "seller_totals",
+            CheckKind::Probe => "freshness_probes",
         }
     }
 
     fn is_scanned(self) -> bool {
-        !matches!(self, Kind::SellerTotal | Kind::Probe | Kind::Twin)
+        !matches!(self, CheckKind::SellerTotal | CheckKind::Probe | CheckKind::Twin)
     }
 }
 

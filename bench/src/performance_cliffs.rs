@@ -130,7 +130,8 @@ impl CliffsRun<'_> {
             session.batch_execute(&edit).await?;
             self.measure(&name, async || snapdex.search_within(&session, &body).await).await?;
             let [answer, expected] = snapdex.search_and_scan_within(&session, &body).await?;
-            self.evidence.record(check::Kind::Seller, check::compare(&body, &answer, &expected));
+            self.evidence
+                .record(check::CheckKind::Seller, check::compare(&body, &answer, &expected));
             session.batch_execute("ROLLBACK").await?;
         }
         Ok(())
@@ -168,7 +169,7 @@ impl CliffsRun<'_> {
             let answer = snapdex.search(SHOPPERS_SEARCH, Some(last)).await?;
             let expected = snapdex.scan(last, SHOPPERS_SEARCH).await?;
             let verdict = check::compare(SHOPPERS_SEARCH, &answer, &expected);
-            self.evidence.record(check::Kind::Pinned, verdict);
+            self.evidence.record(check::CheckKind::Pinned, verdict);
         }
         Ok(())
     }
@@ -187,7 +188,7 @@ impl CliffsRun<'_> {
         let answer = self.measure(name, async || snapdex.search(body, None).await).await?;
         let pin = snapdex.pin().await?;
         let expected = snapdex.scan(&pin, body).await?;
-        self.evidence.record(check::Kind::Fresh, check::compare(body, &answer, &expected));
+        self.evidence.record(check::CheckKind::Fresh, check::compare(body, &answer, &expected));
         snapdex.release(&pin).await
     }
 

@@ -1,11 +1,11 @@
 //! What the table may hold, in plain values, and the promises that every answer must keep.
 //!
 //! The rows are divided among *accounts*. A transaction locks one account's *head* row, changes some
-//! of its rows, and writes its own number, its *turn*, in the head. So an account's committed turns
-//! form a chain, and any answer names the turn that it shows of each account. Then:
+//! of its rows, and writes its own id (`turn` in the code) in the head. So an account's commits
+//! form a chain, and any answer names the transaction that it shows of each account. Then:
 //!
-//! - the rows must be exactly that turn's (promises 1, 4 and 5);
-//! - the turn must have been sent a `COMMIT`, which did not fail (promise 3);
+//! - the rows must be exactly that transaction's (promises 1, 4 and 5);
+//! - the transaction must have been sent a `COMMIT`, which did not fail (promise 3);
 //! - it must be on the one chain, so nothing acknowledged or seen is ever replaced (promise 2);
 //! - it must be no older than what was acknowledged or seen before the question (promises 1 and 2);
 //! - any two answers must agree on the order of commits in different accounts (promise 1).
@@ -38,9 +38,9 @@ pub struct CommitCounts([usize; ACCOUNTS]);
 
 pub struct ReferenceModel {
     turns: Vec<ModelTransaction>,
-    /// For each account, the turns that are known to have committed.
+    /// For each account, the transactions that are known to have committed.
     chains: [Vec<TransactionId>; ACCOUNTS],
-    /// Every moment that an answer has shown, by the sum of its turns.
+    /// Every state that an answer has shown, by its total number of commits.
     shown: BTreeMap<usize, CommitCounts>,
 }
 
@@ -48,7 +48,7 @@ struct ModelTransaction {
     account: usize,
     /// How many came before it in its account.
     depth: usize,
-    /// What it leaves in its account. Only a turn that may have committed has this.
+    /// What it leaves in its account. Only a transaction that may have committed has this.
     rows: Option<Rows>,
 }
 
@@ -82,7 +82,7 @@ impl ReferenceModel {
         CommitCounts(self.chains.each_ref().map(|chain| chain.len() - 1))
     }
 
-    /// Begins a turn, whose transaction started at `since` and found `parent` in the head.
+    /// Begins a transaction that started at `since` and found `parent` in the head.
     pub fn begin(&mut self, parent: TransactionId, since: CommitCounts) -> (TransactionId, Rows) {
         let rows = self.committed(parent, since).clone();
         let ModelTransaction { account, depth, .. } = self.turns[parent.0];
@@ -90,7 +90,7 @@ impl ReferenceModel {
         (TransactionId(self.turns.len() - 1), rows)
     }
 
-    /// Notes that a `COMMIT` is about to be sent.
+    /// Records that a `COMMIT` is about to be sent.
     pub fn may_commit(&mut self, turn: TransactionId, rows: Rows) {
         self.turns[turn.0].rows = Some(rows);
     }

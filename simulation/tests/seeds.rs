@@ -59,7 +59,7 @@ fn commits_resume_when_two_of_three_members_fail() {
     assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
-/// An event log ends with a hash of every turn that a thread had and every byte that was sent.
+/// An event log ends with a hash of every scheduling decision and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {
     let [first, again, other] = ["1", "1", "2"].map(|seed| simulate(&[seed]).event_log);

@@ -32,7 +32,7 @@ struct WriteUndoRecord<'a> {
 
 /// What a process's disk does.
 #[derive(Clone, Copy, Debug)]
-pub enum Disk {
+pub enum DiskBehavior {
     /// It works, and has room.
     Sound,
     /// It works, and says that it has less than the reserve left.
@@ -69,7 +69,7 @@ impl FaultShim {
     }
 
     /// Changes the disk of the process called `name`.
-    pub fn set_disk(&self, name: &str, disk: Disk) -> Result<()> {
+    pub fn set_disk(&self, name: &str, disk: DiskBehavior) -> Result<()> {
         self.set(name, 0, &(disk as i64).to_ne_bytes())
     }
 

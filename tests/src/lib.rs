@@ -39,7 +39,7 @@ mod wait;
 pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use database::Database;
-pub use fault_shim::{Disk, FaultShim};
+pub use fault_shim::{DiskBehavior, FaultShim};
 pub use http::{Http, Response};
 pub use nix::sys::signal::Signal;
 pub use oracle::{finish_scan, scan_rows};

@@ -1,7 +1,7 @@
 //! A disk that is full or failing stops acknowledgements, and nothing else.
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, Disk, FaultShim, wait_for};
+use snapdex_tests::{Cluster, DiskBehavior, FaultShim, wait_for};
 
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
@@ -15,7 +15,7 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     let pids = || cluster.nodes().iter().map(|node| node.pid()).collect::<Result<Vec<_>>>();
     let pids_before = pids()?;
 
-    machines.set_disk("node-1", Disk::Full)?;
+    machines.set_disk("node-1", DiskBehavior::Full)?;
     reprice(&cluster, 1)?;
     wait_for_disk(&cluster, "node-1", "failed")?;
     expect_prices(&cluster.http(0), 1)?;
@@ -24,11 +24,13 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     ensure!(cluster.http(0).get("/metrics")?.text.contains("snapdex_disk_failed 1"));
 
     // What this one writes is there to be read back, and is still not durable.
-    machines.set_disk("node-2", Disk::SyncFails)?;
+    machines.set_disk("node-2", DiskBehavior::SyncFails)?;
     expect_state(sql.run(UPDATE), "57014")?;
     (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 1))?;
 
-    ["node-1", "node-2"].iter().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    ["node-1", "node-2"]
+        .iter()
+        .try_for_each(|name| machines.set_disk(name, DiskBehavior::Sound))?;
     cluster.wait_for_green()?;
     reprice(&cluster, 2)?;
     (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 2))?;
@@ -43,14 +45,14 @@ fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
     sample_table::create(&cluster, 0)?;
 
     let first = cluster.store_leader()?;
-    machines.set_disk(&first, Disk::SyncFails)?;
+    machines.set_disk(&first, DiskBehavior::SyncFails)?;
     reprice(&cluster, 1)?;
     wait_for_disk(&cluster, &first, "failed")?;
     let second = cluster.store_leader()?;
     assert_ne!(first, second);
 
     let mut sql = cluster.sql()?;
-    machines.set_disk(&second, Disk::Full)?;
+    machines.set_disk(&second, DiskBehavior::Full)?;
     ensure!(sql.run("UPDATE shop SET price = id + 2").is_err(), "one store acknowledged alone");
 
     // A process that starts on a full disk stays up, to say so.
@@ -59,7 +61,7 @@ fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
     cluster.spawn(&second, std::process::Command::new(&command[0]).args(&command[1..]))?;
     wait_for_disk(&cluster, &second, "failed")?;
 
-    [&first, &second].iter().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    [&first, &second].iter().try_for_each(|name| machines.set_disk(name, DiskBehavior::Sound))?;
     cluster.wait_for_green()?;
     let raised = cluster.sql()?.value("SELECT price - id FROM shop WHERE id = 1")?.parse()?;
     ensure!(raised == 1 || raised == 2, "an acknowledged commit was lost");
@@ -75,7 +77,7 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
 
     // The others go on without one store that is short of room.
     let leader = cluster.store_leader()?;
-    machines.set_disk(&leader, Disk::Low)?;
+    machines.set_disk(&leader, DiskBehavior::Low)?;
     wait_for("another leader", || {
         ensure!(cluster.store_leader()? != leader);
         Ok(())
@@ -83,7 +85,7 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
     reprice(&cluster, 1)?;
 
     let names = || cluster.processes().iter().map(|process| &process.name);
-    names().try_for_each(|name| machines.set_disk(name, Disk::Low))?;
+    names().try_for_each(|name| machines.set_disk(name, DiskBehavior::Low))?;
     names().try_for_each(|name| wait_for_disk(&cluster, name, "low"))?;
     let upsert = "INSERT INTO other VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1";
     wait_for("a refusal", || expect_state(cluster.sql()?.run(upsert), "53100"))?;
@@ -96,7 +98,7 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
         Ok(())
     })?;
 
-    names().try_for_each(|name| machines.set_disk(name, Disk::Sound))?;
+    names().try_for_each(|name| machines.set_disk(name, DiskBehavior::Sound))?;
     wait_for("a commit", || cluster.sql()?.run(upsert))?;
     cluster.wait_for_green()
 }

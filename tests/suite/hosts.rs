@@ -3,11 +3,11 @@
 use std::cell::Cell;
 
 use anyhow::Result;
-use snapdex_tests::hosts::{self, Counts, Event, Settings};
+use snapdex_tests::hosts::{self, ClientEvent, EventCounts, Settings};
 use snapdex_tests::{Cluster, Process, binary};
 
 /// Checks a cluster that meets `mishap` in the middle of the load.
-fn check_through(mishap: impl Fn(&Cluster) -> Result<()>) -> Result<Counts> {
+fn check_through(mishap: impl Fn(&Cluster) -> Result<()>) -> Result<EventCounts> {
     let cluster = Cluster::start()?;
     let folder = tempfile::tempdir()?;
     let addresses = |all: Vec<&Process>| all.iter().map(|one| one.address.clone()).collect();
@@ -22,7 +22,7 @@ fn check_through(mishap: impl Fn(&Cluster) -> Result<()>) -> Result<Counts> {
     };
     let goal = Cell::new(None);
     hosts::check(&settings, |counts| {
-        let acknowledged = counts.of(Event::Acknowledged);
+        let acknowledged = counts.of(ClientEvent::Acknowledged);
         if goal.get().is_none() && acknowledged >= 100 {
             mishap(&cluster).unwrap();
             goal.set(Some(acknowledged + 100));
@@ -38,7 +38,7 @@ fn the_check_passes_a_cluster_that_is_killed() -> Result<()> {
         cluster.kill(&leader)?;
         cluster.restart(&leader)
     })?;
-    assert_eq!(counts.of(Event::Violation), 0);
+    assert_eq!(counts.of(ClientEvent::Violation), 0);
     Ok(())
 }
 
@@ -46,6 +46,6 @@ fn the_check_passes_a_cluster_that_is_killed() -> Result<()> {
 fn the_check_fails_a_cluster_that_loses_rows() -> Result<()> {
     let losing = "DELETE FROM ledger WHERE id > 2000 AND id < 2020";
     let counts = check_through(|cluster| cluster.sql()?.run(losing).map(drop))?;
-    assert!(counts.of(Event::Violation) > 0);
+    assert!(counts.of(ClientEvent::Violation) > 0);
     Ok(())
 }

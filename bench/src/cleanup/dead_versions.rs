@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use super::cpu_comparison::{ComparedCluster, CpuComparison, cpu_seconds, rest};
 use super::finance_sql::FinanceTotals;
-use crate::check::{self, AnswerChecker, Kind, SampledAnswers};
+use crate::check::{self, AnswerChecker, CheckKind, SampledAnswers};
 use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
 use crate::report::BenchmarkReport;
@@ -181,9 +181,9 @@ impl CleanAndDirtyClusters {
     /// Keeps some answers for scans, fresh and at the second pin. Returns the pin of the fresh ones.
     async fn keep_samples(&self, pins: &[PinnedSnapshot]) -> Result<PinnedSnapshot> {
         let now = self.dirty.pin().await?;
-        for (kind, pin) in [(Kind::Fresh, &now), (Kind::Pinned, &pins[1])] {
+        for (kind, pin) in [(CheckKind::Fresh, &now), (CheckKind::Pinned, &pins[1])] {
             for body in self.searches(SCANS_PER_SNAPSHOT) {
-                let at = (kind == Kind::Pinned).then_some(pin);
+                let at = (kind == CheckKind::Pinned).then_some(pin);
                 let answers = vec![self.dirty.search_on(0, &body, at).await?];
                 self.evidence.keep(SampledAnswers { kind, pin: pin.clone(), body, answers });
             }
@@ -197,7 +197,7 @@ impl CleanAndDirtyClusters {
         let mut matches = 0;
         let mut searches = 0;
         let judge = |body: &str, [clean, dirty]: [&Bytes; 2]| {
-            self.evidence.record(Kind::Twin, check::compare(body, dirty, clean));
+            self.evidence.record(CheckKind::Twin, check::compare(body, dirty, clean));
             matches += check::total(clean).unwrap_or(0);
             searches += 1;
         };
@@ -221,7 +221,7 @@ impl CleanAndDirtyClusters {
         let sides = sides.map(|(system, pin)| ComparedCluster { system, pin: Some(pin) });
         let judge = |_: &str, answers: [&Bytes; 2]| {
             for (accounts, answer) in expected.iter().zip(answers) {
-                self.evidence.record(Kind::ReportBySql, accounts.check(answer));
+                self.evidence.record(CheckKind::ReportBySql, accounts.check(answer));
             }
         };
         let contest =

@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use super::record::{
     AuditRecord, DriverRecord, RecordFolder, SearchSample, StepRecord, WritePauseRecord, now,
 };
-use crate::check::Kind;
+use crate::check::CheckKind;
 use crate::options::{DriverRound, StepSpec};
 use crate::peak_search::{self, StartingRate};
 use crate::percentiles::millis;
@@ -226,7 +226,7 @@ impl LoadDriver {
             ensure!(first == answer, "the report has changed");
             Ok(())
         })();
-        self.traffic.evidence().record(Kind::Report, verdict);
+        self.traffic.evidence().record(CheckKind::Report, verdict);
     }
 }
 

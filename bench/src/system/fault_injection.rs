@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use hyper::Method;
 use serde_json::Value;
-use snapdex_tests::{Cluster, Disk, FaultShim, Http, Process, Role, wait_for};
+use snapdex_tests::{Cluster, DiskBehavior, FaultShim, Http, Process, Role, wait_for};
 use tokio::task::spawn_blocking;
 use tokio_postgres::Client;
 
@@ -176,7 +176,7 @@ impl FaultInjectingCluster {
                 self.relays.set(NetworkFault::Delay(name, SLOW_LINK_DELAY));
                 Ok(())
             }
-            Fault::SlowDisk => self.set_disk(victim, Disk::Slow),
+            Fault::SlowDisk => self.set_disk(victim, DiskBehavior::Slow),
             Fault::DownAndAnotherRestarts => {
                 let other = self.peer_of(victim)?;
                 let name = other.clone();
@@ -243,7 +243,7 @@ impl FaultInjectingCluster {
         Ok(peer.context("it is the only one of its kind")?.name.clone())
     }
 
-    fn set_disk(&self, name: &str, disk: Disk) -> Result<()> {
+    fn set_disk(&self, name: &str, disk: DiskBehavior) -> Result<()> {
         self.machines.as_ref().context("these disks cannot be slowed")?.set_disk(name, disk)
     }
 
@@ -282,7 +282,7 @@ impl FaultInjectingCluster {
             Fault::CutOff | Fault::PartlyCutOff | Fault::SlowLinks => {
                 self.relays.set(NetworkFault::None)
             }
-            Fault::SlowDisk => self.set_disk(victim, Disk::Sound)?,
+            Fault::SlowDisk => self.set_disk(victim, DiskBehavior::Sound)?,
             Fault::TwoDisksLost => {}
         }
         // Each node that is asked asks all the others.

@@ -31,7 +31,7 @@ pub use self::step::{
     ArrivalRates, COMMIT_LIMIT_MILLIS, LatencyGoal, SEARCH_LIMIT_MILLIS, StepResult,
 };
 pub use self::timeline::{Histogram, SecondStats, Timeline};
-use crate::check::{AnswerChecker, Kind};
+use crate::check::{AnswerChecker, CheckKind};
 use crate::percentiles::SortedMeasurements;
 use crate::system::SystemUnderTest;
 
@@ -154,7 +154,7 @@ impl Traffic {
 
     /// Counts how often a peer differs from its database. It too holds up commits.
     pub async fn compare_with_database(&self) -> Result<()> {
-        staleness_check::compare(&self.0, Kind::FreshCounts, MOMENTS_UNDER_LOAD).await
+        staleness_check::compare(&self.0, CheckKind::FreshCounts, MOMENTS_UNDER_LOAD).await
     }
 
     /// Checks that a peer agrees with its database once the traffic has stopped.
@@ -163,7 +163,7 @@ impl Traffic {
             return Ok(());
         }
         self.system().catch_up().await?;
-        staleness_check::compare(&self.0, Kind::AtRest, MOMENTS_AT_REST).await
+        staleness_check::compare(&self.0, CheckKind::AtRest, MOMENTS_AT_REST).await
     }
 
     /// Holds commits up until `work` is done, and closes the ledger. Times are by `clock`.

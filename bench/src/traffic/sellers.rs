@@ -17,7 +17,7 @@ use tokio_postgres::Client;
 
 use super::row_chooser::{ClaimMode, RowClaim};
 use super::shared_state::SharedTrafficState;
-use crate::check::{self, Kind};
+use crate::check::{self, CheckKind};
 use crate::percentiles::millis;
 
 const WRITES_PER_SELLER: f64 = 1_000.0;
@@ -139,7 +139,7 @@ pub async fn check_by_scan(market: &SharedTrafficState) -> Result<()> {
         sale.edit(ROWS_PER_STEP).await?;
         let body = sale_search(&sale.tag);
         let [answer, expected] = market.system.search_and_scan_within(&sale.session, &body).await?;
-        market.evidence.record(Kind::Seller, check::compare(&body, &answer, &expected));
+        market.evidence.record(CheckKind::Seller, check::compare(&body, &answer, &expected));
     }
     sale.end(false).await.map(drop)
 }
@@ -182,7 +182,7 @@ impl<'a> SellerTransaction<'a> {
             ensure!(total == self.edited, "a seller edited {} rows and found {total}", self.edited);
             Ok(())
         });
-        self.market.evidence.record(Kind::SellerTotal, verdict);
+        self.market.evidence.record(CheckKind::SellerTotal, verdict);
         Ok(took)
     }
 

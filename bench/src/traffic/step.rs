@@ -18,7 +18,7 @@ use tokio_util::task::TaskTracker;
 use super::arrivals;
 use super::shared_state::SharedTrafficState;
 use super::timeline::{SecondStats, Timeline};
-use super::writes::{Write, WriteOutcome};
+use super::writes::{ShortWrite, WriteOutcome};
 use crate::peak_search::TrialResult;
 use crate::percentiles::{SortedMeasurements, millis};
 use crate::system::{NodeCounters, SystemUnderTest};
@@ -309,7 +309,7 @@ impl RunningStep {
 
     async fn write(self: Arc<Self>, due: Instant, mut random: Random) {
         let SharedTrafficState { catalogue, ranks, sessions, gate, .. } = &*self.market;
-        let write = Write::draw(catalogue, &mut ranks.lock(), &mut random);
+        let write = ShortWrite::draw(catalogue, &mut ranks.lock(), &mut random);
         let lateness = due.elapsed();
         let _gate = gate.read().await;
         let edits =

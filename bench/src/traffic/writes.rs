@@ -35,7 +35,7 @@ enum WriteKind {
 }
 
 /// One short transaction.
-pub struct Write {
+pub struct ShortWrite {
     kind: WriteKind,
     rolls_back: bool,
     claims: Vec<RowClaim>,
@@ -52,9 +52,9 @@ pub enum WriteOutcome {
     Unchanged,
 }
 
-impl Write {
+impl ShortWrite {
     /// The next transaction of the mix. Its rows are claimed until [`Self::finish`].
-    pub fn draw(catalogue: &Catalogue, ranks: &mut RowChooser, random: &mut Random) -> Write {
+    pub fn draw(catalogue: &Catalogue, ranks: &mut RowChooser, random: &mut Random) -> ShortWrite {
         let (kind, rows, wanted) = match random.below(100) {
             0..35 => (WriteKind::Stock, 1, ClaimMode::Shared),
             35..70 => (WriteKind::Price, 1, ClaimMode::Shared),
@@ -63,7 +63,7 @@ impl Write {
             92..99 => (WriteKind::Delete, 1, ClaimMode::Sole),
             _ => (WriteKind::Title, 1, ClaimMode::Shared),
         };
-        Write {
+        ShortWrite {
             kind,
             rolls_back: random.percent(ROLLBACK_PERCENT),
             claims: ranks.claim(rows, wanted, random),
@@ -117,7 +117,7 @@ impl SessionPool {
     }
 
     /// Runs a transaction as soon as a session is free. A session that fails is not used again.
-    pub async fn run(&self, write: &Write, catalogue: &Catalogue) -> Result<WriteOutcome> {
+    pub async fn run(&self, write: &ShortWrite, catalogue: &Catalogue) -> Result<WriteOutcome> {
         let _place = self.places.acquire().await?;
         let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
         let session = match idle {
@@ -153,7 +153,7 @@ impl Session {
 
     async fn run(
         &self,
-        write: &Write,
+        write: &ShortWrite,
         catalogue: &Catalogue,
         is_pipelined: bool,
     ) -> Result<WriteOutcome> {
@@ -190,7 +190,7 @@ impl Session {
     /// Runs the statement for one row, and returns how many it changed.
     async fn change(
         &self,
-        write: &Write,
+        write: &ShortWrite,
         id: i64,
         catalogue: &Catalogue,
     ) -> Result<u64, tokio_postgres::Error> {
@@ -219,8 +219,9 @@ mod tests {
         let catalogue = Catalogue::new(1, 1_000_000);
         let random = &mut Random::new(1);
         let ranks = &mut RowChooser::new(catalogue.clone());
-        let writes: Vec<_> = (0..100_000).map(|_| Write::draw(&catalogue, ranks, random)).collect();
-        let assert_share = |percent: f64, test: &dyn Fn(&Write) -> bool| {
+        let writes: Vec<_> =
+            (0..100_000).map(|_| ShortWrite::draw(&catalogue, ranks, random)).collect();
+        let assert_share = |percent: f64, test: &dyn Fn(&ShortWrite) -> bool| {
             let found = writes.iter().filter(|write| test(write)).count() as f64 / 1000.0;
             assert!((found - percent).abs() < 0.4, "{found}% instead of {percent}%");
         };

@@ -348,7 +348,7 @@ impl SampledAnswer {
     async fn check(&self, snapdex: &Snapdex, evidence: &AnswerChecker) -> Result<()> {
         let body = self.request.body.to_string();
         let expected = snapdex.scan_table(self.request.index, &self.pin, &body).await?;
-        evidence.record(check::Kind::Pinned, check::compare(&body, &self.answer, &expected));
+        evidence.record(check::CheckKind::Pinned, check::compare(&body, &self.answer, &expected));
         Ok(())
     }
 }

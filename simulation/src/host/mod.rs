@@ -47,7 +47,7 @@ pub struct SimulatedOs {
     pub random: SmallRng,
     /// How long it has run.
     pub now: Duration,
-    /// A hash of every turn that a thread has had, and of every byte sent.
+    /// A hash of every scheduling decision, and of every byte sent.
     pub fingerprint: u64,
     /// Every packet and every fsync takes up to this much longer, which widens every race.
     pub drag_micros: u64,

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::Result;
 use clap::Parser;
 use nix::sys::signal::{SigSet, Signal};
-use snapdex_tests::hosts::{self, Event, Settings};
+use snapdex_tests::hosts::{self, ClientEvent, Settings};
 
 /// Writes and searches until Ctrl-C or SIGTERM, and checks that nothing acknowledged is lost, nothing
 /// aborted is seen, and no fresh search is stale. Run it on a machine that gets no faults.
@@ -29,7 +29,7 @@ fn main() -> Result<ExitCode> {
     let counts = hosts::check(&settings, |_| {
         interrupted.is_finished() || seconds.is_some_and(|limit| start.elapsed().as_secs() >= limit)
     })?;
-    let has_failed = counts.of(Event::Violation) > 0;
+    let has_failed = counts.of(ClientEvent::Violation) > 0;
     println!("{}:{counts}", if has_failed { "FAILED" } else { "ok" });
     Ok(ExitCode::from(u8::from(has_failed)))
 }

@@ -18,7 +18,7 @@ pub struct CountAndSum {
     pub sum: u64,
 }
 
-/// A transaction's number among its writer's. Turn 0 left the table empty.
+/// A transaction's number among its writer's. Transaction 0 left the table empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransactionNumber(pub u64);
 
@@ -34,7 +34,7 @@ impl WriterLedger {
         WriterLedger { turns: HashMap::from([Default::default()]), known: TransactionNumber(0) }
     }
 
-    /// The last turn that was acknowledged or seen. A fresh snapshot may be no older.
+    /// The last transaction that was acknowledged or seen. A fresh snapshot may be no older.
     pub fn known(&self) -> TransactionNumber {
         self.known
     }

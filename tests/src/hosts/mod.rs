@@ -18,7 +18,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use crate::{Http, wait_for};
-pub use run::{Counts, Event, Settings};
+pub use run::{ClientEvent, EventCounts, Settings};
 use run::{REST, SharedRunState, unix_seconds};
 use writer::Writer;
 
@@ -29,7 +29,7 @@ const BETWEEN_VERIFIES: Duration = Duration::from_secs(2);
 
 /// Loads the cluster, printing the counts every second, until `is_enough`; then audits it. An error
 /// means that the check could not be made. Violations are in the counts.
-pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result<Counts> {
+pub fn check(settings: &Settings, is_enough: impl Fn(&EventCounts) -> bool) -> Result<EventCounts> {
     let run = SharedRunState::new(settings)?;
     create_table(&run)?;
     let mut writers: Vec<_> = (0..settings.writers).map(|at| Writer::new(&run, at)).collect();
@@ -46,7 +46,7 @@ pub fn check(settings: &Settings, is_enough: impl Fn(&Counts) -> bool) -> Result
     });
     audit(&run, &mut writers)?;
     let counts = run.counts();
-    ensure!(counts.of(Event::Acknowledged) > 0, "no commit was acknowledged");
+    ensure!(counts.of(ClientEvent::Acknowledged) > 0, "no commit was acknowledged");
     Ok(counts)
 }
 
@@ -93,7 +93,7 @@ fn client_of(address: &str) -> Http {
 fn repeat(run: &SharedRunState, pause: Duration, mut ask: impl FnMut() -> Result<()>) {
     while !run.is_over() {
         if let Err(error) = ask() {
-            run.note(Event::Unanswered, error);
+            run.note(ClientEvent::Unanswered, error);
             thread::sleep(REST);
         }
         thread::sleep(pause);

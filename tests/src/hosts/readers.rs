@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value, json};
 
 use super::ledger::CountAndSum;
-use super::run::{Event, SharedRunState};
+use super::run::{ClientEvent, SharedRunState};
 use crate::Http;
 
 /// How long a pin is read before another is taken. It is long enough to meet several faults.
@@ -27,7 +27,7 @@ pub fn search(run: &SharedRunState, node: &Http) -> Result<()> {
             balance_of(writer, &answer).and_then(|balance| run.ledger(writer).see(balance, floor));
         run.uphold(format_args!("writer {writer} in the index"), verdict).map(|turn| turn.0)
     });
-    run.note(Event::Searched, json!(turns.collect::<Vec<_>>()));
+    run.note(ClientEvent::Searched, json!(turns.collect::<Vec<_>>()));
     Ok(())
 }
 
@@ -59,8 +59,10 @@ pub fn read_pin(
     body["pit"] = json!({"id": pin.token});
     let answer = ask(run, node, "/_search?timeout=2s", &body)?["aggregations"].take();
     match pin.first_answer.get_or_insert_with(|| answer.clone()) {
-        first if *first == answer => run.note(Event::PinHeld, ""),
-        first => run.note(Event::Violation, format!("a pin changed from {first} to {answer}")),
+        first if *first == answer => run.note(ClientEvent::PinHeld, ""),
+        first => {
+            run.note(ClientEvent::Violation, format!("a pin changed from {first} to {answer}"))
+        }
     }
     Ok(())
 }
@@ -74,8 +76,8 @@ pub fn verify(run: &SharedRunState, address: &str) -> Result<()> {
         .with_context(|| format!("cannot run {}", settings.snapdex.display()))?;
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).replace('\n', " ");
     match output.status.code() {
-        Some(0) => run.note(Event::Verified, said),
-        Some(1) => run.note(Event::Violation, format!("verify: {said}")),
+        Some(0) => run.note(ClientEvent::Verified, said),
+        Some(1) => run.note(ClientEvent::Violation, format!("verify: {said}")),
         _ => bail!("verify: {said}"),
     }
     Ok(())
@@ -85,7 +87,7 @@ pub fn verify(run: &SharedRunState, address: &str) -> Result<()> {
 fn ask(run: &SharedRunState, node: &Http, path: &str, body: &Value) -> Result<Value> {
     let response = node.post(path, &body.to_string())?;
     if response.status == 404 {
-        run.note(Event::Violation, &response.text);
+        run.note(ClientEvent::Violation, &response.text);
     }
     response.ok()
 }

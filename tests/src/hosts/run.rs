@@ -48,7 +48,7 @@ pub struct Settings {
 
 /// An event that is counted and logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Event {
+pub enum ClientEvent {
     /// A commit was acknowledged.
     Acknowledged,
     /// A commit got an error or no answer. It is then refused, found committed or found aborted.
@@ -75,16 +75,16 @@ pub enum Event {
 
 /// How often each thing has happened.
 #[derive(Clone, Debug, Default)]
-pub struct Counts(BTreeMap<Event, u64>);
+pub struct EventCounts(BTreeMap<ClientEvent, u64>);
 
-impl Counts {
+impl EventCounts {
     /// How often `event` has.
-    pub fn of(&self, event: Event) -> u64 {
+    pub fn of(&self, event: ClientEvent) -> u64 {
         self.0.get(&event).copied().unwrap_or(0)
     }
 }
 
-impl Display for Counts {
+impl Display for EventCounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(event, count)| write!(f, " {event:?}={count}"))
     }
@@ -93,7 +93,7 @@ impl Display for Counts {
 pub struct SharedRunState<'a> {
     pub settings: &'a Settings,
     ledgers: Vec<Mutex<WriterLedger>>,
-    record: Mutex<(BufWriter<File>, Counts)>,
+    record: Mutex<(BufWriter<File>, EventCounts)>,
     is_over: AtomicBool,
 }
 
@@ -103,7 +103,7 @@ impl<'a> SharedRunState<'a> {
         Ok(SharedRunState {
             settings,
             ledgers: (0..settings.writers).map(|_| Mutex::new(WriterLedger::new())).collect(),
-            record: Mutex::new((BufWriter::new(file), Counts::default())),
+            record: Mutex::new((BufWriter::new(file), EventCounts::default())),
             is_over: AtomicBool::new(false),
         })
     }
@@ -124,22 +124,22 @@ impl<'a> SharedRunState<'a> {
         self.ledgers[writer as usize].lock().unwrap()
     }
 
-    pub fn note(&self, event: Event, details: impl Display) {
+    pub fn note(&self, event: ClientEvent, details: impl Display) {
         let (file, counts) = &mut *self.record.lock().unwrap();
         let line = format!("{:.3} {event:?} {details:#}", unix_seconds());
         writeln!(file, "{line}").expect("cannot write the record");
         *counts.0.entry(event).or_default() += 1;
-        if event == Event::Violation && counts.of(event) <= VIOLATIONS_PRINTED {
+        if event == ClientEvent::Violation && counts.of(event) <= VIOLATIONS_PRINTED {
             println!("{line}");
         }
     }
 
     /// Notes a violation if `verdict` is one.
     pub fn uphold<T>(&self, who: impl Display, verdict: Result<T>) -> Option<T> {
-        verdict.map_err(|error| self.note(Event::Violation, format!("{who}: {error:#}"))).ok()
+        verdict.map_err(|error| self.note(ClientEvent::Violation, format!("{who}: {error:#}"))).ok()
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn counts(&self) -> EventCounts {
         self.record.lock().unwrap().1.clone()
     }
 

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use rand::{random_bool, random_range};
 
 use super::ledger::{CountAndSum, TransactionNumber};
-use super::run::{Event, REST, SharedRunState};
+use super::run::{ClientEvent, REST, SharedRunState};
 use crate::{Sql, sqlstate, wait_for};
 
 /// Among a writer's ids, the head comes first, then the rows that change, and then the receipts.
@@ -66,7 +66,7 @@ impl<'a> Writer<'a> {
         let stored = rows.iter().map(|row| pair(row)).collect::<Result<BTreeMap<_, _>>>()?;
         let differs = |id: &&u64| stored.get(id) != self.amounts.get(id);
         if let Some(id) = self.amounts.keys().chain(stored.keys()).find(differs) {
-            self.run.note(Event::Violation, format!("row {id} is not as it was committed"));
+            self.run.note(ClientEvent::Violation, format!("row {id} is not as it was committed"));
         }
         Ok(())
     }
@@ -86,8 +86,10 @@ impl<'a> Writer<'a> {
         let (rows, sum) = pair(sql.run(&query)?.first().context("no row came")?)?;
         let found = CountAndSum { rows, sum };
         match self.in_doubt.take() {
-            Some(commit) if commit.balance == found => self.keep(commit, Event::FoundCommitted),
-            Some(commit) => self.discard(commit, Event::FoundAborted),
+            Some(commit) if commit.balance == found => {
+                self.keep(commit, ClientEvent::FoundCommitted)
+            }
+            Some(commit) => self.discard(commit, ClientEvent::FoundAborted),
             None => {}
         }
         let verdict = self.run.ledger(self.number).see(found, floor);
@@ -115,7 +117,7 @@ impl<'a> Writer<'a> {
         if opened.is_ok() && random_bool(0.8) {
             return self.commit(sql, "COMMIT", changes);
         }
-        self.note(Event::Abandoned, self.turn);
+        self.note(ClientEvent::Abandoned, self.turn);
         opened.and_then(|_| sql.run("ROLLBACK")).map(drop)
     }
 
@@ -127,17 +129,20 @@ impl<'a> Writer<'a> {
             let why = sqlstate(error).unwrap_or("no answer");
             let writer = self.number;
             let turn = self.turn.0;
-            self.run.note(Event::CommitFailed, format_args!("writer {writer} turn {turn}: {why}"));
+            self.run.note(
+                ClientEvent::CommitFailed,
+                format_args!("writer {writer} turn {turn}: {why}"),
+            );
         }
         match outcome.as_ref().map_err(sqlstate) {
-            Ok(_) => self.keep(commit, Event::Acknowledged),
+            Ok(_) => self.keep(commit, ClientEvent::Acknowledged),
             Err(None | Some("08007")) => self.in_doubt = Some(commit),
-            Err(Some(_)) => self.discard(commit, Event::Refused),
+            Err(Some(_)) => self.discard(commit, ClientEvent::Refused),
         }
         outcome.map(drop)
     }
 
-    fn keep(&mut self, commit: SentCommit, event: Event) {
+    fn keep(&mut self, commit: SentCommit, event: ClientEvent) {
         self.run.ledger(self.number).acknowledge(commit.turn);
         self.note(event, commit.turn);
         self.balance = commit.balance;
@@ -149,7 +154,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn discard(&self, commit: SentCommit, event: Event) {
+    fn discard(&self, commit: SentCommit, event: ClientEvent) {
         let verdict = self.run.ledger(self.number).abort(commit.balance);
         self.run.uphold(format!("writer {}", self.number), verdict);
         self.note(event, commit.turn);
@@ -165,7 +170,7 @@ impl<'a> Writer<'a> {
         })
     }
 
-    /// New amounts for the head, this turn's receipt, and up to `others` more rows.
+    /// New amounts for the head, this transaction's receipt, and up to `others` more rows.
     fn draw(&self, others: u64) -> Changes {
         let others = (0..others).map(|_| random_range(1..=CHANGING_ROWS));
         let offsets = others.chain([0, CHANGING_ROWS + self.turn.0]);
@@ -195,7 +200,7 @@ impl<'a> Writer<'a> {
         format!("{table} WHERE id >= {head} AND id < {}", head + IDS_PER_WRITER)
     }
 
-    fn note(&self, event: Event, turn: TransactionNumber) {
+    fn note(&self, event: ClientEvent, turn: TransactionNumber) {
         self.run.note(event, format_args!("writer {} turn {}", self.number, turn.0));
     }
 }

@@ -27,7 +27,7 @@ use self::finance::ExpectedFinanceReport;
 use self::history::RowHistory;
 use self::search_accumulator::{SearchAccumulator, TitleStatistics};
 use super::record::{DriverRecord, SearchSample};
-use crate::check::{AnswerChecker, Kind};
+use crate::check::{AnswerChecker, CheckKind};
 
 /// The most by which two drivers' clocks are taken to differ.
 const SKEW_SECONDS: f64 = 0.25;
@@ -72,11 +72,11 @@ pub fn judge(
         for (question, tally) in questions.iter().zip(&pass.tallies) {
             let titles = pass.titles[..=question.moment].iter().copied().sum();
             let verdict = expected::compare(question, tally, titles, &history);
-            let kind = if question.moment == 0 { Kind::Pinned } else { Kind::Fresh };
+            let kind = if question.moment == 0 { CheckKind::Pinned } else { CheckKind::Fresh };
             evidence.record(kind, verdict.with_context(|| question.search.body.clone()));
         }
         for report in rounds.iter().flatten().filter_map(|record| record.audit.report.as_ref()) {
-            evidence.record(Kind::Report, pass.finance.compare(report));
+            evidence.record(CheckKind::Report, pass.finance.compare(report));
         }
     }
     rounds.iter().flatten().for_each(|record| evidence.add(&record.verdicts));

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::model::{PartitionState, ReferenceModel};
-use super::{Promise, Verdict, extra_searches};
+use super::{CheckResult, Promise, extra_searches};
 use crate::promises::history::{
     HitsPage, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RunHistory,
 };
@@ -13,7 +13,7 @@ use crate::promises::table::{LANES, Row, TITLES, ZONES, zone_name};
 /// Scores are worked out in 32 bits. One row more or fewer moves them by far more than this.
 const SCORE_TOLERANCE: f64 = 5e-6;
 
-pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut Verdict) {
+pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckResult) {
     for (read, answer) in record.answers() {
         if let Err((promise, what)) = check_answer(model, read, answer) {
             verdict.broken_by(promise, read, what);

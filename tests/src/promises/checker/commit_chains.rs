@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use super::model::ReferenceModel;
-use super::{Promise, Verdict};
+use super::{CheckResult, Promise};
 use crate::promises::history::{RunHistory, TransactionNumber, TransactionOutcome};
 use crate::promises::table::{LANES, RowPartition, head_key, lane_of};
 
@@ -22,7 +22,7 @@ impl CommitChains {
     pub fn find(
         record: &RunHistory,
         model: &ReferenceModel,
-        verdict: &mut Verdict,
+        verdict: &mut CheckResult,
     ) -> Option<CommitChains> {
         let mut chains = CommitChains { lanes: Vec::new(), places: HashMap::new() };
         for lane in 0..LANES {
@@ -67,7 +67,7 @@ fn last_commit(
     record: &RunHistory,
     model: &ReferenceModel,
     lane: RowPartition,
-    verdict: &mut Verdict,
+    verdict: &mut CheckResult,
 ) -> Option<TransactionNumber> {
     if record.last_rows.is_empty() && !record.failures.is_empty() {
         let seen = record.answers().filter_map(|(_, answer)| Some(answer.lanes.get(&lane)?.head));

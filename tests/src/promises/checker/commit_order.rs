@@ -9,7 +9,7 @@ use std::collections::HashMap;
 
 use super::commit_chains::CommitChains;
 use super::model::ReferenceModel;
-use super::{Promise, Verdict};
+use super::{CheckResult, Promise};
 use crate::promises::history::{Micros, ReadAnswer, RecordedRead, RunHistory, TransactionOutcome};
 use crate::promises::table::{LANES, RowPartition};
 
@@ -19,7 +19,7 @@ pub fn check(
     record: &RunHistory,
     model: &ReferenceModel,
     chains: &CommitChains,
-    verdict: &mut Verdict,
+    verdict: &mut CheckResult,
 ) {
     let mut cuts = Vec::new();
     for (read, answer) in record.answers() {
@@ -72,7 +72,7 @@ fn check_atomic(
     cuts: &[(&RecordedRead, ChainPositions)],
     model: &ReferenceModel,
     chains: &CommitChains,
-    verdict: &mut Verdict,
+    verdict: &mut CheckResult,
 ) {
     // For each place in each chain, the least cut that has the whole of every commit up to there.
     let implied = chains.lanes.iter().map(|chain| {
@@ -93,7 +93,7 @@ fn check_atomic(
     }
 }
 
-fn check_stable(cuts: &[(&RecordedRead, ChainPositions)], verdict: &mut Verdict) {
+fn check_stable(cuts: &[(&RecordedRead, ChainPositions)], verdict: &mut CheckResult) {
     let mut firsts = HashMap::new();
     for (read, cut) in cuts {
         let first = *firsts.entry(read.snapshot.number).or_insert(cut);
@@ -107,7 +107,7 @@ fn check_fresh(
     cuts: &[(&RecordedRead, ChainPositions)],
     record: &RunHistory,
     chains: &CommitChains,
-    verdict: &mut Verdict,
+    verdict: &mut CheckResult,
 ) {
     let acknowledged =
         record.transactions.iter().filter(|it| it.outcome == TransactionOutcome::Acknowledged);

@@ -67,7 +67,7 @@ pub struct Violation {
 
 /// Every violation in `record`, the gravest kinds first.
 pub fn judge(record: &RunHistory) -> Vec<Violation> {
-    let mut verdict = Verdict::default();
+    let mut verdict = CheckResult::default();
     let model = model::ReferenceModel::replay(record, &mut verdict);
     answer_contents::check(record, &model, &mut verdict);
     random_searches::check(record, &model, &mut verdict);
@@ -93,9 +93,9 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
 }
 
 #[derive(Default)]
-struct Verdict(Vec<Violation>);
+struct CheckResult(Vec<Violation>);
 
-impl Verdict {
+impl CheckResult {
     fn broken(&mut self, promise: Promise, evidence: impl Into<String>) {
         self.0.push(Violation { promise, evidence: evidence.into(), at: None });
     }

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
 use super::extra_searches::{RowClass, classes};
-use super::{Promise, Verdict};
+use super::{CheckResult, Promise};
 use crate::promises::history::{
     PartitionChecksum, ReadQuery, RunHistory, Snapshot, Transaction, TransactionNumber,
     TransactionOutcome, TransactionStep,
@@ -43,7 +43,7 @@ pub struct ReferenceModel<'a> {
 }
 
 impl<'a> ReferenceModel<'a> {
-    pub fn replay(record: &'a RunHistory, verdict: &mut Verdict) -> ReferenceModel<'a> {
+    pub fn replay(record: &'a RunHistory, verdict: &mut CheckResult) -> ReferenceModel<'a> {
         let transactions = record.transactions.iter().map(|each| (each.stamp, each)).collect();
         let mut model =
             ReferenceModel { transactions, left: HashMap::new(), states: HashMap::new() };
@@ -109,7 +109,7 @@ impl<'a> ReferenceModel<'a> {
         of: &Transaction,
         lane: RowPartition,
         parent: TransactionNumber,
-        verdict: &mut Verdict,
+        verdict: &mut CheckResult,
     ) {
         let stamp = of.stamp;
         let Some(mut rows) = self.left.get(&(lane, parent)).cloned() else {

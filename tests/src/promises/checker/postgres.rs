@@ -3,12 +3,12 @@
 //! When the relay exits, all tokens close, and the next relay refuses older snapshots. So an error is
 //! allowed for a snapshot that a relay restart may have affected. A wrong answer is never allowed.
 
-use super::{Promise, Verdict};
+use super::{CheckResult, Promise};
 use crate::promises::history::{
     Micros, PostgresEvents, ReadChannel, RecordedRead, RelayRestart, RequestError, RunHistory,
 };
 
-pub fn check(record: &RunHistory, postgres: &PostgresEvents, verdict: &mut Verdict) {
+pub fn check(record: &RunHistory, postgres: &PostgresEvents, verdict: &mut CheckResult) {
     for (read, answer) in record.answers() {
         let taken = read.snapshot.taken;
         let ended = |it: &&RelayRestart| taken.until < it.began && it.gone < read.span.from;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::answer_contents::{bm25, check_scores};
 use super::model::ReferenceModel;
-use super::{Promise, Verdict};
+use super::{CheckResult, Promise};
 use crate::promises::history::{HitsPage, NO_SCORE, RunHistory, Snapshot};
 use crate::promises::random_search::{
     Aggregation, AggregationKind, BucketOrder, Field, Filter, INTERVAL, Metric, RandomSearch,
@@ -18,7 +18,7 @@ use crate::promises::random_search::{
 };
 use crate::promises::table::{Row, TITLES};
 
-pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut Verdict) {
+pub fn check(record: &RunHistory, model: &ReferenceModel, verdict: &mut CheckResult) {
     let key = |snapshot: Snapshot| (snapshot.number, snapshot.own.map(|(stamp, _)| stamp));
     let heads: HashMap<_, _> =
         record.answers().map(|(read, answer)| (key(read.snapshot), &answer.lanes)).collect();

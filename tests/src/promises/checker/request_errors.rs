@@ -1,13 +1,13 @@
 //! Checks that the cluster refused what it had to refuse and nothing that it had to accept, with the
 //! documented error codes.
 
-use super::{Promise, Verdict, postgres};
+use super::{CheckResult, Promise, postgres};
 use crate::promises::history::{
     ReadChannel, RecordedRead, RequestError, RequestKind, RunHistory, TimeSpan, TokenLifetime,
     Transaction, TransactionOutcome,
 };
 
-pub fn check(record: &RunHistory, verdict: &mut Verdict) {
+pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
     record.reads.iter().for_each(|read| check_read(record, read, verdict));
     for read in &record.reads {
         let of_extra_search =
@@ -39,7 +39,7 @@ pub fn check(record: &RunHistory, verdict: &mut Verdict) {
     }
 }
 
-fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut Verdict) {
+fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut CheckResult) {
     let token = read.token.and_then(|token| record.tokens.get(&token));
     let closed_from = token.and_then(|token| token.closed_from);
     match &read.reply {

@@ -16,9 +16,10 @@ use super::postgres::ending_the_relay;
 use super::{FaultInjector, copy_folder, names, ways, without};
 use crate::promises::history::ProcessCondition;
 use crate::promises::run::{Fault, HASTY};
-use crate::{Disk, Signal};
+use crate::{DiskBehavior, Signal};
 
-const BAD_DISKS: [Disk; 3] = [Disk::Low, Disk::Full, Disk::SyncFails];
+const BAD_DISKS: [DiskBehavior; 3] =
+    [DiskBehavior::Low, DiskBehavior::Full, DiskBehavior::SyncFails];
 
 /// The kinds of file that are damaged, by a part of their paths. Segments matter most to answers.
 const DAMAGED: [&str; 10] = [
@@ -150,11 +151,11 @@ impl FaultInjector<'_> {
         self.progress(&[])?;
         self.idle(1500);
         if !power_cut {
-            return self.set_disk(name, Disk::Sound);
+            return self.set_disk(name, DiskBehavior::Sound);
         }
         self.note(Fault::PowerCut, &[name]);
         self.kill(name).and_then(|()| self.lose_unsynced(name))?;
-        self.set_disk(name, Disk::Sound).and_then(|()| self.restart(name))
+        self.set_disk(name, DiskBehavior::Sound).and_then(|()| self.restart(name))
     }
 
     pub(super) fn bad_disks(&mut self, nodes: &[&str]) -> Result<()> {
@@ -168,10 +169,11 @@ impl FaultInjector<'_> {
         let from = self.shared.now();
         self.note(Fault::BadDisks, &[&[format!("{disk:?}").as_str()], victims].concat());
         victims.iter().try_for_each(|name| self.set_disk(name, disk))?;
-        let undo =
-            |this: &mut Self| victims.iter().try_for_each(|it| this.set_disk(it, Disk::Sound));
+        let undo = |this: &mut Self| {
+            victims.iter().try_for_each(|it| this.set_disk(it, DiskBehavior::Sound))
+        };
         // A disk that is only low still keeps what it is given, so a commit breaks no promise.
-        let undone = if matches!(disk, Disk::Low) {
+        let undone = if matches!(disk, DiskBehavior::Low) {
             thread::sleep(2 * HASTY);
             self.idle(2000);
             undo(self)
@@ -179,7 +181,7 @@ impl FaultInjector<'_> {
             self.hold_outage(witness, undo)
         };
         let recovered = undone.and_then(|()| self.recover());
-        if of_stores && !matches!(disk, Disk::SyncFails) {
+        if of_stores && !matches!(disk, DiskBehavior::SyncFails) {
             self.shared.record().shortages.push(self.shared.since(from));
         }
         recovered
@@ -212,7 +214,7 @@ impl FaultInjector<'_> {
         thread::sleep(HASTY);
         let others = without(all, &[failing]);
         (0..3).try_for_each(|_| self.gust(&others, all))?;
-        let recovered = self.set_disk(failing, Disk::Sound).and_then(|()| self.recover());
+        let recovered = self.set_disk(failing, DiskBehavior::Sound).and_then(|()| self.recover());
         if stores.contains(&failing) {
             self.shared.record().shortages.push(self.shared.since(from));
         }

@@ -12,7 +12,7 @@ use super::{FaultInjector, copy_folder, ways, without};
 use crate::promises::history::ProcessCondition;
 use crate::promises::run::network::LinkImpairment;
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
-use crate::{Disk, Http, wait_for};
+use crate::{DiskBehavior, Http, wait_for};
 
 /// Enough for the link to be called slow, though each delay is drawn from zero up to this.
 const SLOW_LINK: LinkImpairment = LinkImpairment { delay_ms: 600, loss: 0.0 };
@@ -37,7 +37,7 @@ impl<'a> FaultInjector<'a> {
         let is_disk = self.rng.random();
         self.note(Fault::SlowMember, &[if is_disk { "disk" } else { "links" }, victim]);
         if is_disk {
-            self.set_disk(victim, Disk::Slow)?;
+            self.set_disk(victim, DiskBehavior::Slow)?;
         } else {
             self.mark(victim, ProcessCondition::BadNetwork);
             self.network.spoil(ways(&[victim], all).into_iter().map(|way| (way, SLOW_LINK)));
@@ -46,7 +46,7 @@ impl<'a> FaultInjector<'a> {
         let outcome = self.works_around(victim, "slow").and_then(|()| self.progress(&[]));
         self.idle(2000);
         self.network.spoil([]);
-        self.set_disk(victim, Disk::Sound).and(outcome)
+        self.set_disk(victim, DiskBehavior::Sound).and(outcome)
     }
 
     pub(super) fn restart_while_down(&mut self) -> Result<()> {

@@ -20,7 +20,7 @@ use crate::faults::wait_until_stopped;
 use crate::promises::history::{Micros, ProcessCondition, RelayRestart, TransactionOutcome};
 use crate::promises::run::client::{Client, SharedRunState};
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
-use crate::{Disk, Process, Signal, TIMEOUT, wait_for};
+use crate::{DiskBehavior, Process, Signal, TIMEOUT, wait_for};
 
 impl<'a> FaultInjector<'a> {
     pub(super) fn strike_postgres(&mut self, fault: Fault, name: &str, all: &[&str]) -> Result<()> {
@@ -204,7 +204,7 @@ impl<'a> FaultInjector<'a> {
         let shared = self.shared;
         let name = server.name.as_str();
         let witness = self.witness();
-        let disk = self.pick(&[Disk::Full, Disk::SyncFails]);
+        let disk = self.pick(&[DiskBehavior::Full, DiskBehavior::SyncFails]);
         let from = shared.now();
         self.note(Fault::DatabaseDisk, &[&format!("{disk:?}")]);
         let ended = ending_the_relay(shared, || {
@@ -214,7 +214,7 @@ impl<'a> FaultInjector<'a> {
                 server.wait_until_gone()
             })
         });
-        self.set_disk(name, Disk::Sound)?;
+        self.set_disk(name, DiskBehavior::Sound)?;
         let recovered = ended.and_then(|()| self.restart(name)).and_then(|()| self.recover());
         shared.postgres(|it| it.bad_disks.push(shared.since(from)));
         recovered

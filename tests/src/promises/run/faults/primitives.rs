@@ -13,7 +13,7 @@ use super::{FaultInjector, names};
 use crate::promises::history::{FaultEvent, ProcessCondition, ReadChannel, TransactionOutcome};
 use crate::promises::run::network::DirectedLink;
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
-use crate::{Disk, wait_for};
+use crate::{DiskBehavior, wait_for};
 
 impl<'a> FaultInjector<'a> {
     /// Every process but the spare node.
@@ -112,8 +112,8 @@ impl<'a> FaultInjector<'a> {
         wait_for("a process to resume", || self.cluster.resume(name))
     }
 
-    pub(super) fn set_disk(&self, name: &str, disk: Disk) -> Result<()> {
-        let sound = matches!(disk, Disk::Sound);
+    pub(super) fn set_disk(&self, name: &str, disk: DiskBehavior) -> Result<()> {
+        let sound = matches!(disk, DiskBehavior::Sound);
         self.mark(name, if sound { ProcessCondition::Sound } else { ProcessCondition::BadDisk });
         self.machines.set_disk(name, disk)
     }
