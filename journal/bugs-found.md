@@ -147,3 +147,4 @@
 | A replica skipped a committed entry that it could not decode, and reported nothing. No answer was wrong, but the shard's stream would stall with no visible cause. | review | The entry is still skipped, and an error is logged. | `node/shards/driver/an_undecodable_entry_is_an_error_but_an_empty_one_is_not` |
 | Two tests of cleanup during a search assumed that scoring takes two rounds. Once it took one, they depended on a race, and one failed when its search answered from the first round. | the whole test run, on a busy machine | The test was wrong, and the system is unchanged. Its search now needs a second round, and another test checks that. | `cleanup::in_flight::the_search_takes_two_rounds` |
 | A SQL session that had given up its worker for a large expression could take it back by accident, if another session was handing that worker over at the same moment. The worker's other sessions then waited for the whole expression. | review of its test | A lock keeps the return from `block_in_place` apart from handovers. | `sql/scheduling/a_detached_thread_does_not_take_the_worker_that_another_is_handing_over` |
+| A scenario searched at a token just after a statement had failed, and the first of three nodes still answered. PostgreSQL sends an error before it aborts, and the test's driver did not wait for the statement to end. | the scenarios, once, on a busy machine | The test was wrong, and the system is unchanged. The runner waits for the end of a failed statement. | `tokens/closed_with_the_transaction` |

@@ -169,7 +169,11 @@ impl Scenario {
             };
             return self.session(who)?.run(holds).map(|()| String::new());
         }
-        let job = move |sql: &mut Sql| summary::rows(&sql.run(&statement)?);
+        let job = move |sql: &mut Sql| {
+            // PostgreSQL sends an error before it aborts the transaction, and this driver returns at
+            // once. An empty query waits until the failed statement has ended, as libpq does.
+            summary::rows(&sql.run(&statement).inspect_err(|_| _ = sql.run(""))?)
+        };
         if tags.contains("starts") {
             return self.session(who)?.start(job).map(|()| String::new());
         }
