@@ -62,6 +62,12 @@ pub struct RunHistory {
     /// The fewest answers to reports that do.
     #[serde(default)]
     pub reports_due: usize,
+    /// How many fresh searches were answered by a node that was cut off from the database.
+    #[serde(default)]
+    pub relayed_answers: usize,
+    /// How many statements were sent without waiting for their replies.
+    #[serde(default)]
+    pub pipelined_statements: usize,
     /// Whatever the cluster failed to do in time: to make progress, to turn green, to verify.
     pub failures: Vec<String>,
     /// The database's rows when all was over.

@@ -258,7 +258,15 @@ impl<'a> Client<'a> {
 
     /// Runs statements. A session that falls silent is dropped, and not replaced unasked.
     pub fn try_sql(&mut self, statements: &str) -> Result<Reply, RequestError> {
-        let reply = self.session.as_mut().ok_or(RequestError::Silence)?.run(statements);
+        let session = self.session.as_mut().ok_or(RequestError::Silence)?;
+        let reply = session.send(statements).and_then(|()| match session.receive_queued() {
+            Ok(()) => session.receive(),
+            // The error is an earlier statement's, and the client does not stay for this one's reply.
+            Err(refusal) => {
+                self.shared.note_error(RequestKind::Statement, &refusal);
+                Err(RequestError::Silence)
+            }
+        });
         if matches!(reply, Err(RequestError::Silence | RequestError::Malformed(_))) {
             self.session = None;
         }

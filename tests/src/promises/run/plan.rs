@@ -15,6 +15,10 @@ const FIRST_VARIED_SEED: u64 = 30_000;
 const FIRST_LASTING_SEED: u64 = 100_000;
 /// And those below this, the meaning that they had before there were reports.
 const FIRST_REPORT_SEED: u64 = 200_000;
+/// And those below this, the meaning that they had before there were pipelines and large clusters.
+const FIRST_PIPELINE_SEED: u64 = 300_000;
+/// More than 12, above which only some nodes lead shards.
+const MANY_NODES: usize = 14;
 
 /// One run.
 #[derive(Clone, Debug)]
@@ -131,6 +135,9 @@ pub enum Fault {
     /// Two members exchange pairing promises while the third is away. Then one gets an older or empty disk, and can
     /// reach only a member that has missed commits.
     StalePairingPromise,
+    /// A node loses its links with the database, and must answer with snapshots from other nodes.
+    /// Then those nodes, or the database's leader, are struck.
+    RelayedSnapshots,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -212,6 +219,11 @@ impl RunPlan {
         self.seed >= FIRST_REPORT_SEED
     }
 
+    /// Whether some writers send statements without waiting for the earlier ones' replies.
+    pub(super) fn has_pipelines(&self) -> bool {
+        self.seed >= FIRST_PIPELINE_SEED && !self.postgres
+    }
+
     /// How many rows its bulk lane is filled with at the start, if it is.
     pub(super) fn filling(&self) -> Option<u64> {
         match self.seed % 4 {
@@ -231,6 +243,7 @@ impl RunPlan {
         let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
         faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);
+        faults.retain(|it| self.seed >= FIRST_PIPELINE_SEED || *it != Fault::RelayedSnapshots);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
         faults.extend(own);
@@ -244,7 +257,11 @@ impl RunPlan {
     }
 
     pub(super) fn nodes(&self) -> usize {
-        if self.seed % 3 == 2 { 5 } else { 3 }
+        match self.seed % 6 {
+            5 if self.seed >= FIRST_PIPELINE_SEED => MANY_NODES,
+            2 | 5 => 5,
+            _ => 3,
+        }
     }
 
     /// Whether one pin is held from start to end.

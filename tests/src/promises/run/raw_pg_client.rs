@@ -16,6 +16,10 @@ pub struct RawPgClient {
     stream: BufReader<TcpStream>,
     /// Whether the last reply broke off, as it does after a fatal error.
     pub is_broken: bool,
+    /// Messages that will go in one write with the next.
+    unsent: Vec<u8>,
+    /// How many rows each queued statement must touch.
+    queued: Vec<u64>,
 }
 
 /// What some statements returned. NULL is the empty string.
@@ -33,16 +37,41 @@ impl RawPgClient {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(GREETING_TIMEOUT))?;
         stream.set_write_timeout(Some(time_limit))?;
-        let mut wire = RawPgClient { stream: BufReader::new(stream), is_broken: false };
+        let mut wire = RawPgClient {
+            stream: BufReader::new(stream),
+            is_broken: false,
+            unsent: Vec::new(),
+            queued: Vec::new(),
+        };
         wire.write(b"", b"\0\x03\0\0user\0postgres\0database\0postgres\0")?;
         wire.receive()?;
         wire.stream.get_ref().set_read_timeout(Some(time_limit))?;
         Ok(wire)
     }
 
-    pub fn run(&mut self, statements: &str) -> Result<Reply, RequestError> {
-        self.send(statements)?;
-        self.receive()
+    /// Queues one statement, which must touch `rows` rows, to be sent along with the next `send`.
+    pub fn queue(&mut self, statement: &str, rows: u64, is_extended: bool) {
+        if is_extended {
+            self.append(b"P", &[b"\0", statement.as_bytes(), b"\0\0\0"].concat());
+            self.append(b"B", &[0; 8]);
+            self.append(b"E", &[0; 5]);
+            self.append(b"S", &[]);
+        } else {
+            self.append(b"Q", &[statement.as_bytes(), b"\0"].concat());
+        }
+        self.queued.push(rows);
+    }
+
+    /// Reads the replies to the queued statements, which come before that of the one just sent.
+    pub fn receive_queued(&mut self) -> Result<(), RequestError> {
+        for expected in std::mem::take(&mut self.queued) {
+            let touched = self.receive()?.rows_touched;
+            if touched != expected {
+                let what = format!("a pipelined statement touched {touched} rows, not {expected}");
+                return Err(RequestError::Malformed(what));
+            }
+        }
+        Ok(())
     }
 
     pub fn send(&mut self, statements: &str) -> Result<(), RequestError> {
@@ -50,11 +79,16 @@ impl RawPgClient {
     }
 
     fn write(&mut self, kind: &[u8], body: &[u8]) -> io::Result<()> {
-        let length = (body.len() as u32 + 5).to_be_bytes();
-        self.stream.get_mut().write_all(&[kind, &length, body, b"\0"].concat())
+        self.append(kind, &[body, b"\0"].concat());
+        self.stream.get_mut().write_all(&std::mem::take(&mut self.unsent))
     }
 
-    fn receive(&mut self) -> Result<Reply, RequestError> {
+    fn append(&mut self, kind: &[u8], body: &[u8]) {
+        let length = (body.len() as u32 + 4).to_be_bytes();
+        self.unsent.extend([kind, &length, body].concat());
+    }
+
+    pub fn receive(&mut self) -> Result<Reply, RequestError> {
         let mut reply = Reply::default();
         let mut error = None;
         loop {

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -11,12 +12,14 @@ use rand::RngExt;
 use super::{FaultInjector, ways, without};
 use crate::promises::history::{ProcessCondition, ReadChannel, ReadQuery};
 use crate::promises::run::client::Client;
-use crate::promises::run::network::LinkImpairment;
+use crate::promises::run::network::{DirectedLink, LinkImpairment};
 use crate::promises::run::writer::WriterProfile;
 use crate::promises::run::{BULK, Fault, HASTY, PROBE_LANE, read_query};
 
 const YEAR_SECONDS: i64 = 365 * 86_400;
 const WAITING_SEARCHES: u64 = 8;
+/// More than one, so that a search can arrive while another's snapshot is on its way.
+const RELAYED_READERS: u64 = 3;
 
 impl FaultInjector<'_> {
     pub(super) fn strike_map_leader(&mut self, store_leader: &str, all: &[&str]) -> Result<()> {
@@ -57,6 +60,93 @@ impl FaultInjector<'_> {
             self.heal();
             resumed.and(progress)
         })
+    }
+
+    /// Cuts the first of `nodes` off from the database, and keeps searching there while other faults
+    /// strike. A snapshot that comes through another node must be as fresh as any.
+    pub(super) fn relayed_snapshots(
+        &mut self,
+        leader: &str,
+        nodes: &[&str],
+        all: &[&str],
+    ) -> Result<()> {
+        let shared = self.shared;
+        let victim = nodes[0];
+        let number = shared.serving().into_iter().find(|(_, it)| it.name == victim);
+        let via = ReadChannel::Http(number.context("no such node")?.0);
+        let stores = without(all, nodes);
+        let both = [ways(&[victim], &stores), ways(&stores, &[victim])];
+        let cut = self.pick(&[&both[..1], &both[1..], &both[..]]).concat();
+        self.note(Fault::RelayedSnapshots, &[victim]);
+        self.cut(cut.clone());
+        let is_over = &AtomicBool::new(false);
+        let outcome = thread::scope(|scope| {
+            for seed in 0..RELAYED_READERS {
+                scope.spawn(move || {
+                    let mut client = Client::new(shared, seed, HASTY);
+                    while !is_over.load(Ordering::SeqCst) {
+                        let is_answered = client.read_fresh(via).is_ok();
+                        shared.record().relayed_answers += usize::from(is_answered);
+                        client.think(10);
+                    }
+                });
+            }
+            let outcome = self.progress(&[]).and_then(|()| {
+                self.idle(2000);
+                self.strike_relays(leader, &nodes[1..], &cut, all)
+            });
+            is_over.store(true, Ordering::SeqCst);
+            outcome
+        });
+        self.heal();
+        outcome
+    }
+
+    /// Strikes the ways by which a node gets snapshots while `cut` stands. It must answer afterwards.
+    fn strike_relays(
+        &mut self,
+        leader: &str,
+        relays: &[&str],
+        cut: &[DirectedLink],
+        all: &[&str],
+    ) -> Result<()> {
+        let fault = Fault::RelayedSnapshots;
+        match self.rng.random_range(0..4) {
+            0 => {
+                self.note(fault, &["kill", leader]);
+                self.kill(leader).and_then(|()| self.restart_slowly(&[leader]))?;
+            }
+            1 => {
+                // A relay wakes with requests waiting, and perhaps with snapshots that have gone stale.
+                for relay in relays.iter().take(4) {
+                    self.note(fault, &["pause", relay]);
+                    self.pause(relay)?;
+                    self.idle(1500);
+                    self.resume(relay)?;
+                }
+            }
+            2 => {
+                self.note(fault, &["slow replies from every other node"]);
+                let late = LinkImpairment { delay_ms: 60, loss: 0.0 };
+                self.network.spoil(ways(relays, all).into_iter().map(|way| (way, late)));
+                thread::sleep(2 * HASTY);
+                self.network.spoil([]);
+            }
+            _ => {
+                // The relays can still reach the deposed leader when it wakes, but no other store can.
+                self.note(fault, &["depose", leader]);
+                let stores = self.peers_of(leader);
+                self.cut([ways(&[leader], &stores), ways(&stores, &[leader])].concat());
+                self.pause(leader)?;
+                let progress = self.progress(&[leader]);
+                self.resume(leader).and(progress)?;
+                thread::sleep(HASTY);
+                self.network.heal_all_but(cut, false);
+            }
+        }
+        self.progress(&[])?;
+        self.idle(1500);
+        Ok(())
     }
 
     pub(super) fn bad_ways(&mut self, fault: Fault, all: &[&str]) -> Result<()> {

@@ -142,6 +142,7 @@ impl<'a> FaultInjector<'a> {
             Fault::RestartWhileDown => self.restart_while_down(),
             Fault::TwoLostDisks => self.lose_two_disks(&all),
             Fault::StalePairingPromise => self.stale_pairing_promise(&all),
+            Fault::RelayedSnapshots => self.relayed_snapshots(leader, &nodes, &all),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())

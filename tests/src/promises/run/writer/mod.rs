@@ -49,6 +49,8 @@ struct Writer<'a, 'b> {
     /// When the last statement that succeeded was sent. The transaction was open until then.
     open_until: Micros,
     serialisable: bool,
+    /// Whether a statement whose reply is foreseeable is sent along with the next one.
+    pipelines: bool,
 }
 
 impl Client<'_> {
@@ -88,6 +90,7 @@ impl Client<'_> {
             ventures,
             ..habit
         };
+        let pipelines = self.shared.plan.has_pipelines() && self.rng.random();
         let (repeatable, savepoints, tokens, open_until) = Default::default();
         let mut writer = Writer {
             client: self,
@@ -98,6 +101,7 @@ impl Client<'_> {
             tokens,
             open_until,
             serialisable,
+            pipelines,
         };
         let worked = writer.lock(lanes).and_then(|()| work(&mut writer));
         writer.end(worked.is_ok())
@@ -157,11 +161,14 @@ impl Client<'_> {
 impl Writer<'_, '_> {
     fn lock(&mut self, lanes: &[RowPartition]) -> Result<(), RequestError> {
         let repeatable = self.client.rng.random_bool(0.25);
-        self.run(match (self.serialisable, repeatable) {
+        let begin = match (self.serialisable, repeatable) {
             (true, _) => "BEGIN ISOLATION LEVEL SERIALIZABLE",
             (_, true) => "BEGIN ISOLATION LEVEL REPEATABLE READ",
             _ => "BEGIN",
-        })?;
+        };
+        if !self.queue(begin, 0) {
+            self.run(begin)?;
+        }
         for &lane in lanes {
             let stamp = self.transaction.stamp;
             let key = head_key(lane);
@@ -223,7 +230,9 @@ impl Writer<'_, '_> {
     }
 
     fn apply(&mut self, edit: RowEdit) -> Result<(), RequestError> {
-        let touched = self.run(&edit.sql())?.rows_touched;
+        let width = edit.keys.clone().count() as u64;
+        let is_queued = matches!(edit.change, EditKind::Put(..)) && self.queue(&edit.sql(), width);
+        let touched = if is_queued { width } else { self.run(&edit.sql())?.rows_touched };
         self.transaction.steps.push(TransactionStep::Edit(edit, touched));
         Ok(())
     }
@@ -348,9 +357,22 @@ impl Writer<'_, '_> {
     }
 
     fn step(&mut self, step: TransactionStep, statement: &str) -> Result<(), RequestError> {
-        self.run(statement)?;
+        // A rollback closes tokens, so the time of its reply matters.
+        if matches!(step, TransactionStep::RollBack) || !self.queue(statement, 0) {
+            self.run(statement)?;
+        }
         self.transaction.steps.push(step);
         Ok(())
+    }
+
+    /// Leaves a statement to be sent with the next one, if this writer pipelines, and says whether it did.
+    fn queue(&mut self, statement: &str, rows: u64) -> bool {
+        let Some(session) = self.client.session.as_mut().filter(|_| self.pipelines) else {
+            return false;
+        };
+        session.queue(statement, rows, self.client.rng.random());
+        self.client.shared.record().pipelined_statements += 1;
+        true
     }
 
     fn run(&mut self, statements: &str) -> Result<super::raw_pg_client::Reply, RequestError> {
