@@ -25,7 +25,7 @@ const MIN_TURNS: u32 = 3;
 
 /// The kinds of answer that are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum CheckKind {
+pub enum CheckedAnswerKind {
     /// A search with no token, sent while no commit was under way, against a scan.
     Fresh,
     /// The totals and facets of many such searches, against one scan.
@@ -50,7 +50,7 @@ pub enum CheckKind {
 
 /// Answers that one scan can check.
 pub struct SampledAnswers {
-    pub kind: CheckKind,
+    pub kind: CheckedAnswerKind,
     pub pin: PinnedSnapshot,
     pub body: String,
     pub answers: Vec<Bytes>,
@@ -61,11 +61,11 @@ pub struct SampledAnswers {
 pub struct AnswerChecker {
     /// A peer is wrong only if it differs from its database when it has caught up.
     is_of_peer: bool,
-    waiting: Mutex<BTreeMap<CheckKind, Vec<SampledAnswers>>>,
+    waiting: Mutex<BTreeMap<CheckedAnswerKind, Vec<SampledAnswers>>>,
     verdicts: Mutex<CheckResults>,
 }
 
-pub type CheckResults = BTreeMap<CheckKind, CheckCounts>;
+pub type CheckResults = BTreeMap<CheckedAnswerKind, CheckCounts>;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct CheckCounts {
@@ -86,7 +86,7 @@ impl AnswerChecker {
     }
 
     /// Counts one answer as checked, and as wrong if `verdict` says why.
-    pub fn record(&self, kind: CheckKind, verdict: Result<()>) {
+    pub fn record(&self, kind: CheckedAnswerKind, verdict: Result<()>) {
         let mut verdicts = self.verdicts.lock();
         let verdicts = verdicts.entry(kind).or_default();
         verdicts.checked += 1;
@@ -111,7 +111,9 @@ impl AnswerChecker {
                 let expected = system.scan(&pin, &body).await.context("cannot scan")?;
                 for (place, answer) in answers.iter().enumerate() {
                     let verdict = match kind {
-                        CheckKind::FreshCounts => compare_counts(&body, place, answer, &expected),
+                        CheckedAnswerKind::FreshCounts => {
+                            compare_counts(&body, place, answer, &expected)
+                        }
                         _ => compare(&body, answer, &expected),
                     };
                     self.record(kind, verdict);
@@ -154,29 +156,32 @@ impl AnswerChecker {
         })
     }
 
-    fn is_promised(&self, kind: CheckKind) -> bool {
-        !self.is_of_peer || kind == CheckKind::AtRest
+    fn is_promised(&self, kind: CheckedAnswerKind) -> bool {
+        !self.is_of_peer || kind == CheckedAnswerKind::AtRest
     }
 }
 
-impl CheckKind {
+impl CheckedAnswerKind {
     fn name(self) -> &'static str {
         match self {
-            CheckKind::Fresh => "fresh_searches",
-            CheckKind::FreshCounts => "fresh_counts",
-            CheckKind::Pinned => "pinned_searches",
-            CheckKind::Report => "reports",
-            CheckKind::ReportBySql => "reports_against_sql",
-            CheckKind::Twin => "searches_against_the_clean_shard",
-            CheckKind::AtRest => "searches_at_rest",
-            CheckKind::Seller => "seller_searches",
-            CheckKind::SellerTotal => "seller_totals",
-            CheckKind::Probe => "freshness_probes",
+            CheckedAnswerKind::Fresh => "fresh_searches",
+            CheckedAnswerKind::FreshCounts => "fresh_counts",
+            CheckedAnswerKind::Pinned => "pinned_searches",
+            CheckedAnswerKind::Report => "reports",
+            CheckedAnswerKind::ReportBySql => "reports_against_sql",
+            CheckedAnswerKind::Twin => "searches_against_the_clean_shard",
+            CheckedAnswerKind::AtRest => "searches_at_rest",
+            CheckedAnswerKind::Seller => "seller_searches",
+            CheckedAnswerKind::SellerTotal => "seller_totals",
+            CheckedAnswerKind::Probe => "freshness_probes",
         }
     }
 
     fn is_scanned(self) -> bool {
-        !matches!(self, CheckKind::SellerTotal | CheckKind::Probe | CheckKind::Twin)
+        !matches!(
+            self,
+            CheckedAnswerKind::SellerTotal | CheckedAnswerKind::Probe | CheckedAnswerKind::Twin
+        )
     }
 }
 

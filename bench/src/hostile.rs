@@ -23,7 +23,7 @@ use crate::options::Options;
 use crate::report::BenchmarkReport;
 use crate::scenarios::wait_until_idle;
 use crate::system::{ClusterTopology, Snapdex, SystemUnderTest, Table};
-use crate::traffic::{ArrivalRates, LatencyGoal, SecondStats, Traffic};
+use crate::traffic::{ArrivalRates, LatencyGoal, PerSecondStats, Traffic};
 use crate::{drive, usage};
 
 const SHAPE: ClusterTopology = ClusterTopology { nodes: 3, stores: 3, shards: 3, copies: 3 };
@@ -46,7 +46,7 @@ const SQL_STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
 /// What one hostile client does, over and over.
 #[derive(Clone)]
-enum AttackAction {
+enum HostileClientAction {
     /// Sends an HTTP request, and reads the response.
     Request(Bytes),
     /// Sends these bytes to the HTTP port, and then neither reads nor writes.
@@ -64,12 +64,13 @@ enum AttackAction {
     /// Sends these bytes to the SQL port, and then neither reads nor writes.
     SqlStall(Bytes),
     /// The clients take these actions in turn, one each.
-    Mix(Vec<AttackAction>),
+    Mix(Vec<HostileClientAction>),
 }
 
 /// The name of each attack, its number of clients, and what they do.
-fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)>> {
-    let search = |body: Value| AttackAction::Request(post("/listings/_search", body.to_string()));
+fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, HostileClientAction)>> {
+    let search =
+        |body: Value| HostileClientAction::Request(post("/listings/_search", body.to_string()));
     let prefixes = (0..300).map(|at| json!({"prefix": {"title": &"abcdefghij"[at % 10..][..1]}}));
     let large_searches = "{}\n{\"size\": 10000}\n".repeat(1000);
     let unfinished = post("/listings/_search", " ".repeat(4_000_000)).slice(..4_000_000);
@@ -83,8 +84,9 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)
     let slow_rows = "SELECT sum(length(upper(repeat('x', 1000000 + g)))) \
         FROM generate_series(1, 500) g";
     let phrase = json!({"query": {"match_phrase": {"title": "b ".repeat(1000)}}});
-    let plain = |line: &str, body: &str| AttackAction::Request(request(line, "", body.as_bytes()));
-    let operations = AttackAction::Mix(vec![
+    let plain =
+        |line: &str, body: &str| HostileClientAction::Request(request(line, "", body.as_bytes()));
+    let operations = HostileClientAction::Mix(vec![
         plain("PUT /_cleanup", r#"{"automatic": true}"#),
         plain("PUT /_placement", r#"{"replace_after_seconds": 600}"#),
         plain("PUT /_placement", r#"{"replace_after_seconds": 601}"#),
@@ -92,10 +94,10 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)
         plain("GET /metrics", ""),
     ]);
     let pin = plain("POST /listings/_search/point_in_time?keep_alive=2s", "");
-    let pins = AttackAction::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
+    let pins = HostileClientAction::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
     let count = "GET /listings/_count HTTP/1.1\r\nhost: shop\r\n\r\n".repeat(5_000);
     let counts = [count.as_bytes(), &request("GET /", "", b"")].concat();
-    let sql = |statements: &str| AttackAction::Sql(statements.into());
+    let sql = |statements: &str| HostileClientAction::Sql(statements.into());
     let query = |text: &str| {
         let length = (text.len() as u32 + 5).to_be_bytes();
         [b"Q", &length[..], text.as_bytes(), b"\0"].concat()
@@ -105,7 +107,7 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)
     let random_id = "(random() * 1e15)::bigint";
     let token = format!("INSERT INTO scratch VALUES ({random_id}); SELECT snapdex.snapshot();");
     let write = |body: &str, rows: u32| {
-        AttackAction::Sql(format!(
+        HostileClientAction::Sql(format!(
             "INSERT INTO scratch SELECT g, {body} FROM generate_series(1, {rows}) g \
              ON CONFLICT (id) DO UPDATE SET body = excluded.body"
         ))
@@ -113,32 +115,40 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)
     let mut attacks = vec![
         ("long_phrase", 12, search(phrase)),
         ("prefixes", 12, search(json!({"query": {"bool": {"should": Vec::from_iter(prefixes)}}}))),
-        ("large_msearch", 12, AttackAction::Request(post("/listings/_msearch", large_searches))),
+        (
+            "large_msearch",
+            12,
+            HostileClientAction::Request(post("/listings/_msearch", large_searches)),
+        ),
         (
             "unread_responses",
             300,
-            AttackAction::Stall(post("/listings/_search?size=10000", "".into())),
+            HostileClientAction::Stall(post("/listings/_search?size=10000", "".into())),
         ),
-        ("unfinished_bodies", 300, AttackAction::Stall(unfinished)),
+        ("unfinished_bodies", 300, HostileClientAction::Stall(unfinished)),
         ("long_pattern", 12, search(json!({"_source": ["*".repeat(4_000_000)]}))),
-        ("idle_connections", 3 * (OPEN_FILES + 500), AttackAction::IdleHttp),
-        ("idle_peer_connections", 3 * (OPEN_FILES + 500), AttackAction::IdlePeer),
-        ("gzip_bomb", 24, AttackAction::Request(zipped)),
-        ("long_url", 24, AttackAction::Request(post(&long_url, "{}\n{}\n".repeat(1000)))),
-        ("status_flood", 900, AttackAction::Request(request("GET /_status", "", b""))),
+        ("idle_connections", 3 * (OPEN_FILES + 500), HostileClientAction::IdleHttp),
+        ("idle_peer_connections", 3 * (OPEN_FILES + 500), HostileClientAction::IdlePeer),
+        ("gzip_bomb", 24, HostileClientAction::Request(zipped)),
+        ("long_url", 24, HostileClientAction::Request(post(&long_url, "{}\n{}\n".repeat(1000)))),
+        ("status_flood", 900, HostileClientAction::Request(request("GET /_status", "", b""))),
         ("long_token", 48, search(json!({"pit": {"id": "a".repeat(4_000_000)}}))),
-        ("many_tokens", 24, AttackAction::Request(unpin)),
-        ("large_sql_searches", 48, AttackAction::Sql(sql_search.into())),
-        ("slow_sql_rows", 12, AttackAction::Sql(slow_rows.into())),
-        ("long_sql_text", 6, AttackAction::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000)))),
-        ("http_pipelining", 48, AttackAction::Pipeline(counts.into())),
+        ("many_tokens", 24, HostileClientAction::Request(unpin)),
+        ("large_sql_searches", 48, HostileClientAction::Sql(sql_search.into())),
+        ("slow_sql_rows", 12, HostileClientAction::Sql(slow_rows.into())),
+        (
+            "long_sql_text",
+            6,
+            HostileClientAction::Sql(format!("SELECT 1 IN ({}1)", "2,".repeat(300_000))),
+        ),
+        ("http_pipelining", 48, HostileClientAction::Pipeline(counts.into())),
         ("operator_flood", 300, operations),
         ("pin_flood", 384, pins),
         ("cleanup_flood", 48, plain("POST /_cleanup", "")),
-        ("sql_pipelining", 24, AttackAction::SqlPipeline(queries.into())),
+        ("sql_pipelining", 24, HostileClientAction::SqlPipeline(queries.into())),
         ("sql_table_scans", 48, sql("SELECT count(DISTINCT title) FROM listings")),
         ("large_sql_values", 24, sql("SELECT length(upper(repeat('x', 60000000)))")),
-        ("unread_sql_results", 100, AttackAction::SqlStall(unread.into())),
+        ("unread_sql_results", 100, HostileClientAction::SqlStall(unread.into())),
         ("sql_tokens", 10, sql(&format!("BEGIN; {} ROLLBACK", token.repeat(500)))),
         ("sql_connections", 200, sql("SELECT 1")),
         (
@@ -154,7 +164,7 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, AttackAction)
         let temporary = sql("BEGIN; CREATE TEMPORARY TABLE t (); SELECT pg_sleep(2); ROLLBACK");
         // A bare VACUUM FULL would lock `listings` too, which stops its writers with or without an index.
         let vacuum = sql("VACUUM FULL pg_class, pg_type, pg_depend, snapdex.indexes, scratch");
-        attacks.push(("vacuum_full", 2, AttackAction::Mix(vec![temporary, vacuum])));
+        attacks.push(("vacuum_full", 2, HostileClientAction::Mix(vec![temporary, vacuum])));
     }
     // This comes last, because the tables stay.
     attacks.push(("many_tables", 12, sql(&SCRATCH_TABLE.replace("scratch", "t{random}"))));
@@ -240,7 +250,7 @@ async fn measure(traffic: &Traffic, rates: ArrivalRates, length: Duration) -> Re
             () = sleep(SAMPLE_INTERVAL) => {}
         }
     };
-    let total = SecondStats::sum(&step.timeline.0);
+    let total = PerSecondStats::sum(&step.timeline.0);
     Ok(json!({
         "failed_commits": total.failed_writes,
         "commit_p99_ms": step.is_whole.then(|| step.commit_millis.percentile(99)),
@@ -263,20 +273,23 @@ impl Attackers {
     async fn start(
         snapdex: &Arc<Snapdex>,
         count: usize,
-        action: AttackAction,
+        action: HostileClientAction,
     ) -> Result<Attackers> {
         let status = snapdex.http().ask(Method::GET, "/_status", Value::Null).await?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build()?;
         let outcomes = Arc::<Mutex<BTreeMap<String, u64>>>::default();
         let sql_address = block_in_place(|| snapdex.sql_address())?;
-        let actions = if let AttackAction::Mix(actions) = action { actions } else { vec![action] };
+        let actions =
+            if let HostileClientAction::Mix(actions) = action { actions } else { vec![action] };
         for (node, action) in (0..SHAPE.nodes).cycle().zip(actions.iter().cycle()).take(count) {
             let address = match action {
-                AttackAction::IdlePeer => {
+                HostileClientAction::IdlePeer => {
                     status["nodes"][node]["address"].as_str().unwrap_or_default()
                 }
-                AttackAction::SqlPipeline(_) | AttackAction::SqlStall(_) => &sql_address,
+                HostileClientAction::SqlPipeline(_) | HostileClientAction::SqlStall(_) => {
+                    &sql_address
+                }
                 _ => snapdex.http().address(node),
             };
             let address = address.to_owned();
@@ -308,31 +321,35 @@ impl Drop for Attackers {
     }
 }
 
-impl AttackAction {
+impl HostileClientAction {
     async fn perform(&self, snapdex: &Snapdex, address: &str) -> Result<String> {
         let bytes = match self {
-            AttackAction::Sql(statement) => {
+            HostileClientAction::Sql(statement) => {
                 let statement = statement.replace("{random}", &rand::random::<u64>().to_string());
                 snapdex.session().await?.batch_execute(&statement).await?;
                 return Ok("done".into());
             }
-            AttackAction::Pipeline(bytes) | AttackAction::SqlPipeline(bytes) => {
+            HostileClientAction::Pipeline(bytes) | HostileClientAction::SqlPipeline(bytes) => {
                 let (mut reader, mut writer) = TcpStream::connect(address).await?.into_split();
                 let mut replies = sink();
                 tokio::try_join!(writer.write_all(bytes), copy(&mut reader, &mut replies))?;
                 return Ok("done".into());
             }
-            AttackAction::Request(bytes)
-            | AttackAction::Stall(bytes)
-            | AttackAction::SqlStall(bytes) => &bytes[..],
-            AttackAction::IdleHttp | AttackAction::IdlePeer | AttackAction::Mix(_) => &[],
+            HostileClientAction::Request(bytes)
+            | HostileClientAction::Stall(bytes)
+            | HostileClientAction::SqlStall(bytes) => &bytes[..],
+            HostileClientAction::IdleHttp
+            | HostileClientAction::IdlePeer
+            | HostileClientAction::Mix(_) => &[],
         };
         let mut stream = TcpStream::connect(address).await?;
         stream.write_all(bytes).await?;
         let mut status_line = *b"HTTP/1.1 000";
         match self {
-            AttackAction::Stall(_) | AttackAction::SqlStall(_) => std::future::pending().await,
-            AttackAction::Request(_) => _ = stream.read_exact(&mut status_line).await?,
+            HostileClientAction::Stall(_) | HostileClientAction::SqlStall(_) => {
+                std::future::pending().await
+            }
+            HostileClientAction::Request(_) => _ = stream.read_exact(&mut status_line).await?,
             _ => {}
         }
         copy(&mut stream, &mut sink()).await?;

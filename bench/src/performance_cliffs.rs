@@ -27,7 +27,7 @@ const MIN_SEARCHES: u32 = 3;
 const SHOPPERS_SEARCH: &str =
     r#"{"query":{"match":{"title":"boots"}},"aggs":{"brands":{"terms":{"field":"brand"}}}}"#;
 
-struct CliffsRun<'a> {
+struct PerformanceCliffsRun<'a> {
     options: &'a Options,
     snapdex: &'a Snapdex,
     evidence: AnswerChecker,
@@ -43,8 +43,12 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
         report.add(snapdex.load(&Table::listings(&catalogue)).await?);
         wait_until_idle(snapdex, options.hold()).await?;
         snapdex.use_result_cache(false);
-        let mut run =
-            CliffsRun { options, snapdex, evidence: AnswerChecker::default(), figures: Map::new() };
+        let mut run = PerformanceCliffsRun {
+            options,
+            snapdex,
+            evidence: AnswerChecker::default(),
+            figures: Map::new(),
+        };
         for (name, body) in run.requests().await? {
             run.measure_fresh(name, &body.to_string()).await?;
         }
@@ -57,7 +61,7 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
     })
 }
 
-impl CliffsRun<'_> {
+impl PerformanceCliffsRun<'_> {
     async fn requests(&self) -> Result<Vec<(&'static str, Value)>> {
         let aggregate = |aggregation: Value| json!({"size": 0, "aggs": {"a": aggregation}});
         let nest = |mut parent: Value, child: Value| {
@@ -130,8 +134,10 @@ impl CliffsRun<'_> {
             session.batch_execute(&edit).await?;
             self.measure(&name, async || snapdex.search_within(&session, &body).await).await?;
             let [answer, expected] = snapdex.search_and_scan_within(&session, &body).await?;
-            self.evidence
-                .record(check::CheckKind::Seller, check::compare(&body, &answer, &expected));
+            self.evidence.record(
+                check::CheckedAnswerKind::Seller,
+                check::compare(&body, &answer, &expected),
+            );
             session.batch_execute("ROLLBACK").await?;
         }
         Ok(())
@@ -169,7 +175,7 @@ impl CliffsRun<'_> {
             let answer = snapdex.search(SHOPPERS_SEARCH, Some(last)).await?;
             let expected = snapdex.scan(last, SHOPPERS_SEARCH).await?;
             let verdict = check::compare(SHOPPERS_SEARCH, &answer, &expected);
-            self.evidence.record(check::CheckKind::Pinned, verdict);
+            self.evidence.record(check::CheckedAnswerKind::Pinned, verdict);
         }
         Ok(())
     }
@@ -188,7 +194,8 @@ impl CliffsRun<'_> {
         let answer = self.measure(name, async || snapdex.search(body, None).await).await?;
         let pin = snapdex.pin().await?;
         let expected = snapdex.scan(&pin, body).await?;
-        self.evidence.record(check::CheckKind::Fresh, check::compare(body, &answer, &expected));
+        self.evidence
+            .record(check::CheckedAnswerKind::Fresh, check::compare(body, &answer, &expected));
         snapdex.release(&pin).await
     }
 

@@ -21,7 +21,7 @@ pub extern "C-unwind" fn _PG_init() {
     }
     pg::install_trigger_fast_path(
         backend::capture::from_executor,
-        backend::capture_audit::without_triggers,
+        backend::uncaptured_write_check::without_triggers,
     );
     pg::install_planner_hook();
     pg::listen_for_invalidations();

@@ -18,7 +18,7 @@ const FOLDER: &str = "snapdex/prepared";
 const MAX_HELD_BYTES: usize = 1 << 20;
 
 /// One writer's frames. Most never leave memory.
-pub struct Spool {
+pub struct PreparedTransactionSpool {
     xid: Xid,
     held: Vec<u8>,
     /// The checksum of what is in the file.
@@ -27,9 +27,9 @@ pub struct Spool {
     file: io::Result<Option<File>>,
 }
 
-impl Spool {
-    pub fn new(xid: Xid) -> Spool {
-        Spool { xid, held: Vec::new(), sum: sum_for(xid), file: Ok(None) }
+impl PreparedTransactionSpool {
+    pub fn new(xid: Xid) -> PreparedTransactionSpool {
+        PreparedTransactionSpool { xid, held: Vec::new(), sum: sum_for(xid), file: Ok(None) }
     }
 
     /// Adds a frame. A write error matters only if the transaction is prepared, so it is reported

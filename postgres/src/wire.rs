@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use snapdex_link::Token;
 use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapshot};
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
 use crate::pg::{BackendTransaction, TableId};
@@ -60,7 +60,11 @@ pub enum Call {
     /// The response's JSON: `String`.
     Search { target: SearchTarget, view: StatementSnapshot, body: String },
     /// Opens a token: `Token`.
-    Export { view: StatementSnapshot, own_indexes: Vec<CatalogueEntry>, own_drops: Vec<Generation> },
+    Export {
+        view: StatementSnapshot,
+        own_indexes: Vec<IndexCatalogueEntry>,
+        own_drops: Vec<Generation>,
+    },
     /// Holds a token's snapshot for this transaction too: `(PgSnapshot, Option<i32>)`, with the
     /// pid of the backend that exported it. A pin has none, and is kept until [`Request::Release`].
     Import(String, BackendTransaction),

@@ -30,7 +30,7 @@ const STORM: Duration = Duration::from_secs(14);
 const RECOVERY: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
-struct SeedPlan {
+struct SeededRunPlan {
     nodes: u8,
     /// How long a node may be silent before its replicas are made again elsewhere.
     replace_after_seconds: u64,
@@ -49,18 +49,18 @@ pub fn run(seed: u64, only: Vec<Fault>) -> ! {
     event_log::begin();
     host::start(seed, move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let plan = SeedPlan::draw(&only);
+        let plan = SeededRunPlan::draw(&only);
         tell!("seed {seed}: {plan:?}");
         LocalSet::new().block_on(&runtime.expect("it needs nothing real"), plan.carry_out());
         event_log::pass()
     })
 }
 
-impl SeedPlan {
-    fn draw(only: &[Fault]) -> SeedPlan {
+impl SeededRunPlan {
+    fn draw(only: &[Fault]) -> SeededRunPlan {
         let allowed = if only.is_empty() { Fault::value_variants() } else { only };
         let kinds = random_range(1..=MAX_FAULT_KINDS);
-        SeedPlan {
+        SeededRunPlan {
             nodes: random_range(3..=4),
             replace_after_seconds: if random_bool(0.3) { 1 } else { 300 },
             shards: random_range(1..=4),

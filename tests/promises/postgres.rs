@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use snapdex_tests::promises::Fault::{self, *};
-use snapdex_tests::promises::extra_search::{ExtraSearch, HitOrder, TextMatchMode};
+use snapdex_tests::promises::extra_search::{ExtraSearchAtSnapshot, HitOrder, TextMatchMode};
 use snapdex_tests::promises::history::*;
 use snapdex_tests::promises::{FaultSchedule, Promise, RunPlan, RunStatistics};
 
@@ -151,16 +151,17 @@ fn a_run_in_which_too_little_happened() {
 fn an_extra_search_with_a_wrong_total_order_score_facet_or_error() {
     fn reply(
         record: &mut RunHistory,
-        kind: fn(&ExtraSearch) -> bool,
+        kind: fn(&ExtraSearchAtSnapshot) -> bool,
     ) -> &mut Result<HitsPage, RequestError> {
         let fits = |read: &RecordedRead| matches!(&read.extra_search, Some((it, Ok(page))) if kind(it) && page.hits.len() > 1);
         &mut last(record, fits).extra_search.as_mut().unwrap().1
     }
-    fn page(record: &mut RunHistory, kind: fn(&ExtraSearch) -> bool) -> &mut HitsPage {
+    fn page(record: &mut RunHistory, kind: fn(&ExtraSearchAtSnapshot) -> bool) -> &mut HitsPage {
         reply(record, kind).as_mut().unwrap()
     }
-    let phrase =
-        |it: &ExtraSearch| it.text().0 == TextMatchMode::Phrase && it.order == HitOrder::Score;
+    let phrase = |it: &ExtraSearchAtSnapshot| {
+        it.text().0 == TextMatchMode::Phrase && it.order == HitOrder::Score
+    };
     expect(Promise::Exact, "the total", |it| page(it, |it| it.cheap).total += 1);
     expect(Promise::Exact, "the hits", |it| {
         page(it, |it| it.order == HitOrder::Zone).hits.swap(0, 1)

@@ -1,12 +1,12 @@
 //! Runs each script in `scenarios/` on a cluster of its own, once for each database that it is for.
 //! `scenarios/README.md` describes the language.
 
+mod answer_summaries;
 mod command;
 mod requests;
 mod scenario;
 mod scenario_cluster;
 mod session;
-mod summary;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use snapdex_tests::{Response, expect_same_answer, wait_for};
 
+use crate::answer_summaries;
 use crate::command::TABLE;
 use crate::scenario_cluster::ScenarioCluster;
-use crate::summary;
 
 pub struct Token {
     pub text: String,
@@ -45,7 +45,7 @@ impl ScenarioCluster {
         let request = at.map_or(Ok(body.into()), |token| token.add_to(body))?;
         self.ask_every_node(&format!("/{table}/_search"), &request, |answer| {
             expect_same_answer(answer, &self.scan(table, body, at)?)?;
-            Ok(summary::answer(answer, with_scores))
+            Ok(answer_summaries::answer(answer, with_scores))
         })
     }
 

@@ -11,11 +11,11 @@ use goldenscript::{Argument, Context};
 use serde_json::Value;
 use snapdex_tests::{Database, Sql, sqlstate, wait_for};
 
+use crate::answer_summaries;
 use crate::command::{Command, Fault, TABLE, index_body};
 use crate::requests::Token;
 use crate::scenario_cluster::ScenarioCluster;
 use crate::session::Session;
-use crate::summary;
 
 /// The session of the commands that have no prefix.
 const SHARED: &str = "";
@@ -172,7 +172,7 @@ impl Scenario {
         let job = move |sql: &mut Sql| {
             // PostgreSQL sends an error before it aborts the transaction, and this driver returns at
             // once. An empty query waits until the failed statement has ended, as libpq does.
-            summary::rows(&sql.run(&statement).inspect_err(|_| _ = sql.run(""))?)
+            answer_summaries::rows(&sql.run(&statement).inspect_err(|_| _ = sql.run(""))?)
         };
         if tags.contains("starts") {
             return self.session(who)?.start(job).map(|()| String::new());
@@ -208,7 +208,7 @@ impl Scenario {
         let body = body.to_owned();
         let answer =
             self.session(who)?.run(move |sql: &mut Sql| sql.checked_search(&table, &body))?;
-        Ok(summary::answer(&answer, with_scores))
+        Ok(answer_summaries::answer(&answer, with_scores))
     }
 
     fn create_index(&mut self, who: &str, table: &str, body: &Value) -> Result<()> {

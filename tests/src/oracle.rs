@@ -17,7 +17,7 @@ pub(crate) const FUNCTION: &str = include_str!("oracle.sql");
 
 /// What the function returns.
 #[derive(Deserialize)]
-struct ScanInput {
+struct OracleScanInput {
     to_scan: String,
     body: String,
     definition: String,
@@ -31,7 +31,8 @@ pub fn finish_scan(cell: &str) -> Result<String> {
     if !cell.starts_with(r#"{"to_scan""#) {
         return Ok(cell.into());
     }
-    let ScanInput { to_scan, body, definition, key, columns, rows } = serde_json::from_str(cell)?;
+    let OracleScanInput { to_scan, body, definition, key, columns, rows } =
+        serde_json::from_str(cell)?;
     let column = |(name, kind): (String, Json)| match column_type(text(&kind)) {
         ColumnType::Integer if name == key => Column { name, kind: ColumnType::BigInt },
         kind => Column { name, kind },

@@ -1,13 +1,12 @@
 //! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
 
 mod bad_input;
-mod bulk;
 mod cache;
 mod checkpoint_transfer;
 mod cleanup;
-mod clients;
-mod clocks;
+mod clock_jumps;
 mod command_line;
+mod commit_quorums;
 mod damage;
 mod differential;
 mod full_disks;
@@ -15,13 +14,14 @@ mod hedging;
 mod hostile;
 mod hosts;
 mod http;
+mod huge_transaction;
 mod lost_disks;
-mod majorities;
 mod nodes;
 mod overload;
 mod postgres;
-mod pruning;
 mod rebuild;
 mod sample_table;
+mod shard_pruning;
 mod slow_searches;
 mod status;
+mod third_party_clients;

@@ -22,7 +22,7 @@ const REST_READINGS: u32 = 6;
 
 /// One side: a cluster of one node, and the snapshot to ask at.
 #[derive(Clone, Copy)]
-pub struct ComparedCluster<'a> {
+pub struct CpuComparisonSide<'a> {
     pub system: &'a Snapdex,
     pub pin: Option<&'a PinnedSnapshot>,
 }
@@ -37,7 +37,7 @@ pub struct CpuComparison {
 impl CpuComparison {
     /// Runs batches from `draw` for `length`, and shows `judge` each request with its two answers.
     pub async fn hold(
-        sides: [ComparedCluster<'_>; 2],
+        sides: [CpuComparisonSide<'_>; 2],
         length: Duration,
         mut draw: impl FnMut() -> Vec<String>,
         mut judge: impl FnMut(&str, [&Bytes; 2]),
@@ -86,7 +86,7 @@ impl CpuComparison {
     }
 }
 
-impl ComparedCluster<'_> {
+impl CpuComparisonSide<'_> {
     /// Asks one request at a time, and returns the node's CPU seconds with the answers.
     async fn answer(&self, bodies: &[String]) -> Result<(f64, Vec<Bytes>)> {
         let before = cpu_seconds(self.system)?;

@@ -21,9 +21,9 @@ use serde_json::{Value, json};
 use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random};
 use tokio::time::sleep;
 
-use super::cpu_comparison::{ComparedCluster, CpuComparison, cpu_seconds, rest};
+use super::cpu_comparison::{CpuComparison, CpuComparisonSide, cpu_seconds, rest};
 use super::finance_sql::FinanceTotals;
-use crate::check::{self, AnswerChecker, CheckKind, SampledAnswers};
+use crate::check::{self, AnswerChecker, CheckedAnswerKind, SampledAnswers};
 use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
 use crate::report::BenchmarkReport;
@@ -181,9 +181,10 @@ impl CleanAndDirtyClusters {
     /// Keeps some answers for scans, fresh and at the second pin. Returns the pin of the fresh ones.
     async fn keep_samples(&self, pins: &[PinnedSnapshot]) -> Result<PinnedSnapshot> {
         let now = self.dirty.pin().await?;
-        for (kind, pin) in [(CheckKind::Fresh, &now), (CheckKind::Pinned, &pins[1])] {
+        for (kind, pin) in [(CheckedAnswerKind::Fresh, &now), (CheckedAnswerKind::Pinned, &pins[1])]
+        {
             for body in self.searches(SCANS_PER_SNAPSHOT) {
-                let at = (kind == CheckKind::Pinned).then_some(pin);
+                let at = (kind == CheckedAnswerKind::Pinned).then_some(pin);
                 let answers = vec![self.dirty.search_on(0, &body, at).await?];
                 self.evidence.keep(SampledAnswers { kind, pin: pin.clone(), body, answers });
             }
@@ -193,11 +194,12 @@ impl CleanAndDirtyClusters {
 
     /// Returns the slowdown of fresh searches, and its figures.
     async fn compare_searches(&self) -> Result<(f64, Value)> {
-        let sides = [&self.clean, &self.dirty].map(|system| ComparedCluster { system, pin: None });
+        let sides =
+            [&self.clean, &self.dirty].map(|system| CpuComparisonSide { system, pin: None });
         let mut matches = 0;
         let mut searches = 0;
         let judge = |body: &str, [clean, dirty]: [&Bytes; 2]| {
-            self.evidence.record(CheckKind::Twin, check::compare(body, dirty, clean));
+            self.evidence.record(CheckedAnswerKind::Twin, check::compare(body, dirty, clean));
             matches += check::total(clean).unwrap_or(0);
             searches += 1;
         };
@@ -218,10 +220,10 @@ impl CleanAndDirtyClusters {
     ) -> Result<CpuComparison> {
         let now = self.clean.pin().await?;
         let sides = [(&self.clean, &now), (&self.dirty, pin)];
-        let sides = sides.map(|(system, pin)| ComparedCluster { system, pin: Some(pin) });
+        let sides = sides.map(|(system, pin)| CpuComparisonSide { system, pin: Some(pin) });
         let judge = |_: &str, answers: [&Bytes; 2]| {
             for (accounts, answer) in expected.iter().zip(answers) {
-                self.evidence.record(CheckKind::ReportBySql, accounts.check(answer));
+                self.evidence.record(CheckedAnswerKind::ReportBySql, accounts.check(answer));
             }
         };
         let contest =

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::finance_sql::FinanceTotals;
 use super::{growth_check, wait_until};
-use crate::check::{self, CheckKind};
+use crate::check::{self, CheckedAnswerKind};
 use crate::core_assignment::{self, CoreAssignment};
 use crate::options::Options;
 use crate::percentiles::{SortedMeasurements, millis};
@@ -75,7 +75,7 @@ impl LongReportRun<'_> {
         let before = system.read().await?;
         let accounts = FinanceTotals::by_sql(*system, pin).await?;
         let first = system.search_on(0, FINANCE_REPORT, Some(pin)).await?;
-        traffic.evidence().record(CheckKind::ReportBySql, accounts.check(&first));
+        traffic.evidence().record(CheckedAnswerKind::ReportBySql, accounts.check(&first));
 
         let (writes, reports, readings) =
             tokio::try_join!(self.write(minutes), self.keep_asking(&first), self.keep_reading())?;
@@ -179,7 +179,7 @@ impl LongReportRun<'_> {
         let accounts = FinanceTotals::by_sql(*system, pin).await?;
         for node in 0..SHAPE.nodes {
             let answer = system.search_on(node, FINANCE_REPORT, Some(pin)).await?;
-            traffic.evidence().record(CheckKind::ReportBySql, accounts.check(&answer));
+            traffic.evidence().record(CheckedAnswerKind::ReportBySql, accounts.check(&answer));
             self.expect_the_same(answer, first).await?;
         }
         let fresh = system.search_on(0, FINANCE_REPORT, None).await?;
@@ -191,7 +191,7 @@ impl LongReportRun<'_> {
     async fn expect_the_same(&self, answer: Bytes, first: &Bytes) -> Result<()> {
         let first = first.clone();
         let compare = move || check::compare(FINANCE_REPORT, &answer, &first);
-        self.traffic.evidence().record(CheckKind::Report, spawn_blocking(compare).await?);
+        self.traffic.evidence().record(CheckedAnswerKind::Report, spawn_blocking(compare).await?);
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use snapdex_larkspur::Catalogue;
 use tokio::time::sleep;
 
-use super::record::{BuildRecord, RecordFolder};
+use super::stage_result_files::{IndexBuildRecord, StageResultsFolder};
 use crate::options::Options;
 use crate::scenarios::shards_for;
 use crate::system::{ClusterTopology, IndexOptions, RemoteCluster, SystemUnderTest, Table};
@@ -20,7 +20,7 @@ pub async fn run(
     hosts: &RemoteCluster,
     nodes: usize,
     catalogue: &Catalogue,
-    records: &RecordFolder,
+    records: &StageResultsFolder,
 ) -> Result<Value> {
     let table = Table::listings(catalogue);
     let shards = shards_for(catalogue.rows());
@@ -44,7 +44,7 @@ pub async fn run(
     println!("built the index in {build_seconds:.1} s");
 
     let (merged, index_bytes) = wait_for_merges(hosts, options.hold() / 4).await?;
-    let built = BuildRecord {
+    let built = IndexBuildRecord {
         nodes,
         shards: shape.shards,
         has_source: !options.no_source,

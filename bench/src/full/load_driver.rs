@@ -21,16 +21,17 @@ use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::record::{
-    AuditRecord, DriverRecord, RecordFolder, SearchSample, StepRecord, WritePauseRecord, now,
+use super::stage_result_files::{
+    DriverRoundRecord, LoadStepRecord, ReportAndHealthRecord, SearchSample, StageResultsFolder,
+    WritePauseRecord, now,
 };
-use crate::check::CheckKind;
-use crate::options::{DriverRound, StepSpec};
+use crate::check::CheckedAnswerKind;
+use crate::options::{DriverRound, LoadStepSpec};
 use crate::peak_search::{self, StartingRate};
 use crate::percentiles::millis;
 use crate::scenarios::FIRST_SHARE;
 use crate::system::{PinnedSnapshot, RemoteCluster, SystemUnderTest};
-use crate::traffic::{ArrivalRates, LatencyGoal, RowChooser, StepResult, Traffic, WritePause};
+use crate::traffic::{ArrivalRates, LatencyGoal, LoadStepResult, RowChooser, Traffic, WritePause};
 
 /// The time between two steps, and how far into it commits stop and samples are taken.
 const GAP_SECONDS: f64 = 4.0;
@@ -46,7 +47,7 @@ struct LoadDriver {
     traffic: Traffic,
     catalogue: Catalogue,
     minute: Duration,
-    steps: Arc<Mutex<Vec<StepRecord>>>,
+    steps: Arc<Mutex<Vec<LoadStepRecord>>>,
 }
 
 pub async fn run(
@@ -54,7 +55,7 @@ pub async fn run(
     catalogue: &Catalogue,
     seed: u64,
     round: &DriverRound,
-    records: &RecordFolder,
+    records: &StageResultsFolder,
 ) -> Result<Value> {
     let &DriverRound { start_seconds, seat, minute, .. } = round;
     let ranks_name = format!("{}.ranks", seat.number);
@@ -77,12 +78,12 @@ pub async fn run(
     let auditing = pin.map(|pin| tokio::spawn(driver.clone().audit(pin, ended.clone())));
     let stills = driver.play(round).await?;
     ended.cancel();
-    let record = DriverRecord {
+    let record = DriverRoundRecord {
         start_seconds,
         seat,
         audit: match auditing {
             Some(auditing) => auditing.await?,
-            None => AuditRecord::default(),
+            None => ReportAndHealthRecord::default(),
         },
         steps: std::mem::take(&mut driver.steps.lock()),
         moments: stills
@@ -102,7 +103,7 @@ impl LoadDriver {
         let mut stills = Vec::new();
         let mut start = round.start_seconds as f64;
         let share = 1.0 / round.seat.of as f64;
-        for (place, &StepSpec { searches, writes, length, is_pipelined }) in
+        for (place, &LoadStepSpec { searches, writes, length, is_pipelined }) in
             round.orders.iter().enumerate()
         {
             let is_last = place + 1 == round.orders.len();
@@ -134,10 +135,10 @@ impl LoadDriver {
         rates: ArrivalRates,
         length: Duration,
         goal: LatencyGoal,
-    ) -> Result<StepResult> {
+    ) -> Result<LoadStepResult> {
         let began = now();
         let mut step = self.traffic.step(rates, length, goal).await?;
-        self.steps.lock().push(StepRecord {
+        self.steps.lock().push(LoadStepRecord {
             began,
             seconds: if step.is_whole { length.as_secs_f64() } else { step.seconds },
             rates,
@@ -180,8 +181,8 @@ impl LoadDriver {
         Some(SearchSample { seed, asked, answered: now(), answer })
     }
 
-    async fn audit(self, pin: PinnedSnapshot, ended: CancellationToken) -> AuditRecord {
-        let audit = Mutex::new(AuditRecord::default());
+    async fn audit(self, pin: PinnedSnapshot, ended: CancellationToken) -> ReportAndHealthRecord {
+        let audit = Mutex::new(ReportAndHealthRecord::default());
         let report = || async {
             let began = Instant::now();
             let asked = now();
@@ -215,7 +216,7 @@ impl LoadDriver {
     }
 
     /// A report is megabytes, so it is compared as it stands, from its hits on.
-    fn note_report(&self, audit: &mut AuditRecord, answer: Bytes, took: Duration) {
+    fn note_report(&self, audit: &mut ReportAndHealthRecord, answer: Bytes, took: Duration) {
         audit.report_millis.push(millis(took));
         let Some(first) = &audit.report else { return audit.report = Some(answer) };
         let [first, answer] = [first, &answer].map(|json| {
@@ -226,7 +227,7 @@ impl LoadDriver {
             ensure!(first == answer, "the report has changed");
             Ok(())
         })();
-        self.traffic.evidence().record(CheckKind::Report, verdict);
+        self.traffic.evidence().record(CheckedAnswerKind::Report, verdict);
     }
 }
 

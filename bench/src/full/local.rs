@@ -13,12 +13,12 @@ use snapdex_tests::{Cluster, Process, Role, built_binary};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
-use super::record::{RecordFolder, now};
+use super::stage_result_files::{StageResultsFolder, now};
 use super::{build, load_driver, resource_monitor};
-use crate::options::{DriverRound, Options, StepSpec};
+use crate::options::{DriverRound, LoadStepSpec, Options};
 use crate::report::BenchmarkReport;
 use crate::system::RemoteCluster;
-use crate::traffic::DriverIndex;
+use crate::traffic::LoadDriverNumber;
 
 const NODES: usize = 4;
 const DRIVERS: u64 = 2;
@@ -30,7 +30,7 @@ const OUTAGE: Duration = Duration::from_secs(2);
 pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result<()> {
     let cluster = Arc::new(start(options, seed)?);
     let scratch = TempDir::with_prefix_in("snapdex-records-", &options.dir)?;
-    let records = RecordFolder(options.full.records.clone().unwrap_or(scratch.path().into()));
+    let records = StageResultsFolder(options.full.records.clone().unwrap_or(scratch.path().into()));
     std::fs::create_dir_all(&records.0)?;
     let folders: Vec<_> = cluster.processes().iter().map(|each| each.dir.clone()).collect();
     let catalogue = Catalogue::new(seed, options.rows);
@@ -64,7 +64,7 @@ async fn play(
     cluster: &Arc<Cluster>,
     catalogue: &Catalogue,
     seed: u64,
-    records: &RecordFolder,
+    records: &StageResultsFolder,
 ) -> Result<()> {
     let addresses = |all: Vec<&Process>| Vec::from_iter(all.iter().map(|it| it.address.clone()));
     let hosts = RemoteCluster::connect(&addresses(cluster.nodes()), &addresses(cluster.stores()));
@@ -72,11 +72,11 @@ async fn play(
 
     let minute = options.hold();
     let searches = Some(options.rate.unwrap_or(200).into());
-    let steady = StepSpec { searches, writes: 1_000.0, length: minute, is_pipelined: false };
-    let round = async |orders: Vec<StepSpec>| {
+    let steady = LoadStepSpec { searches, writes: 1_000.0, length: minute, is_pipelined: false };
+    let round = async |orders: Vec<LoadStepSpec>| {
         let start_seconds = now() as u64 + LEAD_SECONDS;
         let one = async |number| {
-            let seat = DriverIndex { number, of: DRIVERS };
+            let seat = LoadDriverNumber { number, of: DRIVERS };
             let orders = orders.clone();
             let round = DriverRound { start_seconds, seat, orders, minute };
             load_driver::run(hosts.clone(), catalogue, seed, &round, records).await
@@ -89,7 +89,7 @@ async fn play(
     let cluster = cluster.clone();
     let hurting = async { spawn_blocking(move || hurt(&cluster)).await? };
     let length = minute.max(OUTAGE * 5);
-    tokio::try_join!(round(vec![StepSpec { length, ..steady }]), hurting).map(drop)
+    tokio::try_join!(round(vec![LoadStepSpec { length, ..steady }]), hurting).map(drop)
 }
 
 fn hurt(cluster: &Cluster) -> Result<()> {

@@ -16,15 +16,15 @@ mod build;
 mod load_driver;
 mod local;
 mod oracle;
-mod record;
 mod resource_monitor;
+mod stage_result_files;
 mod summary;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_larkspur::Catalogue;
 
-use self::record::RecordFolder;
+use self::stage_result_files::StageResultsFolder;
 use crate::options::{FullRunStage, Options};
 use crate::report::BenchmarkReport;
 use crate::system::RemoteCluster;
@@ -34,7 +34,7 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
     let full = &options.full;
     let catalogue = Catalogue::new(seed, options.rows);
     let Some(stage) = full.stage else { return local::run(options, seed, report) };
-    let records = RecordFolder(full.records.clone().context("a stage needs --records")?);
+    let records = StageResultsFolder(full.records.clone().context("a stage needs --records")?);
     std::fs::create_dir_all(&records.0)?;
     ensure!(
         stage == FullRunStage::Watch || options.seed.is_some(),
@@ -66,7 +66,7 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
 fn judge(
     options: &Options,
     catalogue: &Catalogue,
-    records: &RecordFolder,
+    records: &StageResultsFolder,
     report: &mut BenchmarkReport,
 ) -> Result<()> {
     let rounds = records.rounds()?;

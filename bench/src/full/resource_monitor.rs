@@ -10,12 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::task::block_in_place;
 
-use super::record::{ProcessUsage, RecordFolder, now};
+use super::stage_result_files::{ProcessUsage, StageResultsFolder, now};
 use crate::usage;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 
-pub async fn run(folders: &[PathBuf], records: &RecordFolder) -> Result<()> {
+pub async fn run(folders: &[PathBuf], records: &StageResultsFolder) -> Result<()> {
     let host = fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // A machine that takes the place of another may have its name, and must not have its file.
     let watcher = format!("{host}-{:08x}", rand::random::<u32>());

@@ -8,29 +8,34 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::record::{DriverRecord, ProcessUsage, RecordFolder, StepRecord};
+use super::stage_result_files::{
+    DriverRoundRecord, LoadStepRecord, ProcessUsage, StageResultsFolder,
+};
 use crate::percentiles::SortedMeasurements;
-use crate::traffic::{COMMIT_LIMIT_MILLIS, Histogram, SEARCH_LIMIT_MILLIS, SecondStats, Timeline};
+use crate::traffic::{
+    COMMIT_LIMIT_MILLIS, Histogram, PerSecondStats, SEARCH_LIMIT_MILLIS, Timeline,
+};
 
 /// A fault is looked for from this long before health showed it, and its p99 is over so long after.
 const FAULT_LEAD_SECONDS: u64 = 2;
 const FAULT_SECONDS: u64 = 10;
 
 /// One step, as all drivers saw it.
-struct MergedStep<'a> {
-    parts: Vec<&'a StepRecord>,
+struct CombinedLoadStep<'a> {
+    parts: Vec<&'a LoadStepRecord>,
     timeline: Timeline,
 }
 
 /// The figures. Those of each second go to a file among the records.
 pub fn of(
-    rounds: &[Vec<DriverRecord>],
+    rounds: &[Vec<DriverRoundRecord>],
     usage: &[Vec<ProcessUsage>],
     hold: Duration,
-    records: &RecordFolder,
+    records: &StageResultsFolder,
 ) -> Result<Value> {
     let steps: Vec<_> = rounds.iter().flat_map(|round| merge(round)).collect();
-    let seconds: BTreeMap<u64, &SecondStats> = steps.iter().flat_map(MergedStep::seconds).collect();
+    let seconds: BTreeMap<u64, &PerSecondStats> =
+        steps.iter().flat_map(CombinedLoadStep::seconds).collect();
     std::fs::write(records.0.join("seconds.csv"), table(&seconds)?)?;
     let steps: Vec<_> = steps.iter().map(|step| step.figures(usage)).collect();
     steps.iter().for_each(|step| println!("{}", line(step)));
@@ -51,7 +56,7 @@ pub fn of(
         "searches_per_second": best("searches_held", "searches_per_second"),
         "searches_per_second_per_core": best("searches_held", "searches_per_second_per_core"),
         "commits_per_second": best("commits_held", "commits_per_second"),
-        "failed_searches": SecondStats::sum(seconds.values().copied()).failed_searches + failed_pinned as u64,
+        "failed_searches": PerSecondStats::sum(seconds.values().copied()).failed_searches + failed_pinned as u64,
         "reports": spread(all().flat_map(|record| record.audit.report_millis.clone()).collect()),
         "seller_searches": spread(all().flat_map(|record| record.seller_search_millis.clone()).collect()),
         "largest_node": largest(usage, true),
@@ -61,27 +66,28 @@ pub fn of(
     }))
 }
 
-fn merge(round: &[DriverRecord]) -> impl Iterator<Item = MergedStep<'_>> {
+fn merge(round: &[DriverRoundRecord]) -> impl Iterator<Item = CombinedLoadStep<'_>> {
     (0..round[0].steps.len()).map(|place| {
         let parts: Vec<_> = round.iter().filter_map(|record| record.steps.get(place)).collect();
         let mut timeline = Timeline::default();
         parts.iter().for_each(|part| timeline.add(&part.timeline));
-        timeline.0.resize_with(parts[0].seconds.ceil() as usize, SecondStats::default);
-        MergedStep { parts, timeline }
+        timeline.0.resize_with(parts[0].seconds.ceil() as usize, PerSecondStats::default);
+        CombinedLoadStep { parts, timeline }
     })
 }
 
-impl MergedStep<'_> {
-    fn seconds(&self) -> impl Iterator<Item = (u64, &SecondStats)> {
+impl CombinedLoadStep<'_> {
+    fn seconds(&self) -> impl Iterator<Item = (u64, &PerSecondStats)> {
         (self.parts[0].began as u64..).zip(&self.timeline.0)
     }
 
     fn figures(&self, usage: &[Vec<ProcessUsage>]) -> Value {
-        let &StepRecord { began, seconds, is_pipelined, .. } = self.parts[0];
-        let sum =
-            |figure: fn(&StepRecord) -> f64| self.parts.iter().copied().map(figure).sum::<f64>();
-        let SecondStats { searches, commits, lateness, failed_searches, failed_writes, .. } =
-            &SecondStats::sum(&self.timeline.0);
+        let &LoadStepRecord { began, seconds, is_pipelined, .. } = self.parts[0];
+        let sum = |figure: fn(&LoadStepRecord) -> f64| {
+            self.parts.iter().copied().map(figure).sum::<f64>()
+        };
+        let PerSecondStats { searches, commits, lateness, failed_searches, failed_writes, .. } =
+            &PerSecondStats::sum(&self.timeline.0);
         let [nodes, stores] =
             [true, false].map(|is_node| busy(usage, is_node, began..began + seconds));
         let count = searches.len() as f64;
@@ -163,7 +169,7 @@ fn largest(usage: &[Vec<ProcessUsage>], is_node: bool) -> Value {
 }
 
 /// What clients met in each stretch in which health was not green.
-fn faults(record: &DriverRecord, seconds: &BTreeMap<u64, &SecondStats>) -> Vec<Value> {
+fn faults(record: &DriverRoundRecord, seconds: &BTreeMap<u64, &PerSecondStats>) -> Vec<Value> {
     let health = &record.audit.health;
     let is_green = |place: usize| health[place].1 == "green";
     let starts = (0..health.len()).filter(|&at| !is_green(at) && (at == 0 || is_green(at - 1)));
@@ -175,8 +181,8 @@ fn faults(record: &DriverRecord, seconds: &BTreeMap<u64, &SecondStats>) -> Vec<V
         let soon = from as u64 + FAULT_SECONDS;
         let last = to.map_or(u64::MAX, |to| soon.max(to as u64));
         let until = |end| seconds.range(first..end).map(|(_, second)| *second);
-        let early = SecondStats::sum(until(soon));
-        let whole = SecondStats::sum(until(last));
+        let early = PerSecondStats::sum(until(soon));
+        let whole = PerSecondStats::sum(until(last));
         let failed_pinned =
             record.audit.failures.iter().filter(|&&at| (first..last).contains(&(at as u64)));
         json!({
@@ -185,7 +191,7 @@ fn faults(record: &DriverRecord, seconds: &BTreeMap<u64, &SecondStats>) -> Vec<V
             "failed_searches": whole.failed_searches + failed_pinned.count() as u64,
             "search_p99_ms_at_first": early.searches.millis(990),
             "search_ms": percentiles(&whole.searches),
-            "commit_pause_ms": SecondStats::commit_pause_millis(until(last)),
+            "commit_pause_ms": PerSecondStats::commit_pause_millis(until(last)),
             "commit_ms": percentiles(&whole.commits),
             "failed_writes": whole.failed_writes,
         })
@@ -211,7 +217,7 @@ fn line(step: &Value) -> String {
     )
 }
 
-fn table(seconds: &BTreeMap<u64, &SecondStats>) -> Result<String> {
+fn table(seconds: &BTreeMap<u64, &PerSecondStats>) -> Result<String> {
     let mut text = String::from(
         "second,searches,failed,p50_ms,p99_ms,worst_ms,commits,failed,p50_ms,p99_ms,worst_ms\n",
     );

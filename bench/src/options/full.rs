@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 
-use crate::traffic::DriverIndex;
+use crate::traffic::LoadDriverNumber;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "For full")]
@@ -29,14 +29,14 @@ pub struct FullOptions {
     pub(crate) folders: Vec<PathBuf>,
     /// Which driver this is, from 1, and of how many. The first must be where the build was run
     #[arg(long, value_name = "N/N", default_value = "1/1")]
-    driver: DriverIndex,
+    driver: LoadDriverNumber,
     /// When every driver begins this round, in seconds since 1970
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
     /// Rates a second for all drivers together. SEARCHES may be `most`, or `peak` with one driver.
     /// With /pipelined after a step, a checkout's statements are sent without waiting for each reply
     #[arg(long, value_name = "SEARCHES/WRITES/SECONDS,…", value_delimiter = ',')]
-    pub(crate) steps: Vec<StepSpec>,
+    pub(crate) steps: Vec<LoadStepSpec>,
     /// The maximum number of sampled searches to check
     #[arg(long, value_name = "N", default_value_t = 600)]
     pub(crate) most_samples: usize,
@@ -56,7 +56,7 @@ pub enum FullRunStage {
 
 /// One step of a round.
 #[derive(Clone, Copy, Debug)]
-pub struct StepSpec {
+pub struct LoadStepSpec {
     /// Infinite for as many as are answered, and absent for the highest rate that can be held.
     pub searches: Option<f64>,
     pub writes: f64,
@@ -67,8 +67,8 @@ pub struct StepSpec {
 /// One driver's part in a round.
 pub struct DriverRound {
     pub start_seconds: u64,
-    pub seat: DriverIndex,
-    pub orders: Vec<StepSpec>,
+    pub seat: LoadDriverNumber,
+    pub orders: Vec<LoadStepSpec>,
     /// How long a seller takes.
     pub minute: Duration,
 }
@@ -89,10 +89,10 @@ impl FullOptions {
     }
 }
 
-impl FromStr for StepSpec {
+impl FromStr for LoadStepSpec {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<StepSpec> {
+    fn from_str(text: &str) -> Result<LoadStepSpec> {
         let plain = text.strip_suffix("/pipelined");
         let [searches, writes, seconds] = plain.unwrap_or(text).split('/').collect::<Vec<_>>()[..]
         else {
@@ -104,7 +104,7 @@ impl FromStr for StepSpec {
             rate => Some(rate.parse::<u32>()?.into()),
         };
         let length = Duration::from_secs(seconds.parse()?);
-        Ok(StepSpec {
+        Ok(LoadStepSpec {
             searches,
             writes: writes.parse::<u32>()?.into(),
             length,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum, value_parser};
 
 use self::full::FullOptions;
-pub use self::full::{DriverRound, FullRunStage, StepSpec};
+pub use self::full::{DriverRound, FullRunStage, LoadStepSpec};
 use self::varied::VariedOptions;
 
 /// Run one scenario of the Larkspur benchmark

@@ -15,7 +15,7 @@ use serde_json::{Map, Value, json};
 use snapdex_tests::Role;
 use tokio::time::sleep;
 
-use super::slice::{SliceScenario, WRITES_PER_SECOND, find_peak};
+use super::slice::{NodeShareScenario, WRITES_PER_SECOND, find_peak};
 use super::{ScenarioContext, ScenarioScript, persistent_faults};
 use crate::options::Options;
 use crate::report::BenchmarkReport;
@@ -39,7 +39,7 @@ pub struct FailoverScenario;
 #[async_trait(?Send)]
 impl ScenarioScript for FailoverScenario {
     fn shape(&self, options: &Options) -> ClusterTopology {
-        SliceScenario.shape(options)
+        NodeShareScenario.shape(options)
     }
 
     async fn play(&self, run: &ScenarioContext, report: &mut BenchmarkReport) -> Result<()> {

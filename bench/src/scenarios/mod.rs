@@ -21,7 +21,7 @@ use crate::options::{Options, Scenario, SliceMeasurement};
 use crate::peak_search::{self, StartingRate, TrialResult};
 use crate::report::BenchmarkReport;
 use crate::system::{ClusterTopology, NodeCounters, SystemUnderTest};
-use crate::traffic::{ArrivalRates, LatencyGoal, StepResult, Traffic};
+use crate::traffic::{ArrivalRates, LatencyGoal, LoadStepResult, Traffic};
 use crate::usage;
 
 /// The driver was the limit if it used this much of its cores, or was this late with 1% of requests.
@@ -65,10 +65,10 @@ pub struct ScenarioContext {
 impl Scenario {
     pub fn script(self) -> Result<&'static dyn ScenarioScript> {
         match self {
-            Scenario::Slice => Ok(&slice::SliceScenario),
+            Scenario::Slice => Ok(&slice::NodeShareScenario),
             Scenario::Failover => Ok(&failover::FailoverScenario),
             Scenario::Writes => Ok(&writes::WritesScenario),
-            Scenario::Wide => Ok(&wide::WideScenario),
+            Scenario::Wide => Ok(&wide::ManyNodesScenario),
             _ => bail!("{self} runs only with --system snapdex"),
         }
     }
@@ -93,7 +93,7 @@ impl ScenarioContext {
         hold: Duration,
         holds: u32,
         rates: impl Fn(f64) -> ArrivalRates,
-    ) -> Result<StepResult> {
+    ) -> Result<LoadStepResult> {
         if let Some(rate) = self.fixed_rate {
             let step = self.traffic.step(rates(rate.into()), hold, LatencyGoal::None).await?;
             return Ok(step.judged_by(goal));
@@ -116,8 +116,8 @@ impl ScenarioContext {
     }
 
     /// What every scenario reports of a hold.
-    fn figures(&self, step: &StepResult) -> Value {
-        let StepResult { seconds, search_millis, commit_millis, matches, used, .. } = step;
+    fn figures(&self, step: &LoadStepResult) -> Value {
+        let LoadStepResult { seconds, search_millis, commit_millis, matches, used, .. } = step;
         let driver_busy_share = used.driver_cpu_seconds / seconds / self.cores.driver.len() as f64;
         let driver_lateness = step.lateness_millis.percentile(99);
         json!({
@@ -196,6 +196,6 @@ pub async fn wait_until_idle(system: &dyn SystemUnderTest, hold: Duration) -> Re
 }
 
 /// Requests a second over a hold. A rate that was not held counts for nothing.
-fn held_rate(step: &StepResult, requests: usize) -> f64 {
+fn held_rate(step: &LoadStepResult, requests: usize) -> f64 {
     if step.passed() { requests as f64 / step.seconds } else { 0.0 }
 }

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::ScenarioContext;
 use crate::system::{Fault, FaultInjectingCluster};
-use crate::traffic::{ArrivalRates, LatencyGoal, SecondStats};
+use crate::traffic::{ArrivalRates, LatencyGoal, PerSecondStats};
 
 /// Each fault, with the seconds that the cluster has to get over it.
 const FAULTS: [(Role, Fault, &str, u64); 9] = [
@@ -61,7 +61,7 @@ async fn endure(
     let allowed = Duration::from_secs(allowed_seconds);
     let measured = Duration::from_secs(run.hold.as_secs().div_ceil(6));
     let normal = run.traffic.step(rates, measured, LatencyGoal::None).await?;
-    let normal_p99 = SecondStats::sum(&normal.timeline.0).commits.millis(990);
+    let normal_p99 = PerSecondStats::sum(&normal.timeline.0).commits.millis(990);
     let victim = system.victim(role).await?;
     let failed_before = system.failed_searches();
     system.stop_metering();
@@ -79,7 +79,7 @@ async fn endure(
     let status = system.status_without(&victim).await?;
     run.traffic.during(rates, system.heal(&victim, fault)).await?;
 
-    let after = SecondStats::sum(step.timeline.0.iter().skip(allowed_seconds as usize));
+    let after = PerSecondStats::sum(step.timeline.0.iter().skip(allowed_seconds as usize));
     let p99 = after.commits.millis(990);
     let elections = total_terms(&status).saturating_sub(total_terms(&settled));
     let is_slowness = matches!(fault, Fault::SlowLinks | Fault::SlowDisk);

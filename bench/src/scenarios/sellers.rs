@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use super::ScenarioContext;
 use crate::percentiles::{SortedMeasurements, millis};
-use crate::traffic::{ArrivalRates, LatencyGoal, StepResult};
+use crate::traffic::{ArrivalRates, LatencyGoal, LoadStepResult};
 
 const EDITS_PER_SECOND: u32 = 10;
 const OPEN_EDITS: u64 = 100;
@@ -62,7 +62,7 @@ pub async fn measure_open_edits(run: &ScenarioContext, rates: ArrivalRates) -> R
     traffic.begin_part("open_edits");
     let length = *hold / STEPS_PER_HOLD;
     let settle = async || traffic.step(rates, length * STEPS_TO_SETTLE, LatencyGoal::None).await;
-    let measure = async |count, steps: &mut Vec<StepResult>| {
+    let measure = async |count, steps: &mut Vec<LoadStepResult>| {
         for _ in 0..count {
             steps.push(traffic.step(rates, length, LatencyGoal::None).await?);
         }
@@ -89,19 +89,19 @@ pub async fn measure_open_edits(run: &ScenarioContext, rates: ArrivalRates) -> R
     }))
 }
 
-fn slowdown(steps: &[&StepResult], against: &[&StepResult]) -> Value {
-    let ratio = |figure: fn(&StepResult) -> f64| {
-        let median = |steps: &[&StepResult]| {
+fn slowdown(steps: &[&LoadStepResult], against: &[&LoadStepResult]) -> Value {
+    let ratio = |figure: fn(&LoadStepResult) -> f64| {
+        let median = |steps: &[&LoadStepResult]| {
             SortedMeasurements::from_iter(steps.iter().copied().map(figure)).percentile(50)
         };
         median(steps) / median(against)
     };
-    let p99_of_all = |steps: &[&StepResult]| {
+    let p99_of_all = |steps: &[&LoadStepResult]| {
         SortedMeasurements::from_iter(steps.iter().flat_map(|step| step.search_millis.iter()))
             .percentile(99)
     };
     json!({
-        "node_cpu_per_search": ratio(StepResult::node_cpu_millis_a_search),
+        "node_cpu_per_search": ratio(LoadStepResult::node_cpu_millis_a_search),
         "search_p50": ratio(|step| step.search_millis.percentile(50)),
         "search_p99": ratio(|step| step.search_millis.percentile(99)),
         "search_p99_of_all_steps": p99_of_all(steps) / p99_of_all(against),

@@ -34,10 +34,10 @@ const QUIET_HOLDS_PER_HOLD: u32 = 3;
 /// Shoppers go on at this share of their peak while sellers are measured.
 const SHARE_BESIDE_SELLERS: f64 = 0.8;
 
-pub struct SliceScenario;
+pub struct NodeShareScenario;
 
 #[async_trait(?Send)]
-impl ScenarioScript for SliceScenario {
+impl ScenarioScript for NodeShareScenario {
     fn shape(&self, &Options { rows, .. }: &Options) -> ClusterTopology {
         ClusterTopology { nodes: 3, stores: 3, shards: shards_for(rows), copies: 3 }
     }

@@ -24,17 +24,17 @@ use crate::options::Options;
 use crate::percentiles::{SortedMeasurements, millis};
 use crate::report::BenchmarkReport;
 use crate::system::{ClusterTopology, Fault, FaultInjectingCluster, NodeCounters, SystemUnderTest};
-use crate::traffic::{ArrivalRates, LatencyGoal, StepResult};
+use crate::traffic::{ArrivalRates, LatencyGoal, LoadStepResult};
 use crate::usage;
 
 const SEARCHES_PER_SECOND: u32 = 200;
 const WRITES_PER_SECOND: f64 = 500.0;
 const SPINNERS: usize = 16;
 
-pub struct WideScenario;
+pub struct ManyNodesScenario;
 
 /// The cluster's running totals.
-struct CounterReading {
+struct ClusterCounterReading {
     at: Instant,
     counters: NodeCounters,
     node_cpu_seconds: f64,
@@ -43,10 +43,10 @@ struct CounterReading {
 }
 
 /// The readings at either end of some time.
-struct MeasuredInterval([CounterReading; 2]);
+struct MeasuredInterval([ClusterCounterReading; 2]);
 
 #[async_trait(?Send)]
-impl ScenarioScript for WideScenario {
+impl ScenarioScript for ManyNodesScenario {
     fn shape(&self, &Options { nodes, .. }: &Options) -> ClusterTopology {
         ClusterTopology {
             nodes: nodes.into(),
@@ -126,7 +126,7 @@ async fn beside_reports(run: &ScenarioContext, rates: ArrivalRates) -> Result<Va
             report_millis.push(millis(began.elapsed()));
         }
     };
-    let (_, StepResult { search_millis, .. }) = tokio::select! {
+    let (_, LoadStepResult { search_millis, .. }) = tokio::select! {
         measured = measure(run, "reports", rates) => measured?,
         failed = reporting => return failed,
     };
@@ -151,7 +151,7 @@ async fn beside_a_slow_node(run: &ScenarioContext, rates: ArrivalRates) -> Resul
         );
     }
     pin_process(victim, &core)?;
-    let (period, StepResult { search_millis, .. }) = measure(run, "slow_node", rates).await?;
+    let (period, LoadStepResult { search_millis, .. }) = measure(run, "slow_node", rates).await?;
     pin_process(victim, all)?;
     Ok(json!({
         "p50_ms": search_millis.percentile(50),
@@ -164,20 +164,20 @@ async fn measure(
     run: &ScenarioContext,
     part: &'static str,
     rates: ArrivalRates,
-) -> Result<(MeasuredInterval, StepResult)> {
+) -> Result<(MeasuredInterval, LoadStepResult)> {
     run.traffic.begin_part(part);
     let step = run.traffic.step(rates, run.hold / 3, LatencyGoal::None);
     let (period, step) = MeasuredInterval::of(run.traffic.system(), step).await?;
     Ok((period, step?))
 }
 
-impl CounterReading {
-    async fn of(system: &dyn SystemUnderTest) -> Result<CounterReading> {
+impl ClusterCounterReading {
+    async fn of(system: &dyn SystemUnderTest) -> Result<ClusterCounterReading> {
         let counters = system.counters().await?;
         let processes = system.processes()?;
         let cpu = |pids: Vec<u32>| pids.into_iter().map(usage::exact_cpu_seconds);
         let cpu_seconds_by_node = cpu(processes.nodes).collect::<Result<Vec<_>>>()?;
-        Ok(CounterReading {
+        Ok(ClusterCounterReading {
             at: Instant::now(),
             counters,
             node_cpu_seconds: cpu_seconds_by_node.iter().sum(),
@@ -192,9 +192,9 @@ impl MeasuredInterval {
         system: &dyn SystemUnderTest,
         work: impl Future<Output = T>,
     ) -> Result<(MeasuredInterval, T)> {
-        let before = CounterReading::of(system).await?;
+        let before = ClusterCounterReading::of(system).await?;
         let done = work.await;
-        Ok((MeasuredInterval([before, CounterReading::of(system).await?]), done))
+        Ok((MeasuredInterval([before, ClusterCounterReading::of(system).await?]), done))
     }
 
     fn seconds(&self) -> f64 {
@@ -202,14 +202,14 @@ impl MeasuredInterval {
     }
 
     /// How fast a total rose.
-    fn rate(&self, total: fn(&CounterReading) -> f64) -> f64 {
+    fn rate(&self, total: fn(&ClusterCounterReading) -> f64) -> f64 {
         (total(&self.0[1]) - total(&self.0[0])) / self.seconds()
     }
 
     /// How much further it rose than it does when all is `quiet`, for each of some requests.
     fn each(
         &self,
-        total: fn(&CounterReading) -> f64,
+        total: fn(&ClusterCounterReading) -> f64,
         millis: &SortedMeasurements,
         quiet: &MeasuredInterval,
     ) -> f64 {
@@ -237,7 +237,7 @@ impl MeasuredInterval {
         })
     }
 
-    fn of_a_search(&self, step: &StepResult, quiet: &MeasuredInterval) -> Value {
+    fn of_a_search(&self, step: &LoadStepResult, quiet: &MeasuredInterval) -> Value {
         let each = |total| self.each(total, &step.search_millis, quiet);
         let mut figures = self.costs(&step.search_millis, quiet);
         figures["rounds"] = each(|it| it.counters.rounds).into();

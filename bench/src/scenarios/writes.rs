@@ -10,7 +10,7 @@ use crate::peak_search::StartingRate;
 use crate::percentiles::{SortedMeasurements, millis};
 use crate::report::BenchmarkReport;
 use crate::system::ClusterTopology;
-use crate::traffic::{ArrivalRates, LatencyGoal, StepResult};
+use crate::traffic::{ArrivalRates, LatencyGoal, LoadStepResult};
 
 const SEARCHES_PER_SECOND: f64 = 500.0;
 const WARMING_WRITES_PER_SECOND: f64 = 1_000.0;
@@ -96,7 +96,9 @@ async fn feed_by_open_transactions(
     Ok(figures)
 }
 
-fn feed_at_each_node(StepResult { used, seconds, commit_millis, .. }: &StepResult) -> Value {
+fn feed_at_each_node(
+    LoadStepResult { used, seconds, commit_millis, .. }: &LoadStepResult,
+) -> Value {
     let commits = commit_millis.len() as f64;
     json!({
         "messages_per_second": used.feed_messages / seconds,

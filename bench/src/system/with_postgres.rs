@@ -26,7 +26,7 @@ const READERS: usize = 8;
 const CHUNK_BYTES: usize = 1 << 20;
 
 /// Whole lines of `COPY`'s text. No value of a listing needs an escape.
-struct CopyLines {
+struct CopyTextLines {
     chunks: Vec<String>,
     mapping: Mapping,
 }
@@ -77,12 +77,12 @@ pub async fn search_and_scan(session: &Client, body: &str) -> Result<[Bytes; 2]>
 }
 
 async fn answer(chunks: Vec<String>, body: &str) -> Result<Bytes> {
-    let lines = CopyLines { chunks, mapping: table::mapping() };
+    let lines = CopyTextLines { chunks, mapping: table::mapping() };
     let body = body.to_owned();
     Ok(spawn_blocking(move || scan_rows(NAME, &lines.mapping, &body, &lines)).await??.into())
 }
 
-impl snapdex_oracle::TableRows for CopyLines {
+impl snapdex_oracle::TableRows for CopyTextLines {
     fn chunks(&self) -> usize {
         self.chunks.len()
     }

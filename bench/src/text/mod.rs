@@ -145,7 +145,7 @@ impl TextSearchClient {
             let body = kind.draw(&self.corpus, &mut self.random);
             let answers = vec![self.system.search(&body, None).await?];
             evidence.keep(SampledAnswers {
-                kind: check::CheckKind::Fresh,
+                kind: check::CheckedAnswerKind::Fresh,
                 pin: pin.clone(),
                 body,
                 answers,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
 use super::shared_state::SharedTrafficState;
-use crate::check::{CheckKind, SampledAnswers, counts_of};
+use crate::check::{CheckedAnswerKind, SampledAnswers, counts_of};
 use crate::percentiles::millis;
 use crate::system::PinnedSnapshot;
 
@@ -69,7 +69,7 @@ async fn keep_reporting(market: Arc<SharedTrafficState>, pin: PinnedSnapshot) {
     // However short the run, one report comes after all its writes.
     answers.extend(report().await);
     market.evidence.keep(SampledAnswers {
-        kind: CheckKind::Report,
+        kind: CheckedAnswerKind::Report,
         pin,
         body: FINANCE_REPORT.into(),
         answers,
@@ -83,7 +83,12 @@ async fn keep_sampling_pins(market: Arc<SharedTrafficState>) {
         let sample = async {
             let pin = market.system.pin().await?;
             let answers = vec![market.system.search(&body, Some(&pin)).await?];
-            market.evidence.keep(SampledAnswers { kind: CheckKind::Pinned, pin, body, answers });
+            market.evidence.keep(SampledAnswers {
+                kind: CheckedAnswerKind::Pinned,
+                pin,
+                body,
+                answers,
+            });
             Ok(())
         };
         market.attempt(sample).await;
@@ -114,9 +119,10 @@ pub async fn sample_fresh_searches(market: &SharedTrafficState) -> Result<()> {
         };
         // No answer is counted twice: some are checked in full, and the others in one scan.
         let whole = WHOLE_ANSWERS_PER_WRITE_PAUSE.min(bodies.len());
-        (0..whole).for_each(|at| keep(CheckKind::Fresh, bodies[at].clone(), &answers[at..=at]));
+        (0..whole)
+            .for_each(|at| keep(CheckedAnswerKind::Fresh, bodies[at].clone(), &answers[at..=at]));
         let counts = counts_of(bodies[whole..].iter().map(String::as_str))?;
-        keep(CheckKind::FreshCounts, counts, &answers[whole..]);
+        keep(CheckedAnswerKind::FreshCounts, counts, &answers[whole..]);
     }
     Ok(())
 }
@@ -144,7 +150,7 @@ async fn probe(market: &SharedTrafficState, session: &mut Client, price: i64) ->
     drop(gate);
     let body = format!(r#"{{"query":{{"ids":{{"values":["{id}"]}}}},"sort":[{{"price":"asc"}}]}}"#);
     let answer = market.system.search(&body, None).await?;
-    market.evidence.record(CheckKind::Probe, expect_price(&answer, price));
+    market.evidence.record(CheckedAnswerKind::Probe, expect_price(&answer, price));
     Ok(())
 }
 

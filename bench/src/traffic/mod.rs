@@ -24,14 +24,14 @@ use serde_json::{Value, json};
 use snapdex_larkspur::Catalogue;
 
 pub use self::commit_ledger::{CommitsBetweenPauses, MutableColumns, RowEdit};
-pub use self::row_chooser::{DriverIndex, RankReassignments, RowChooser};
+pub use self::row_chooser::{LoadDriverNumber, PopularityRankChanges, RowChooser};
 pub use self::sellers::SellerLatencies;
 use self::shared_state::SharedTrafficState;
 pub use self::step::{
-    ArrivalRates, COMMIT_LIMIT_MILLIS, LatencyGoal, SEARCH_LIMIT_MILLIS, StepResult,
+    ArrivalRates, COMMIT_LIMIT_MILLIS, LatencyGoal, LoadStepResult, SEARCH_LIMIT_MILLIS,
 };
-pub use self::timeline::{Histogram, SecondStats, Timeline};
-use crate::check::{AnswerChecker, CheckKind};
+pub use self::timeline::{Histogram, PerSecondStats, Timeline};
+use crate::check::{AnswerChecker, CheckedAnswerKind};
 use crate::percentiles::SortedMeasurements;
 use crate::system::SystemUnderTest;
 
@@ -108,7 +108,7 @@ impl Traffic {
         rates: ArrivalRates,
         length: Duration,
         goal: LatencyGoal,
-    ) -> Result<StepResult> {
+    ) -> Result<LoadStepResult> {
         step::run(&self.0, rates, length, goal).await
     }
 
@@ -154,7 +154,7 @@ impl Traffic {
 
     /// Counts how often a peer differs from its database. It too holds up commits.
     pub async fn compare_with_database(&self) -> Result<()> {
-        staleness_check::compare(&self.0, CheckKind::FreshCounts, MOMENTS_UNDER_LOAD).await
+        staleness_check::compare(&self.0, CheckedAnswerKind::FreshCounts, MOMENTS_UNDER_LOAD).await
     }
 
     /// Checks that a peer agrees with its database once the traffic has stopped.
@@ -163,7 +163,7 @@ impl Traffic {
             return Ok(());
         }
         self.system().catch_up().await?;
-        staleness_check::compare(&self.0, CheckKind::AtRest, MOMENTS_AT_REST).await
+        staleness_check::compare(&self.0, CheckedAnswerKind::AtRest, MOMENTS_AT_REST).await
     }
 
     /// Holds commits up until `work` is done, and closes the ledger. Times are by `clock`.
@@ -193,7 +193,7 @@ impl Traffic {
     }
 
     /// What later traffic needs in order to go on from this.
-    pub fn turnover(&self) -> RankReassignments {
+    pub fn turnover(&self) -> PopularityRankChanges {
         self.0.ranks.lock().turnover.clone()
     }
 

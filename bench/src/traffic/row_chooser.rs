@@ -25,14 +25,14 @@ pub struct RowClaim {
 
 /// Whether others may write to a row meanwhile.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ClaimMode {
+pub enum RowClaimMode {
     Shared,
     Sole,
 }
 
 /// Which driver this is, from 0, and of how many.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct DriverIndex {
+pub struct LoadDriverNumber {
     pub number: u64,
     pub of: u64,
 }
@@ -41,54 +41,60 @@ pub struct DriverIndex {
 /// a moment.
 pub struct RowChooser {
     catalogue: Catalogue,
-    pub seat: DriverIndex,
-    pub turnover: RankReassignments,
+    pub seat: LoadDriverNumber,
+    pub turnover: PopularityRankChanges,
     /// How a rank is being used, and by how many. A vacant rank stays claimed by its deleter.
-    claimed: BTreeMap<u64, (ClaimMode, u32)>,
+    claimed: BTreeMap<u64, (RowClaimMode, u32)>,
 }
 
 /// How the ranks differ from those that the catalogue began with.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct RankReassignments {
+pub struct PopularityRankChanges {
     taken_over: BTreeMap<u64, i64>,
     vacant: VecDeque<u64>,
     new_ids: u64,
 }
 
-impl FromStr for DriverIndex {
+impl FromStr for LoadDriverNumber {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<DriverIndex> {
+    fn from_str(text: &str) -> Result<LoadDriverNumber> {
         let (place, of) = text.split_once('/').context("expected N/N")?;
         let (place, of): (u64, u64) = (place.parse()?, of.parse()?);
         ensure!((1..=of).contains(&place), "drivers are numbered from 1 to {of}");
-        Ok(DriverIndex { number: place - 1, of })
+        Ok(LoadDriverNumber { number: place - 1, of })
     }
 }
 
 impl RowChooser {
     /// All of them.
     pub fn new(catalogue: Catalogue) -> Self {
-        RowChooser::for_seat(catalogue, DriverIndex { number: 0, of: 1 })
+        RowChooser::for_seat(catalogue, LoadDriverNumber { number: 0, of: 1 })
     }
 
-    pub fn for_seat(catalogue: Catalogue, seat: DriverIndex) -> Self {
+    pub fn for_seat(catalogue: Catalogue, seat: LoadDriverNumber) -> Self {
         RowChooser {
             catalogue,
             seat,
-            turnover: RankReassignments::default(),
+            turnover: PopularityRankChanges::default(),
             claimed: BTreeMap::new(),
         }
     }
 
     /// Goes on from where earlier traffic ended.
-    pub fn resume(&mut self, turnover: RankReassignments) {
-        self.claimed = turnover.vacant.iter().map(|&rank| (rank, (ClaimMode::Sole, 1))).collect();
+    pub fn resume(&mut self, turnover: PopularityRankChanges) {
+        self.claimed =
+            turnover.vacant.iter().map(|&rank| (rank, (RowClaimMode::Sole, 1))).collect();
         self.turnover = turnover;
     }
 
     /// Draws `count` different rows, in the order of their ids, so that writers cannot deadlock.
-    pub fn claim(&mut self, count: u64, wanted: ClaimMode, random: &mut Random) -> Vec<RowClaim> {
+    pub fn claim(
+        &mut self,
+        count: u64,
+        wanted: RowClaimMode,
+        random: &mut Random,
+    ) -> Vec<RowClaim> {
         let mut claims = BTreeMap::new();
         for _ in 0..count * DRAWS_PER_ROW * self.seat.of {
             let rank = self.catalogue.written_rank(random);
@@ -98,7 +104,8 @@ impl RowChooser {
             let id = self.turnover.taken_over.get(&rank).copied();
             let id = id.unwrap_or_else(|| self.catalogue.id_of_rank(rank));
             let (used, users) = self.claimed.entry(rank).or_insert((wanted, 0));
-            let is_free = *users == 0 || (*used, wanted) == (ClaimMode::Shared, ClaimMode::Shared);
+            let is_free =
+                *users == 0 || (*used, wanted) == (RowClaimMode::Shared, RowClaimMode::Shared);
             if is_free && claims.insert(id, RowClaim { rank, id }).is_none() {
                 *users += 1;
             }
@@ -152,28 +159,28 @@ mod tests {
     fn sellers_and_short_writes_keep_apart() {
         let mut ranks = RowChooser::new(Catalogue::new(1, 4));
         let random = &mut Random::new(1);
-        let short = ranks.claim(2, ClaimMode::Shared, random);
-        let seller = ranks.claim(4, ClaimMode::Sole, random);
+        let short = ranks.claim(2, RowClaimMode::Shared, random);
+        let seller = ranks.claim(4, RowClaimMode::Sole, random);
         assert!(seller.len() == 2 && seller.iter().all(|held| !ids(&short).contains(&held.id)));
 
-        let again = ranks.claim(4, ClaimMode::Shared, random);
+        let again = ranks.claim(4, RowClaimMode::Shared, random);
         assert_eq!(ids(&again), ids(&short));
         ranks.release(&short);
-        assert!(ranks.claim(1, ClaimMode::Sole, random).is_empty());
+        assert!(ranks.claim(1, RowClaimMode::Sole, random).is_empty());
         ranks.release(&again);
         ranks.release(&seller);
-        assert_eq!(ids(&ranks.claim(4, ClaimMode::Sole, random)), [1, 2, 3, 4]);
+        assert_eq!(ids(&ranks.claim(4, RowClaimMode::Sole, random)), [1, 2, 3, 4]);
     }
 
     #[test]
     fn an_insert_takes_over_a_deleted_rank() {
         let mut ranks = RowChooser::new(Catalogue::new(1, 1));
         let random = &mut Random::new(1);
-        let doomed = ranks.claim(1, ClaimMode::Sole, random)[0];
+        let doomed = ranks.claim(1, RowClaimMode::Sole, random)[0];
         ranks.vacate(doomed);
-        assert!(ranks.claim(1, ClaimMode::Shared, random).is_empty());
+        assert!(ranks.claim(1, RowClaimMode::Shared, random).is_empty());
         let id = ranks.new_id();
         ranks.take_over(id);
-        assert_eq!(ids(&ranks.claim(1, ClaimMode::Shared, random)), [2]);
+        assert_eq!(ids(&ranks.claim(1, RowClaimMode::Shared, random)), [2]);
     }
 }

@@ -15,9 +15,9 @@ use snapdex_larkspur::{Random, sale_search};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::Client;
 
-use super::row_chooser::{ClaimMode, RowClaim};
+use super::row_chooser::{RowClaim, RowClaimMode};
 use super::shared_state::SharedTrafficState;
-use crate::check::{self, CheckKind};
+use crate::check::{self, CheckedAnswerKind};
 use crate::percentiles::millis;
 
 const WRITES_PER_SELLER: f64 = 1_000.0;
@@ -139,7 +139,9 @@ pub async fn check_by_scan(market: &SharedTrafficState) -> Result<()> {
         sale.edit(ROWS_PER_STEP).await?;
         let body = sale_search(&sale.tag);
         let [answer, expected] = market.system.search_and_scan_within(&sale.session, &body).await?;
-        market.evidence.record(CheckKind::Seller, check::compare(&body, &answer, &expected));
+        market
+            .evidence
+            .record(CheckedAnswerKind::Seller, check::compare(&body, &answer, &expected));
     }
     sale.end(false).await.map(drop)
 }
@@ -165,7 +167,7 @@ impl<'a> SellerTransaction<'a> {
 
     async fn edit(&mut self, rows: u64) -> Result<Duration> {
         const EDIT: &str = "UPDATE listings SET price = price + 1, tags = $2 WHERE id = ANY($1)";
-        let claims = self.market.ranks.lock().claim(rows, ClaimMode::Sole, &mut self.random);
+        let claims = self.market.ranks.lock().claim(rows, RowClaimMode::Sole, &mut self.random);
         let ids: Vec<i64> = claims.iter().map(|claim| claim.id).collect();
         self.claims.extend(claims);
         let began = Instant::now();
@@ -182,7 +184,7 @@ impl<'a> SellerTransaction<'a> {
             ensure!(total == self.edited, "a seller edited {} rows and found {total}", self.edited);
             Ok(())
         });
-        self.market.evidence.record(CheckKind::SellerTotal, verdict);
+        self.market.evidence.record(CheckedAnswerKind::SellerTotal, verdict);
         Ok(took)
     }
 

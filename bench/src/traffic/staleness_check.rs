@@ -15,7 +15,7 @@ use serde_json::Value;
 use tokio::time::sleep;
 
 use super::shared_state::SharedTrafficState;
-use crate::check::CheckKind;
+use crate::check::CheckedAnswerKind;
 use crate::system::search_by_sql;
 
 const SEARCHES_PER_WRITE_PAUSE: usize = 25;
@@ -23,14 +23,18 @@ const FACET: &str = r#""terms":{"field""#;
 const FULL_FACET: &str = r#""terms":{"shard_size":1000000,"field""#;
 
 /// Compares some searches in each of several write pauses.
-pub async fn compare(market: &SharedTrafficState, kind: CheckKind, moments: u32) -> Result<()> {
+pub async fn compare(
+    market: &SharedTrafficState,
+    kind: CheckedAnswerKind,
+    moments: u32,
+) -> Result<()> {
     let in_one_moment = async |moment| {
         sleep(market.minute / 80 * moment).await;
         let session = market.system.session().await?;
         let mut random = market.random();
         let searches = [(); SEARCHES_PER_WRITE_PAUSE].map(|()| {
             let body = market.catalogue.search(&mut random).body;
-            if kind == CheckKind::AtRest { body.replace(FACET, FULL_FACET) } else { body }
+            if kind == CheckedAnswerKind::AtRest { body.replace(FACET, FULL_FACET) } else { body }
         });
 
         let still = market.gate.write().await;

@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 
 use super::arrivals;
 use super::shared_state::SharedTrafficState;
-use super::timeline::{SecondStats, Timeline};
+use super::timeline::{PerSecondStats, Timeline};
 use super::writes::{ShortWrite, WriteOutcome};
 use crate::peak_search::TrialResult;
 use crate::percentiles::{SortedMeasurements, millis};
@@ -63,7 +63,7 @@ pub enum LatencyGoal {
 }
 
 /// What a step measured.
-pub struct StepResult {
+pub struct LoadStepResult {
     pub rates: ArrivalRates,
     goal: LatencyGoal,
     /// Whether arrivals went on for as long as they were meant to.
@@ -83,12 +83,12 @@ pub struct StepResult {
     /// How long after they were due the driver got round to requests.
     pub lateness_millis: SortedMeasurements,
     pub timeline: Timeline,
-    pub used: UsageCounters,
+    pub used: ResourceUsageCounters,
 }
 
 /// Running totals, or the difference between two readings of them.
 #[derive(Clone, Copy)]
-pub struct UsageCounters {
+pub struct ResourceUsageCounters {
     pub node_cpu_seconds: f64,
     pub store_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
@@ -100,7 +100,7 @@ pub struct UsageCounters {
 }
 
 /// A step in progress.
-struct RunningStep {
+struct RunningLoadStep {
     market: Arc<SharedTrafficState>,
     rates: ArrivalRates,
     goal: LatencyGoal,
@@ -135,20 +135,20 @@ pub async fn run(
     rates: ArrivalRates,
     length: Duration,
     goal: LatencyGoal,
-) -> Result<StepResult> {
-    let before = UsageCounters::read(&*market.system).await?;
-    let progress = RunningStep::new(market, rates, length, goal);
+) -> Result<LoadStepResult> {
+    let before = ResourceUsageCounters::read(&*market.system).await?;
+    let progress = RunningLoadStep::new(market, rates, length, goal);
     let began = Instant::now();
     progress.send(length).await?;
     let seconds = began.elapsed().as_secs_f64();
-    let used = UsageCounters::read(&*market.system).await?.since(before);
+    let used = ResourceUsageCounters::read(&*market.system).await?.since(before);
 
     let tally = std::mem::take(&mut *progress.tally.lock());
     let notes = &mut *market.notes.lock();
     let p99 = |millis: &[f64]| {
         SortedMeasurements::from_iter(millis.iter().copied()).percentile(99).round()
     };
-    let step = StepResult {
+    let step = LoadStepResult {
         rates,
         goal,
         is_whole: !progress.given_up.is_cancelled(),
@@ -184,7 +184,7 @@ pub async fn run_during<T>(
     rates: ArrivalRates,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let progress = RunningStep::new(market, rates, Duration::MAX, LatencyGoal::None);
+    let progress = RunningLoadStep::new(market, rates, Duration::MAX, LatencyGoal::None);
     let (sent, done) = tokio::join!(progress.send(Duration::MAX), async {
         let done = work.await;
         if progress.given_up.is_cancelled() {
@@ -196,7 +196,7 @@ pub async fn run_during<T>(
     sent.and(done)
 }
 
-impl RunningStep {
+impl RunningLoadStep {
     fn new(
         market: &Arc<SharedTrafficState>,
         rates: ArrivalRates,
@@ -204,7 +204,7 @@ impl RunningStep {
         goal: LatencyGoal,
     ) -> Arc<Self> {
         let rate = if goal == LatencyGoal::Commits { rates.writes } else { rates.searches };
-        Arc::new(RunningStep {
+        Arc::new(RunningLoadStep {
             market: market.clone(),
             rates,
             goal,
@@ -261,7 +261,7 @@ impl RunningStep {
         rate: f64,
         length: Duration,
         request: fn(Arc<Self>, Instant, Random) -> F,
-        failures: fn(&mut SecondStats) -> &mut u64,
+        failures: fn(&mut PerSecondStats) -> &mut u64,
     ) -> Result<()> {
         let this = self.clone();
         let runtime = Handle::current();
@@ -362,12 +362,12 @@ impl RunningStep {
     }
 }
 
-impl UsageCounters {
-    async fn read(system: &dyn SystemUnderTest) -> Result<UsageCounters> {
+impl ResourceUsageCounters {
+    async fn read(system: &dyn SystemUnderTest) -> Result<ResourceUsageCounters> {
         let NodeCounters { feed_messages, feed_bytes, feed_deliveries, feed_seconds, .. } =
             system.counters().await?;
         let processes = system.processes()?;
-        Ok(UsageCounters {
+        Ok(ResourceUsageCounters {
             node_cpu_seconds: usage::family_cpu_seconds(&processes.nodes)?,
             store_cpu_seconds: usage::family_cpu_seconds(&processes.stores)?,
             driver_cpu_seconds: usage::exact_cpu_seconds(std::process::id())?,
@@ -378,8 +378,8 @@ impl UsageCounters {
         })
     }
 
-    fn since(self, before: UsageCounters) -> UsageCounters {
-        UsageCounters {
+    fn since(self, before: ResourceUsageCounters) -> ResourceUsageCounters {
+        ResourceUsageCounters {
             node_cpu_seconds: self.node_cpu_seconds - before.node_cpu_seconds,
             store_cpu_seconds: self.store_cpu_seconds - before.store_cpu_seconds,
             driver_cpu_seconds: self.driver_cpu_seconds - before.driver_cpu_seconds,
@@ -391,10 +391,10 @@ impl UsageCounters {
     }
 }
 
-impl StepResult {
+impl LoadStepResult {
     /// The same step, as if it had had this goal.
-    pub fn judged_by(self, goal: LatencyGoal) -> StepResult {
-        StepResult { goal, ..self }
+    pub fn judged_by(self, goal: LatencyGoal) -> LoadStepResult {
+        LoadStepResult { goal, ..self }
     }
 
     pub fn searches_per_second(&self) -> f64 {
@@ -424,7 +424,7 @@ impl StepResult {
     }
 }
 
-impl TrialResult for StepResult {
+impl TrialResult for LoadStepResult {
     fn passed(&self) -> bool {
         let is_within_limit = match self.goal {
             LatencyGoal::Searches => self.search_millis.percentile(99) <= SEARCH_LIMIT_MILLIS,
@@ -435,9 +435,9 @@ impl TrialResult for StepResult {
     }
 }
 
-impl fmt::Display for StepResult {
+impl fmt::Display for LoadStepResult {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let StepResult { rates, seconds, used, .. } = self;
+        let LoadStepResult { rates, seconds, used, .. } = self;
         write!(f, "{seconds:4.1} s")?;
         for (rate, name, millis) in [
             (rates.searches, "searches", &self.search_millis),

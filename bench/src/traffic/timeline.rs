@@ -16,7 +16,7 @@ pub struct Histogram(BTreeMap<u64, u64>);
 
 /// The requests that were due in one second.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct SecondStats {
+pub struct PerSecondStats {
     pub searches: Histogram,
     pub commits: Histogram,
     /// How long after they were due the driver got round to them.
@@ -29,7 +29,7 @@ pub struct SecondStats {
 
 /// The seconds of a step, from its start.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Timeline(pub Vec<SecondStats>);
+pub struct Timeline(pub Vec<PerSecondStats>);
 
 impl Histogram {
     pub fn count(&mut self, latency: Duration) {
@@ -57,16 +57,16 @@ impl Histogram {
     }
 }
 
-impl SecondStats {
+impl PerSecondStats {
     /// All of these seconds as one.
-    pub fn sum<'a>(seconds: impl IntoIterator<Item = &'a SecondStats>) -> SecondStats {
-        let mut sum = SecondStats::default();
+    pub fn sum<'a>(seconds: impl IntoIterator<Item = &'a PerSecondStats>) -> PerSecondStats {
+        let mut sum = PerSecondStats::default();
         seconds.into_iter().for_each(|second| sum.add(second));
         sum
     }
 
     /// The longest time in these seconds in which no commit was acknowledged.
-    pub fn commit_pause_millis<'a>(seconds: impl IntoIterator<Item = &'a SecondStats>) -> u32 {
+    pub fn commit_pause_millis<'a>(seconds: impl IntoIterator<Item = &'a PerSecondStats>) -> u32 {
         let mut pause = 0;
         let mut longest = 0;
         for second in seconds {
@@ -78,7 +78,7 @@ impl SecondStats {
         longest
     }
 
-    fn add(&mut self, other: &SecondStats) {
+    fn add(&mut self, other: &PerSecondStats) {
         self.searches.add(&other.searches);
         self.commits.add(&other.commits);
         self.lateness.add(&other.lateness);
@@ -90,9 +90,9 @@ impl SecondStats {
 
 impl Timeline {
     /// The second in which `time` falls.
-    pub fn at(&mut self, time: Duration) -> &mut SecondStats {
+    pub fn at(&mut self, time: Duration) -> &mut PerSecondStats {
         let place = time.as_secs() as usize;
-        self.0.resize_with(self.0.len().max(place + 1), SecondStats::default);
+        self.0.resize_with(self.0.len().max(place + 1), PerSecondStats::default);
         &mut self.0[place]
     }
 
@@ -103,7 +103,7 @@ impl Timeline {
 
     /// Adds what another driver saw of the same step.
     pub fn add(&mut self, other: &Timeline) {
-        self.0.resize_with(self.0.len().max(other.0.len()), SecondStats::default);
+        self.0.resize_with(self.0.len().max(other.0.len()), PerSecondStats::default);
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| ours.add(theirs));
     }
 }
@@ -119,8 +119,8 @@ mod tests {
         (0..990).for_each(|_| first.count_commit(millis(0), millis(1)));
         (0..10).for_each(|_| second.count_commit(millis(1000), millis(500)));
         first.add(&second);
-        let all = SecondStats::sum(&first.0).commits;
+        let all = PerSecondStats::sum(&first.0).commits;
         assert!(matches!([990, 999].map(|at| all.millis(at)), [1.0..1.02, 500.0..508.0]));
-        assert_eq!(SecondStats::commit_pause_millis(&first.0), 1490);
+        assert_eq!(PerSecondStats::commit_pause_millis(&first.0), 1490);
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio_postgres::{Client, Statement};
 
 use super::commit_ledger::RowEdit;
-use super::row_chooser::{ClaimMode, DriverIndex, RowChooser, RowClaim};
+use super::row_chooser::{LoadDriverNumber, RowChooser, RowClaim, RowClaimMode};
 use crate::system::SystemUnderTest;
 
 /// Enough for 40,000 transactions a second that each take as long as a commit may. The last to be
@@ -56,12 +56,12 @@ impl ShortWrite {
     /// The next transaction of the mix. Its rows are claimed until [`Self::finish`].
     pub fn draw(catalogue: &Catalogue, ranks: &mut RowChooser, random: &mut Random) -> ShortWrite {
         let (kind, rows, wanted) = match random.below(100) {
-            0..35 => (WriteKind::Stock, 1, ClaimMode::Shared),
-            35..70 => (WriteKind::Price, 1, ClaimMode::Shared),
-            70..85 => (WriteKind::Checkout, random.within(2..=4), ClaimMode::Shared),
-            85..92 => (WriteKind::Insert, 0, ClaimMode::Shared),
-            92..99 => (WriteKind::Delete, 1, ClaimMode::Sole),
-            _ => (WriteKind::Title, 1, ClaimMode::Shared),
+            0..35 => (WriteKind::Stock, 1, RowClaimMode::Shared),
+            35..70 => (WriteKind::Price, 1, RowClaimMode::Shared),
+            70..85 => (WriteKind::Checkout, random.within(2..=4), RowClaimMode::Shared),
+            85..92 => (WriteKind::Insert, 0, RowClaimMode::Shared),
+            92..99 => (WriteKind::Delete, 1, RowClaimMode::Sole),
+            _ => (WriteKind::Title, 1, RowClaimMode::Shared),
         };
         ShortWrite {
             kind,
@@ -108,7 +108,10 @@ pub struct SessionPool {
 }
 
 impl SessionPool {
-    pub async fn open(system: Arc<dyn SystemUnderTest>, seat: DriverIndex) -> Result<SessionPool> {
+    pub async fn open(
+        system: Arc<dyn SystemUnderTest>,
+        seat: LoadDriverNumber,
+    ) -> Result<SessionPool> {
         let count =
             if system.has_postgres() { SESSIONS_OF_POSTGRES } else { SESSIONS } / seat.of as usize;
         let opening = stream::iter(0..count).map(|_| Session::open(&*system));

@@ -12,7 +12,7 @@ use super::kinds::RequestKind;
 const MIN_RATIO: f64 = 3.0;
 
 /// One kind's medians over all pairs of runs.
-struct KindComparison {
+struct RequestKindComparison {
     kind: RequestKind,
     snapdex_micros: f64,
     opensearch_micros: f64,
@@ -50,16 +50,17 @@ pub fn compare(runs: &[Value]) -> Result<Value> {
         Some([ours, of("opensearch").find(|theirs| has_same_data(ours, theirs))?])
     };
     let pairs = Vec::from_iter(of("snapdex").filter_map(pair));
-    let mut kinds =
-        Vec::from_iter(RequestKind::all().filter_map(|kind| KindComparison::of(kind, &pairs)));
+    let mut kinds = Vec::from_iter(
+        RequestKind::all().filter_map(|kind| RequestKindComparison::of(kind, &pairs)),
+    );
     ensure!(!kinds.is_empty(), "no runs of the two systems have the same --seed, --rows and kinds");
     kinds.sort_by(|a, b| a.ratio.total_cmp(&b.ratio));
 
     println!("\n{:36} {:>12} {:>14} {:>7}", "CPU per search, µs", "Snapdex", "OpenSearch", "ratio");
-    for KindComparison { kind, snapdex_micros, opensearch_micros, ratio, .. } in &kinds {
+    for RequestKindComparison { kind, snapdex_micros, opensearch_micros, ratio, .. } in &kinds {
         println!("{:36} {snapdex_micros:12.0} {opensearch_micros:14.0} {ratio:7.1}", kind.name);
     }
-    let names = |test: fn(&KindComparison) -> bool| {
+    let names = |test: fn(&RequestKindComparison) -> bool| {
         Vec::from_iter(kinds.iter().filter(|it| test(it)).map(|it| it.kind.name.as_str()))
     };
     let weighted = kinds.iter().map(|it| (it.ratio, f64::from(it.kind.weight)));
@@ -75,8 +76,8 @@ pub fn compare(runs: &[Value]) -> Result<Value> {
     }))
 }
 
-impl KindComparison {
-    fn of(kind: RequestKind, pairs: &[[&Value; 2]]) -> Option<KindComparison> {
+impl RequestKindComparison {
+    fn of(kind: RequestKind, pairs: &[[&Value; 2]]) -> Option<RequestKindComparison> {
         let results = pairs.iter().map(|pair| pair.map(|run| &run["kinds"][&kind.name]));
         let results = Vec::from_iter(results.filter(|pair| pair.iter().all(|it| it.is_object())));
         let median = |figure: &str, combine: fn(f64, f64) -> f64| {
@@ -87,7 +88,7 @@ impl KindComparison {
             values.sort_by(f64::total_cmp);
             values.get(values.len().checked_sub(1)? / 2).copied()
         };
-        Some(KindComparison {
+        Some(RequestKindComparison {
             snapdex_micros: median("cpu_us", |ours, _| ours)?,
             opensearch_micros: median("cpu_us", |_, theirs| theirs)?,
             ratio: median("cpu_us", |ours, theirs| theirs / ours)?,

@@ -57,7 +57,7 @@ const COUNTED_REQUESTS: u64 = 4;
 const CHECKS_PER_KIND: u64 = 4;
 const PRINTED_REQUESTS: u64 = 8;
 
-struct VariedRun<'a> {
+struct SearchKindsBenchmark<'a> {
     options: &'a Options,
     engine: Arc<Engine>,
     schemas: Arc<[Schema]>,
@@ -98,7 +98,8 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
     println!("{cores}");
     report.add(json!({"result_cache": false, "node_cores": cores.of_nodes()}));
     let engine = Arc::new(Engine::start(options, &cores)?);
-    let run = VariedRun { options, engine, schemas, kinds, seed, window: options.hold() / 60 };
+    let run =
+        SearchKindsBenchmark { options, engine, schemas, kinds, seed, window: options.hold() / 60 };
     drive(&cores.driver, || run.engine.system().logs(), run.play(report))?;
 
     if !other_runs.is_empty() {
@@ -133,7 +134,7 @@ fn print_requests(kinds: &[RequestKind], schemas: &[Schema], seed: u64) {
     }
 }
 
-impl VariedRun<'_> {
+impl SearchKindsBenchmark<'_> {
     async fn play(&self, report: &mut BenchmarkReport) -> Result<()> {
         report.add(self.load().await?);
         let matches = try_join_all(self.kinds.iter().map(|kind| self.count_matches(kind))).await?;
@@ -348,7 +349,10 @@ impl SampledAnswer {
     async fn check(&self, snapdex: &Snapdex, evidence: &AnswerChecker) -> Result<()> {
         let body = self.request.body.to_string();
         let expected = snapdex.scan_table(self.request.index, &self.pin, &body).await?;
-        evidence.record(check::CheckKind::Pinned, check::compare(&body, &self.answer, &expected));
+        evidence.record(
+            check::CheckedAnswerKind::Pinned,
+            check::compare(&body, &self.answer, &expected),
+        );
         Ok(())
     }
 }

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 
-use crate::client::Client;
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
-use crate::config::{Config, MemberEntry};
+use crate::config::{Config, MemberConfigEntry};
 
 #[derive(Args)]
 #[command(next_help_heading = "Finding the cluster")]
@@ -29,18 +29,18 @@ pub struct ClusterLocation {
 }
 
 impl ClusterLocation {
-    pub fn client(self) -> Result<Client> {
+    pub fn client(self) -> Result<ClusterHttpClient> {
         let client = if let Some(path) = self.config {
             let config = Config::read(&path)?;
-            let addresses = |entries: BTreeMap<String, MemberEntry>| {
+            let addresses = |entries: BTreeMap<String, MemberConfigEntry>| {
                 entries.into_values().filter_map(|entry| entry.clients).collect()
             };
-            Client::new(addresses(config.nodes), addresses(config.stores))
+            ClusterHttpClient::new(addresses(config.nodes), addresses(config.stores))
         } else if self.http.is_empty() {
-            return Client::of(&Manifest::read(&self.dir)?);
+            return ClusterHttpClient::of(&Manifest::read(&self.dir)?);
         } else {
-            Client::new(self.http, self.sql)
+            ClusterHttpClient::new(self.http, self.sql)
         };
-        client.map(Client::logging_in_by_environment)
+        client.map(ClusterHttpClient::logging_in_by_environment)
     }
 }

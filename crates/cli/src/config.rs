@@ -27,14 +27,14 @@ use snapdex_protocol::{Cluster, Member};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     cluster: String,
-    pub nodes: BTreeMap<String, MemberEntry>,
-    pub stores: BTreeMap<String, MemberEntry>,
+    pub nodes: BTreeMap<String, MemberConfigEntry>,
+    pub stores: BTreeMap<String, MemberConfigEntry>,
 }
 
 /// One member's settings. Its command line can add to them or override them.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct MemberEntry {
+pub struct MemberConfigEntry {
     /// Where the other members reach it.
     address: String,
     /// The address to bind for the other members, if it differs from `address`.
@@ -60,7 +60,7 @@ impl Config {
     }
 
     pub fn cluster(&self) -> Cluster {
-        let members = |entries: &BTreeMap<String, MemberEntry>| {
+        let members = |entries: &BTreeMap<String, MemberConfigEntry>| {
             let entries = entries.clone().into_iter();
             entries.map(|(name, entry)| Member { name, address: entry.address }).collect()
         };

@@ -3,13 +3,13 @@
 //! `node` and `store` are the processes of a cluster, and `dev` runs a set of them on one machine.
 //! The other commands are ordinary clients: they speak only HTTP and SQL.
 
-mod client;
+mod cluster_http_client;
 mod cluster_location;
 mod cluster_manifest;
 mod config;
 mod dev;
 mod maintenance;
-mod nodes;
+mod node_admin_commands;
 mod postgres;
 mod rebuild;
 mod retry;
@@ -47,9 +47,9 @@ enum Command {
     Status(status::Arguments),
     Verify(verify::Arguments),
     Rebuild(rebuild::Arguments),
-    Drain(nodes::DrainArguments),
-    Remove(nodes::RemoveArguments),
-    Settings(nodes::SettingsArguments),
+    Drain(node_admin_commands::DrainArguments),
+    Remove(node_admin_commands::RemoveArguments),
+    Settings(node_admin_commands::SettingsArguments),
     Cleanup(maintenance::CleanupArguments),
     Pins(maintenance::PinsArguments),
     Vouch(maintenance::VouchArguments),
@@ -107,9 +107,11 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
             Command::Rebuild(arguments) => rebuild::run(arguments).await.map(done),
-            Command::Drain(arguments) => nodes::drain(arguments).await.map(done),
-            Command::Remove(arguments) => nodes::remove(arguments).await.map(done),
-            Command::Settings(arguments) => nodes::settings(arguments).await.map(done),
+            Command::Drain(arguments) => node_admin_commands::drain(arguments).await.map(done),
+            Command::Remove(arguments) => node_admin_commands::remove(arguments).await.map(done),
+            Command::Settings(arguments) => {
+                node_admin_commands::settings(arguments).await.map(done)
+            }
             Command::Cleanup(arguments) => maintenance::cleanup(arguments).await.map(done),
             Command::Pins(arguments) => maintenance::pins(arguments).await.map(done),
             Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),

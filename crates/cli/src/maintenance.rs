@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use snapdex_protocol::status::{ClusterStatus, PinStatus};
 
-use crate::client::Client;
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
 use crate::status::{describe_cleanup, table};
 use crate::terminal::{count, say, spinner, warn};
@@ -105,7 +105,7 @@ pub async fn cleanup(CleanupArguments { off, on, location }: CleanupArguments) -
     Ok(())
 }
 
-pub async fn set_cleanup(client: &Client, automatic: bool) -> Result<()> {
+pub async fn set_cleanup(client: &ClusterHttpClient, automatic: bool) -> Result<()> {
     client.put("/_cleanup", &json!({"automatic": automatic})).await.map(drop)
 }
 

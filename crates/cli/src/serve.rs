@@ -8,7 +8,7 @@ use clap::Args;
 use snapdex_disk::ProcessRestart;
 use snapdex_protocol::{Cluster, Member};
 
-use crate::config::{Config, MemberEntry};
+use crate::config::{Config, MemberConfigEntry};
 use crate::postgres;
 
 /// Run one search node
@@ -227,7 +227,7 @@ impl MemberArguments {
             }
             None => (
                 Cluster { name: cluster.unwrap_or_default(), nodes, stores },
-                MemberEntry::default(),
+                MemberConfigEntry::default(),
             ),
         };
         if !matches!(role, MemberRole::Joiner) {
@@ -271,7 +271,7 @@ fn parse_member(text: &str) -> Result<Member> {
 }
 
 fn parse_address(text: &str) -> Result<String> {
-    crate::client::split_address(text).map(|_| text.into())
+    crate::cluster_http_client::split_address(text).map(|_| text.into())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! This runs before the statement goes on to anything else, while the row is locked. So changes
 //! reach the shards in the order in which they were made, however statements nest, and there is
 //! never a change that a search could see and the relay has not been told of. For the exceptions,
-//! see [`super::captured_counts`].
+//! see [`super::uncaptured_rows`].
 
 use snapdex_schema::Result;
 

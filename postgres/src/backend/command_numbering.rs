@@ -26,7 +26,7 @@ const MAX_UNDONE_RANGES: usize = 1_000_000;
 /// One transaction's commands, in the order of their changes.
 #[derive(Default)]
 pub struct CommandNumbering {
-    runs: Vec<CommandRun>,
+    runs: Vec<CommandRange>,
     /// Whether more changes may be added to the last run.
     is_open: bool,
     /// The rolled-back commands, as sorted and disjoint ranges.
@@ -37,7 +37,7 @@ pub struct CommandNumbering {
     last_sent: Option<Command>,
 }
 
-struct CommandRun {
+struct CommandRange {
     cid: CommandId,
     /// The highest command id of this run and all earlier runs.
     highest: CommandId,
@@ -59,7 +59,7 @@ impl CommandNumbering {
             && last.is_some_and(|run| (run.cid, run.subtransaction) == (cid, subtransaction)))
         {
             let highest = last.map_or(cid, |run| run.highest.max(cid));
-            self.runs.push(CommandRun { cid, highest, subtransaction });
+            self.runs.push(CommandRange { cid, highest, subtransaction });
             self.is_open = true;
         }
         Command(self.runs.len() as u32 - 1)

@@ -16,7 +16,7 @@ use snapdex_schema::{Error, ErrorKind, Result};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::error::refuse;
-use crate::pg::shared_memory::{self, SharedState};
+use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
@@ -47,7 +47,7 @@ pub struct Connection {
 pub struct StreamOffset(u64);
 
 /// The shared memory, if this server can have a relay.
-pub fn shared() -> &'static SharedState {
+pub fn shared() -> &'static RelaySharedCounters {
     shared_memory::get().unwrap_or_else(|| {
         refuse!(WRONG_STATE, "add snapdex to shared_preload_libraries, and restart PostgreSQL");
     })

@@ -13,7 +13,7 @@ pub struct IndexChanges {
     /// Every generation that it has made, finished or not.
     begun: Vec<(Subtransaction, Generation)>,
     replacements: Vec<TableRewrite>,
-    moves: Vec<StorageMove>,
+    moves: Vec<TableStorageMove>,
     /// The first subtransaction that changed the catalogue in some other way.
     other: Option<Subtransaction>,
 }
@@ -30,7 +30,7 @@ struct TableRewrite {
 }
 
 /// A command such as `VACUUM FULL` has copied a table's rows, unchanged, to other storage.
-struct StorageMove {
+struct TableStorageMove {
     subtransaction: Subtransaction,
     table: TableId,
     from: TableStorage,
@@ -111,7 +111,7 @@ impl IndexChanges {
     }
 
     pub fn record_moved(&mut self, table: TableId, from: TableStorage, to: TableStorage) {
-        self.moves.push(StorageMove {
+        self.moves.push(TableStorageMove {
             subtransaction: transaction::subtransaction(),
             table,
             from,

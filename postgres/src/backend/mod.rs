@@ -11,8 +11,6 @@
 
 mod build;
 pub mod capture;
-pub mod capture_audit;
-mod captured_counts;
 mod command_numbering;
 mod concurrent_overwrites;
 mod connection;
@@ -21,12 +19,14 @@ pub mod indexes;
 pub mod searches;
 mod session;
 pub mod trigger_installer;
+mod uncaptured_rows;
+pub mod uncaptured_write_check;
 
 use std::cell::{Cell, RefCell};
 
 use self::session::BackendSession;
 use crate::error::{OrRaise, refuse};
-use crate::pg::shared_memory::{self, CatalogueEditGuard, CommitFence};
+use crate::pg::shared_memory::{self, CatalogueEditGuard, IncarnationCommitFence};
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::triggers::{self, TriggerState};
 use crate::pg::{CommandId, LockMode, Table, TableId, TableStorage, TransactionEvent};
@@ -36,7 +36,7 @@ thread_local! {
     static SESSION: RefCell<BackendSession> = RefCell::default();
     /// These guards are not in the session. A process that is told to terminate exits without
     /// unwinding, and must release them even if the session is borrowed.
-    static COMMIT_GUARDS: Cell<(Option<CommitFence>, Option<CatalogueEditGuard>)> =
+    static COMMIT_GUARDS: Cell<(Option<IncarnationCommitFence>, Option<CatalogueEditGuard>)> =
         const { Cell::new((None, None)) };
 }
 
@@ -66,7 +66,7 @@ pub fn ending(ending: TransactionEvent) {
         }
         return;
     }
-    capture_audit::before_commit();
+    uncaptured_write_check::before_commit();
     indexes::record_moves();
     with_session(|session| {
         let has_index_changes = session.transaction.index_changes.has_any();

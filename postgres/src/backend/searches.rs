@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use snapdex_link::Token;
 use snapdex_mvcc::Position;
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
@@ -49,7 +49,7 @@ fn expect_readable(id: TableId, name: &str) {
 /// Each hit's key and score.
 pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
     #[derive(Deserialize)]
-    struct HasHits<T> {
+    struct JsonWithHits<T> {
         hits: T,
     }
     #[derive(Deserialize)]
@@ -57,7 +57,7 @@ pub fn hits(name: &str, body: &str) -> Vec<(String, Option<f64>)> {
         _id: String,
         _score: Option<f64>,
     }
-    let response: HasHits<HasHits<Vec<Hit>>> =
+    let response: JsonWithHits<JsonWithHits<Vec<Hit>>> =
         serde_json::from_str(&search(name, body)).expect("every response has hits");
     response.hits.hits.into_iter().map(|hit| (hit._id, hit._score)).collect()
 }
@@ -77,7 +77,7 @@ pub fn export() -> String {
             index_changes.built().filter(|built| !own_drops.contains(&built.generation));
         let own_indexes = own_indexes.map(|built| {
             let answers = built.answers(&view.pg_snapshot, snapshot.cid());
-            CatalogueEntry {
+            IndexCatalogueEntry {
                 name: built.name.clone(),
                 generation: built.generation,
                 since: Position(if answers.is_some() { 0 } else { u64::MAX }),

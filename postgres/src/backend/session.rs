@@ -11,18 +11,18 @@ use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
-use super::captured_counts::CapturedCounts;
 use super::command_numbering::{self, CommandNumbering};
 use super::concurrent_overwrites::ConcurrentOverwrites;
 use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
 use super::index_changes::IndexChanges;
+use super::uncaptured_rows::CapturedRowTotals;
 use crate::error::refuse;
-use crate::pg::shared_memory::CommitFence;
+use crate::pg::shared_memory::IncarnationCommitFence;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{
     CommandId, InvalidatedTables, Snapshot, SnapshotGuard, TableId, TransactionEvent, wal,
 };
-use crate::spool::Spool;
+use crate::spool::PreparedTransactionSpool;
 use crate::wal_record::WalRecord;
 use crate::wire::{Call, CaptureTarget, Change, Request};
 use crate::xid::Xid;
@@ -50,7 +50,7 @@ pub struct TransactionState {
     /// Keeps `VACUUM` away from what its tokens see. It has the least `xmin` among them.
     token_guard: Option<(Xid, SnapshotGuard)>,
     pub concurrent_overwrites: ConcurrentOverwrites,
-    pub captured_counts: CapturedCounts,
+    pub captured_counts: CapturedRowTotals,
 }
 
 impl TransactionState {
@@ -71,7 +71,7 @@ enum WriterState {
     Writing {
         xid: Xid,
         start: StreamOffset,
-        spool: Option<Spool>,
+        spool: Option<PreparedTransactionSpool>,
     },
     /// The transaction is committing, and the WAL decides its outcome.
     Committing,
@@ -116,7 +116,7 @@ impl BackendSession {
                 let connection = self.connection()?;
                 let start = connection.offset();
                 connection.queue(&Request::Begin(xid));
-                let spool = transaction::can_prepare().then(|| Spool::new(xid));
+                let spool = transaction::can_prepare().then(|| PreparedTransactionSpool::new(xid));
                 self.transaction.stage = WriterState::Writing { xid, start, spool };
             }
             WriterState::Writing { .. } => {}
@@ -142,7 +142,7 @@ impl BackendSession {
     /// Does everything that must precede the commit record: closes the tokens, waits until the
     /// shards have the changes, and writes our WAL record. If the transaction is a writer, the
     /// caller must keep the returned fence until the commit record has been written.
-    pub fn prepare(&mut self, ending: TransactionEvent) -> Result<Option<CommitFence>> {
+    pub fn prepare(&mut self, ending: TransactionEvent) -> Result<Option<IncarnationCommitFence>> {
         let timeout = commit_timeout();
         let began = Instant::now();
         self.close(None, Vec::new(), timeout);
@@ -172,7 +172,7 @@ impl BackendSession {
     }
 
     /// As [`BackendSession::prepare`], for a transaction that was prepared earlier.
-    pub fn resume(&mut self, xid: Xid) -> Result<CommitFence> {
+    pub fn resume(&mut self, xid: Xid) -> Result<IncarnationCommitFence> {
         let connection = self.connection()?;
         connection.call::<()>(Call::Resume(xid))?;
         shared().fence(connection.incarnation()).ok_or_else(lost)

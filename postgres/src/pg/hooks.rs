@@ -12,7 +12,7 @@ use pgrx::{is_a, pg_guard};
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    LockMode, RowCounts, Table, TableId, TableStorage, c_string, elements, planner, string,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, planner, string,
 };
 use crate::error::refuse;
 
@@ -65,7 +65,7 @@ struct InstalledHooks {
 }
 
 /// A utility command that is running.
-struct RunningCommand {
+struct RunningUtilityCommand {
     subtransaction: Subtransaction,
     /// Whether it is known to keep every row as it is, if it gives a table new storage.
     only_moves_rows: bool,
@@ -78,7 +78,7 @@ static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
 
 thread_local! {
     /// The outermost is first. One that fails stays here until its (sub)transaction aborts.
-    static COMMANDS: RefCell<Vec<RunningCommand>> = const { RefCell::new(Vec::new()) };
+    static COMMANDS: RefCell<Vec<RunningUtilityCommand>> = const { RefCell::new(Vec::new()) };
 }
 
 pub fn is_preloading() -> bool {
@@ -209,7 +209,7 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
     // No hook precedes the rows that logical replication applies, but each of its workers commits a
     // transaction while it starts.
     if event == XACT_EVENT_PRE_COMMIT && transaction::is_replication_worker() {
-        RowCounts::keep_by_default();
+        ChangedRowCounts::keep_by_default();
     }
     (installed().hooks.ending)(match event {
         XACT_EVENT_PRE_COMMIT => TransactionEvent::BeforeCommit,
@@ -313,7 +313,7 @@ fn report_move(id: TableId) {
     }
 }
 
-fn with_innermost<T>(work: impl FnOnce(&mut RunningCommand) -> T) -> Option<T> {
+fn with_innermost<T>(work: impl FnOnce(&mut RunningUtilityCommand) -> T) -> Option<T> {
     // The variable is gone only while the process exits.
     COMMANDS.try_with(|all| all.borrow_mut().last_mut().map(work)).ok().flatten()
 }
@@ -340,7 +340,8 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     let kind = unsafe { (*command).type_ };
     (installed().hooks.between_commands)();
     let subtransaction = transaction::subtransaction();
-    let command = RunningCommand { subtransaction, only_moves_rows, kind, copied_by_index: None };
+    let command =
+        RunningUtilityCommand { subtransaction, only_moves_rows, kind, copied_by_index: None };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1

@@ -12,7 +12,6 @@
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
 mod hooks;
-mod identity;
 mod indexes_table;
 mod invalidation;
 mod planner;
@@ -23,6 +22,7 @@ mod row_counts;
 pub mod shared_memory;
 mod snapshot;
 mod table;
+mod table_identity;
 pub mod transaction;
 mod trigger_fast_path;
 pub mod triggers;
@@ -38,19 +38,21 @@ pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,
 };
-pub use self::identity::{DatabaseId, TableIdentity, TableStorage, try_lock_system_catalogues};
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
 pub use self::planner::install_planner_hook;
 pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;
 pub use self::replication_slot::ReplicationSlot;
-pub use self::row_counts::RowCounts;
+pub use self::row_counts::ChangedRowCounts;
 pub use self::snapshot::{
     BackendProcess, BackendTransaction, CommandId, ImportError, Snapshot, SnapshotGuard,
     import_snapshot, processes,
 };
 pub use self::table::{Attribute, LockMode, Table, TableId};
+pub use self::table_identity::{
+    DatabaseId, TableIdentity, TableStorage, try_lock_system_catalogues,
+};
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
 pub use self::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
 

@@ -24,24 +24,24 @@ unsafe extern "C-unwind" {
 }
 
 thread_local! {
-    /// Whether [`RowCounts::keep_by_default`] has been called.
+    /// Whether [`ChangedRowCounts::keep_by_default`] has been called.
     static IS_DEFAULT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Changes to one table since the transaction began or last truncated it, without those that were
 /// rolled back.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct RowCounts {
+pub struct ChangedRowCounts {
     /// Inserts less deletes. An `ON CONFLICT` that loses a race makes one of each, and fires no
     /// trigger for either.
     pub added: i64,
     pub updated: i64,
 }
 
-impl RowCounts {
+impl ChangedRowCounts {
     /// Rows that were changed while `track_counts` was off are left out.
-    pub fn of(table: TableId) -> RowCounts {
-        let mut counts = RowCounts::default();
+    pub fn of(table: TableId) -> ChangedRowCounts {
+        let mut counts = ChangedRowCounts::default();
         // SAFETY: the entry is this process's own, and has a list of the open subtransactions that
         // have written the table, the innermost first.
         unsafe {
@@ -83,8 +83,8 @@ impl RowCounts {
 
     /// Makes sure that the table's changes are counted, by turning `track_counts` on if need be.
     pub fn keep_for(table: &Table) {
-        RowCounts::keep_by_default();
-        if !RowCounts::are_kept_for(table) {
+        ChangedRowCounts::keep_by_default();
+        if !ChangedRowCounts::are_kept_for(table) {
             // This is `SET LOCAL`, in case a superuser has turned it off for the session.
             track_counts(pg_sys::GucSource::PGC_S_SESSION, pg_sys::GucAction::GUC_ACTION_LOCAL);
             // PostgreSQL looks at the setting whenever a table is opened.

@@ -13,10 +13,10 @@ use snapdex_mvcc::Incarnation;
 use crate::xid::Xid;
 
 #[derive(Default)]
-pub struct SharedState {
+pub struct RelaySharedCounters {
     /// The relay's incarnation while it serves, and otherwise 0.
     incarnation: AtomicU32,
-    /// How many [`CommitFence`]s are held.
+    /// How many [`IncarnationCommitFence`]s are held.
     fences: AtomicU32,
     /// How many transactions that change the catalogue have come to their commit, and have ended.
     edits_begun: AtomicU64,
@@ -28,16 +28,16 @@ pub struct SharedState {
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
-pub struct CommitFence(&'static SharedState);
+pub struct IncarnationCommitFence(&'static RelaySharedCounters);
 
 /// Tells the relay that the catalogue may change at any moment, until this is dropped.
-pub struct CatalogueEditGuard(&'static SharedState);
+pub struct CatalogueEditGuard(&'static RelaySharedCounters);
 
-static SHARED: AtomicPtr<SharedState> = AtomicPtr::new(null_mut());
+static SHARED: AtomicPtr<RelaySharedCounters> = AtomicPtr::new(null_mut());
 static NEXT_HOOKS: OnceLock<(pg_sys::shmem_request_hook_type, pg_sys::shmem_startup_hook_type)> =
     OnceLock::new();
 
-impl SharedState {
+impl RelaySharedCounters {
     /// The incarnation that is being served.
     pub fn incarnation(&self) -> Option<Incarnation> {
         Some(Incarnation(self.incarnation.load(SeqCst))).filter(|it| it.0 != 0)
@@ -49,9 +49,9 @@ impl SharedState {
 
     /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation
     /// and then counts fences, so either it sees this one or we see that it has come.
-    pub fn fence(&'static self, incarnation: Incarnation) -> Option<CommitFence> {
+    pub fn fence(&'static self, incarnation: Incarnation) -> Option<IncarnationCommitFence> {
         self.fences.fetch_add(1, SeqCst);
-        Some(CommitFence(self)).filter(|_| self.incarnation() == Some(incarnation))
+        Some(IncarnationCommitFence(self)).filter(|_| self.incarnation() == Some(incarnation))
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -91,7 +91,7 @@ impl SharedState {
     }
 }
 
-impl Drop for CommitFence {
+impl Drop for IncarnationCommitFence {
     fn drop(&mut self) {
         self.0.fences.fetch_sub(1, SeqCst);
     }
@@ -104,7 +104,7 @@ impl Drop for CatalogueEditGuard {
 }
 
 /// The shared state, unless the library was not preloaded.
-pub fn get() -> Option<&'static SharedState> {
+pub fn get() -> Option<&'static RelaySharedCounters> {
     // SAFETY: once set it points into shared memory, which is mapped for the life of the process.
     unsafe { SHARED.load(Acquire).as_ref() }
 }
@@ -126,7 +126,7 @@ unsafe extern "C-unwind" fn request() {
         if let Some((Some(next), _)) = NEXT_HOOKS.get() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next());
         }
-        pg_sys::RequestAddinShmemSpace(size_of::<SharedState>());
+        pg_sys::RequestAddinShmemSpace(size_of::<RelaySharedCounters>());
     }
 }
 
@@ -139,10 +139,13 @@ unsafe extern "C-unwind" fn start() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next());
         }
         let mut existed = false;
-        let shared =
-            pg_sys::ShmemInitStruct(c"snapdex".as_ptr(), size_of::<SharedState>(), &mut existed);
+        let shared = pg_sys::ShmemInitStruct(
+            c"snapdex".as_ptr(),
+            size_of::<RelaySharedCounters>(),
+            &mut existed,
+        );
         if !existed {
-            shared.cast::<SharedState>().write(SharedState::default());
+            shared.cast::<RelaySharedCounters>().write(RelaySharedCounters::default());
         }
         SHARED.store(shared.cast(), Release);
     }

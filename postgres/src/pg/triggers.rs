@@ -18,7 +18,9 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 
-use super::{LockMode, Table, TableId, c_string, elements, identity, is_in_extension, transaction};
+use super::{
+    LockMode, Table, TableId, c_string, elements, is_in_extension, table_identity, transaction,
+};
 use crate::error::refuse;
 
 /// The prefix of each trigger's name.
@@ -52,7 +54,7 @@ thread_local! {
 /// them. The caller's lock on the table keeps other sessions from changing the answer.
 pub fn are_in_catalogue(table: TableId) -> bool {
     IN_CATALOGUE.with_borrow(|cache| cache.get(&table).copied()).unwrap_or_else(|| {
-        let has_rows = identity::has_trigger_rows(table);
+        let has_rows = table_identity::has_trigger_rows(table);
         IN_CATALOGUE.with_borrow_mut(|cache| cache.insert(table, has_rows));
         has_rows
     })
@@ -156,7 +158,7 @@ pub fn remove(table: &Table) {
 /// [`remove`] is not the only way to drop them. A table's owner can make them depend on another
 /// extension, and then drop that.
 pub(super) fn before_drop(trigger: Oid) {
-    let Some(id) = identity::captured_table(trigger) else { return };
+    let Some(id) = table_identity::captured_table(trigger) else { return };
     transaction::expect_no_lazy_vacuum();
     let Some(table) = Table::open(id, LockMode::Exclusive) else { return };
     let class = Table::open(TableId(pg_sys::RelationRelationId.to_u32()), LockMode::Write);

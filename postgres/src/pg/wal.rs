@@ -59,13 +59,13 @@ pub enum DecodedRecord {
 pub struct WalReader {
     state: *mut pg_sys::XLogReaderState,
     progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate,
-    headers: HeaderReader,
+    headers: WalHeaderReader,
     /// Where the next record is.
     next: Lsn,
 }
 
 /// Reads the headers of records and pages, without the rest.
-struct HeaderReader {
+struct WalHeaderReader {
     /// It only keeps the segment's file open.
     state: *mut pg_sys::XLogReaderState,
     /// The part of one page that was on disk when it was read, and where that page begins.
@@ -76,7 +76,7 @@ struct HeaderReader {
 }
 
 /// Why the end of a record was not reached.
-enum IncompleteRecord {
+enum IncompleteWalRecord {
     NotFlushed,
     /// A crash cut the record short, and the WAL goes on from this page.
     Abandoned(Lsn),
@@ -134,7 +134,7 @@ impl WalReader {
         let (state, progress) = allocate_reader();
         // SAFETY: the reader has just been made.
         unsafe { pg_sys::XLogBeginRead(state, next.0) };
-        let headers = HeaderReader {
+        let headers = WalHeaderReader {
             state: allocate_reader().0,
             page: Vec::new(),
             page_start: 0,
@@ -159,13 +159,13 @@ impl WalReader {
         let read_all = AssertUnwindSafe(|| {
             while self.next < flushed {
                 match self.headers.skip(self.next, flushed) {
-                    Ok(Some(next)) | Err(IncompleteRecord::Abandoned(next)) => {
+                    Ok(Some(next)) | Err(IncompleteWalRecord::Abandoned(next)) => {
                         self.next = next;
                         // SAFETY: a record begins or ends there.
                         unsafe { pg_sys::XLogBeginRead(self.state, next.0) };
                     }
                     Ok(None) if self.advance()? => self.decode(near)?.map_or(Ok(()), &mut take)?,
-                    Ok(None) | Err(IncompleteRecord::NotFlushed) => break,
+                    Ok(None) | Err(IncompleteWalRecord::NotFlushed) => break,
                 }
                 pgrx::check_for_interrupts!();
             }
@@ -248,9 +248,9 @@ impl WalReader {
     }
 }
 
-impl HeaderReader {
+impl WalHeaderReader {
     /// The end of the record at `record`, if it is a long one that does not concern us.
-    fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, IncompleteRecord> {
+    fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, IncompleteWalRecord> {
         // Records are aligned, so the length, which comes first, is never split between pages.
         let start = record.0 + page_header_bytes(record.0);
         let length = u32::from_ne_bytes(self.read(start)?);
@@ -267,7 +267,12 @@ impl HeaderReader {
     }
 
     /// The position after the first `bytes` of the record at `start`. Pages' headers do not count.
-    fn walk(&mut self, start: u64, mut bytes: u64, flushed: Lsn) -> Result<u64, IncompleteRecord> {
+    fn walk(
+        &mut self,
+        start: u64,
+        mut bytes: u64,
+        flushed: Lsn,
+    ) -> Result<u64, IncompleteWalRecord> {
         let mut at = start;
         loop {
             let page_end = (at / PAGE_BYTES + 1) * PAGE_BYTES;
@@ -275,14 +280,14 @@ impl HeaderReader {
             at += step;
             bytes -= step;
             if at > flushed.0 {
-                return Err(IncompleteRecord::NotFlushed);
+                return Err(IncompleteWalRecord::NotFlushed);
             } else if bytes == 0 {
                 return Ok(at);
             } else if at <= self.crash_limit {
                 let flags_at = at + offset_of!(pg_sys::XLogPageHeaderData, xlp_info) as u64;
                 let flags = u32::from(u16::from_ne_bytes(self.read(flags_at)?));
                 if flags & pg_sys::XLP_FIRST_IS_OVERWRITE_CONTRECORD != 0 {
-                    return Err(IncompleteRecord::Abandoned(Lsn(at)));
+                    return Err(IncompleteWalRecord::Abandoned(Lsn(at)));
                 }
             }
             at += page_header_bytes(at);
@@ -290,7 +295,7 @@ impl HeaderReader {
     }
 
     /// The bytes at a position, which must all be on one page.
-    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], IncompleteRecord> {
+    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], IncompleteWalRecord> {
         let offset = (at % PAGE_BYTES) as usize;
         let page_start = at - offset as u64;
         if self.page_start != page_start || self.page.len() < offset + N {
@@ -312,7 +317,7 @@ impl HeaderReader {
             self.page.truncate(valid_bytes.try_into().unwrap_or(0));
             self.page_start = page_start;
         }
-        let bytes = self.page.get(offset..offset + N).ok_or(IncompleteRecord::NotFlushed)?;
+        let bytes = self.page.get(offset..offset + N).ok_or(IncompleteWalRecord::NotFlushed)?;
         Ok(bytes.try_into().expect("there are N of them"))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use snapdex_link::{Database, Feed, FeedTrim, Token};
+use snapdex_link::{CommitFeed, Database, FeedTrim, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -23,7 +23,7 @@ impl Database for Relay {
         true
     }
 
-    fn feed(&self) -> &Feed {
+    fn feed(&self) -> &CommitFeed {
         &self.feed
     }
 

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use snapdex_link::Feed;
+use snapdex_link::CommitFeed;
 use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
 use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
-use super::wal_state::{Checkpoint, Ownership, WalState};
+use super::wal_state::{Checkpoint, ClusterOwnership, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::pg::ReplicationSlot;
 use crate::pg::wal::{self, Lsn, WalReader};
@@ -26,9 +26,9 @@ use crate::xid::Xid;
 const FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
-pub struct FeedLog {
-    pub wal_state: WalState,
-    pub feed: Arc<Feed>,
+pub struct DurableFeedLog {
+    pub wal_state: WalReplayState,
+    pub feed: Arc<CommitFeed>,
     pub slot: ReplicationSlot,
     reader: WalReader,
     /// Where the last checkpoint was begun, and when.
@@ -37,11 +37,11 @@ pub struct FeedLog {
     writing: Option<Receiver<io::Result<()>>>,
 }
 
-impl FeedLog {
+impl DurableFeedLog {
     /// Recovers the state of earlier incarnations, and begins the next one. `is_used` says whether
     /// the catalogue shows that there has been an earlier one.
-    pub fn open(is_used: bool) -> io::Result<FeedLog> {
-        let feed = Arc::new(Feed::default());
+    pub fn open(is_used: bool) -> io::Result<DurableFeedLog> {
+        let feed = Arc::new(CommitFeed::default());
         let slot = ReplicationSlot::acquire();
         let is_new = slot.is_none() && !Path::new(FILE).exists() && !is_used;
         let recovered = recover(slot.as_ref(), &feed)?;
@@ -55,14 +55,15 @@ impl FeedLog {
                 if let Some(reason) = &loss {
                     pgrx::warning!("every Snapdex index must be rebuilt, because {reason}");
                 }
-                let ownership = if is_new { Ownership::New } else { Ownership::PossibleCopy };
-                let wal_state = WalState::begin(FeedId(random()?), ownership, used, &feed);
+                let ownership =
+                    if is_new { ClusterOwnership::New } else { ClusterOwnership::PossibleCopy };
+                let wal_state = WalReplayState::begin(FeedId(random()?), ownership, used, &feed);
                 let slot = ReplicationSlot::create(slot);
                 (wal_state, WalReader::new(wal::end()), slot)
             }
         };
         let checkpointed = (Lsn::default(), Instant::now());
-        let mut log = FeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
+        let mut log = DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
         wal::flush(wal::write(&WalRecord::Incarnation { random: random()? }));
         log.read(|_, _| {});
         state_file::write(Path::new(FILE), &log.checkpoint())?;
@@ -121,8 +122,8 @@ fn last_incarnation() -> Incarnation {
 /// temporary.
 fn recover(
     slot: Option<&ReplicationSlot>,
-    feed: &Feed,
-) -> io::Result<Result<(WalState, WalReader), String>> {
+    feed: &CommitFeed,
+) -> io::Result<Result<(WalReplayState, WalReader), String>> {
     let checkpoint = match state_file::read::<Checkpoint>(Path::new(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
         read => read?,
@@ -145,8 +146,8 @@ fn recover(
 
 fn read(
     reader: &mut WalReader,
-    wal_state: &mut WalState,
-    feed: &Feed,
+    wal_state: &mut WalReplayState,
+    feed: &CommitFeed,
     mut committed: impl FnMut(&FeedRecord, Xid),
 ) -> Result<(), String> {
     let mut records = Vec::new();

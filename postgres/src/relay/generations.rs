@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::catalogue::{CatalogueRow, IndexDescriptor};
@@ -157,14 +157,14 @@ impl GenerationRegistry {
     }
 
     /// The indexes, as the nodes receive them with a snapshot.
-    pub fn entries(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = CatalogueEntry> {
-        let served = self.served.iter().map(|it| CatalogueEntry {
+    pub fn entries(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = IndexCatalogueEntry> {
+        let served = self.served.iter().map(|it| IndexCatalogueEntry {
             name: it.definition.name.clone(),
             generation: it.generation,
             since: Position(if it.answers(pg_snapshot) { 0 } else { u64::MAX }),
             instead: None,
         });
-        let stale = |(_, name): &(_, String)| CatalogueEntry {
+        let stale = |(_, name): &(_, String)| IndexCatalogueEntry {
             name: name.clone(),
             generation: NO_GENERATION,
             since: Position(0),

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::xid::{PgSnapshot, Xid};
@@ -52,7 +52,7 @@ pub enum SnapshotOwner {
     /// committed.
     Transaction {
         pid: i32,
-        own_indexes: Vec<CatalogueEntry>,
+        own_indexes: Vec<IndexCatalogueEntry>,
         own_drops: Vec<Generation>,
     },
 }

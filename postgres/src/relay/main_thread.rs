@@ -27,10 +27,10 @@ use snapdex_schema::{ErrorKind, Result};
 use super::Relay;
 use super::backend_snapshots::BackendSnapshots;
 use super::commit_order::CommitOrder;
-use super::feed_log::FeedLog;
+use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
-use super::wal_state::Ownership;
+use super::wal_state::ClusterOwnership;
 use crate::catalogue::IndexDescriptor;
 use crate::pg::{
     self, BackendTransaction, IndexesTable, InvalidatedTables, transaction, wal, worker,
@@ -50,7 +50,7 @@ pub type MainThreadJob = Box<dyn FnOnce(&mut MainThread) + Send>;
 
 pub struct MainThread {
     pub relay: Arc<Relay>,
-    pub log: FeedLog,
+    pub log: DurableFeedLog,
     pub commit_order: CommitOrder,
     pub generations: GenerationRegistry,
     pub holds: HeldSnapshots,
@@ -71,7 +71,7 @@ pub struct MainThread {
 
 impl MainThread {
     /// Reads the catalogue, and starts the link if this server may have one.
-    pub fn new(relay: Arc<Relay>, log: FeedLog) -> MainThread {
+    pub fn new(relay: Arc<Relay>, log: DurableFeedLog) -> MainThread {
         let commit_order = CommitOrder::new(
             log.wal_state.incarnation_start,
             log.wal_state.highest,
@@ -100,7 +100,7 @@ impl MainThread {
             main_thread.round([]);
         }
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);
-        if main_thread.log.wal_state.ownership == Ownership::Adopted {
+        if main_thread.log.wal_state.ownership == ClusterOwnership::Adopted {
             main_thread.start_link();
         }
         main_thread
@@ -198,14 +198,16 @@ impl MainThread {
     /// Returns the link for a build. The first build takes ownership of the cluster.
     pub fn adopt(&mut self, is_superuser: bool) -> Result<Link> {
         match self.log.wal_state.ownership {
-            Ownership::PossibleCopy if !is_superuser => {
+            ClusterOwnership::PossibleCopy if !is_superuser => {
                 return Err(ErrorKind::Unavailable.because(
                     "this database was restored or promoted, or lost its replication slot; a \
                      superuser must build the first index, which takes the search cluster over",
                 ));
             }
-            Ownership::New | Ownership::PossibleCopy => self.write_record(&WalRecord::Adopted),
-            Ownership::Adopted => {}
+            ClusterOwnership::New | ClusterOwnership::PossibleCopy => {
+                self.write_record(&WalRecord::Adopted)
+            }
+            ClusterOwnership::Adopted => {}
         }
         Ok(self.start_link())
     }

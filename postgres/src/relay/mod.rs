@@ -32,7 +32,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
-use snapdex_link::{Feed, HorizonLeases, Link, Transaction};
+use snapdex_link::{CommitFeed, HorizonLeases, Link, Transaction};
 use snapdex_mvcc::IncarnationStart;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
@@ -44,9 +44,9 @@ use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use self::feed_log::FeedLog;
+use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
-use crate::pg::shared_memory::{self, SharedState};
+use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::{Snapshot, worker};
 use crate::xid::Xid;
 use crate::{catalogue, settings, spool, wire};
@@ -58,13 +58,13 @@ const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// What the relay's threads share.
 pub struct Relay {
     incarnation_start: IncarnationStart,
-    shared: &'static SharedState,
+    shared: &'static RelaySharedCounters,
     runtime: Handle,
     /// Backends decide how large the answers to their searches are, so those have threads of their
     /// own.
     search_runtime: Handle,
     network: Network,
-    feed: Arc<Feed>,
+    feed: Arc<CommitFeed>,
     leases: HorizonLeases,
     link: OnceLock<Link>,
     /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
@@ -163,7 +163,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
-    let log = FeedLog::open(worker::in_transaction(|| {
+    let log = DurableFeedLog::open(worker::in_transaction(|| {
         !catalogue::read(&Snapshot::executing()).is_empty()
     }))?;
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage, FeedTrim};
+use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim};
 use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
     IncarnationStart, Position,
@@ -25,9 +25,9 @@ use crate::xid::Xid;
 
 /// The state that the WAL has produced so far, apart from the feed's records.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct WalState {
+pub struct WalReplayState {
     pub feed_id: FeedId,
-    pub ownership: Ownership,
+    pub ownership: ClusterOwnership,
     pub incarnation_start: IncarnationStart,
     pub horizon: Horizon,
     pub is_cleanup_off: bool,
@@ -45,7 +45,7 @@ pub struct WalState {
 /// Whether this server owns the cluster. Until it does it has no link, because a link removes from
 /// the cluster every index that its database does not have.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ownership {
+pub enum ClusterOwnership {
     /// It takes ownership with its first build.
     #[default]
     New,
@@ -66,11 +66,11 @@ pub struct Checkpoint {
     pub timeline: Timeline,
     /// Everything before this is in it.
     pub lsn: Lsn,
-    pub wal_state: WalState,
-    pub feed: FeedImage,
+    pub wal_state: WalReplayState,
+    pub feed: CommitFeedImage,
 }
 
-impl WalState {
+impl WalReplayState {
     /// The beginning of a feed, in which no earlier index can be used.
     ///
     /// The cluster accepts only incarnations and positions beyond those that it has had, and the
@@ -78,24 +78,24 @@ impl WalState {
     /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
     pub fn begin(
         feed_id: FeedId,
-        ownership: Ownership,
+        ownership: ClusterOwnership,
         used: Incarnation,
-        feed: &Feed,
-    ) -> WalState {
+        feed: &CommitFeed,
+    ) -> WalReplayState {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let incarnation = Incarnation(now.as_secs() as u32).max(used);
         let head = Position(now.as_micros() as u64);
-        feed.restore(FeedImage::default());
+        feed.restore(CommitFeedImage::default());
         feed.append([], head);
         feed.trim(FeedTrim { through: head, ..FeedTrim::default() });
         let incarnation_start = IncarnationStart { incarnation, ..IncarnationStart::default() };
-        WalState {
+        WalReplayState {
             feed_id,
             ownership,
             incarnation_start,
             head,
             last_change: head,
-            ..WalState::default()
+            ..WalReplayState::default()
         }
     }
 
@@ -153,7 +153,7 @@ impl WalState {
                 return Ok(Some(FeedEvent::Horizon(horizon)));
             }
             WalRecord::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
-            WalRecord::Adopted => self.ownership = Ownership::Adopted,
+            WalRecord::Adopted => self.ownership = ClusterOwnership::Adopted,
             WalRecord::CaptureStarted(generation, database) => {
                 self.capturing.insert(generation, database);
             }
@@ -198,7 +198,7 @@ mod tests {
 
     /// The writers in the feed.
     fn commits(records: impl IntoIterator<Item = DecodedRecord>) -> Result<Vec<String>, String> {
-        let mut wal_state = WalState::default();
+        let mut wal_state = WalReplayState::default();
         let mut writers = Vec::new();
         for record in [restart()].into_iter().chain(records) {
             if let Some(FeedRecord { event: FeedEvent::Commit(commit), .. }) =
@@ -216,7 +216,9 @@ mod tests {
 
     #[test]
     fn a_feed_that_is_begun_at_once_repeats_no_incarnation_of_the_last() {
-        let begin = |used| WalState::begin(FeedId(1), Ownership::New, used, &Feed::default());
+        let begin = |used| {
+            WalReplayState::begin(FeedId(1), ClusterOwnership::New, used, &CommitFeed::default())
+        };
         let mut old = begin(Incarnation(0));
         (0..1000).for_each(|_| drop(old.apply(restart()).unwrap()));
         let mut new = begin(old.incarnation_start.incarnation);

@@ -99,7 +99,7 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
         ))
     };
     let Some(length) = block_in_place(|| spool::check(xid)).map_err(unreadable)? else {
-        // PREPARE promised that the transaction could commit. When it does, `WalState` sees that
+        // PREPARE promised that the transaction could commit. When it does, `WalReplayState` sees that
         // its changes were not sent, and every index becomes stale.
         tracing::warn!("{} is damaged", path.display());
         return Ok(());

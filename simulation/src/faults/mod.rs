@@ -1,7 +1,7 @@
 //! Injects random faults. Each begins, lasts a while and ends, and any of them may overlap.
 
 mod disks;
-mod links;
+mod network_faults;
 mod persistent;
 
 use std::cell::{Cell, RefCell};
@@ -124,7 +124,7 @@ impl FaultInjector {
             }
             Fault::PartialCut => self.cut(self.links_to_other_role(victim)).await,
             Fault::SlowLink => self.slow_link(victim).await,
-            Fault::BadNetwork => links::spoil_network().await,
+            Fault::BadNetwork => network_faults::spoil_network().await,
             Fault::SlowDisk => self.slow_disk(victim).await,
             Fault::NearlyFullDisk => self.sicken_disk(victim, DiskHealth::NearlyFull).await,
             Fault::FailingDisk => self.sicken_disk(victim, DiskHealth::Failing).await,

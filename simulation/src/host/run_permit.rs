@@ -9,9 +9,9 @@ use super::libc_overrides::real_syscall;
 
 /// One thread's permission to run, as a futex word.
 #[derive(Default)]
-pub struct RunPermit(AtomicU32);
+pub struct ThreadRunPermit(AtomicU32);
 
-impl RunPermit {
+impl ThreadRunPermit {
     /// Lets its thread run. The caller must touch nothing shared after this.
     pub fn give(&self) {
         self.0.store(1, Ordering::Release);

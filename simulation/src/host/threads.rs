@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::ids::{PollerId, ProcessId, SocketId, ThreadId};
-use super::run_permit::RunPermit;
+use super::run_permit::ThreadRunPermit;
 use super::{CURRENT, ProcessState, SimulatedOs, exit, with};
 
 const TURN_MICROS: std::ops::Range<u64> = 1..12;
@@ -47,7 +47,7 @@ pub struct ThreadScheduler {
 
 struct Thread {
     process: ProcessId,
-    permit: &'static RunPermit,
+    permit: &'static ThreadRunPermit,
     wait: Option<(WaitCondition, Option<Duration>)>,
     was_woken: bool,
 }
@@ -111,7 +111,7 @@ impl ThreadScheduler {
     }
 
     /// A thread that is ready to run.
-    pub fn add(&mut self, process: ProcessId) -> (ThreadId, &'static RunPermit) {
+    pub fn add(&mut self, process: ProcessId) -> (ThreadId, &'static ThreadRunPermit) {
         let thread = ThreadId(self.all.len());
         let permit = &*Box::leak(Box::default());
         self.all.push(Thread { process, permit, wait: None, was_woken: false });
@@ -177,7 +177,7 @@ impl SimulatedOs {
         &mut self.processes[self.threads.all[thread.0].process.0].life
     }
 
-    fn next_turn(&mut self) -> &'static RunPermit {
+    fn next_turn(&mut self) -> &'static ThreadRunPermit {
         let turn = self.draw_micros(TURN_MICROS);
         self.now += turn;
         loop {

@@ -1,12 +1,12 @@
 //! The transitions of a Raft group, and the global facts (ghost state) that the invariants need.
 
-use snapdex_consensus::rejoin_rule::{LogId, PairingPromise};
+use snapdex_consensus::rejoin_rule::{ExclusivePartnerPromise, LogId};
 
 use super::member::{
-    Entry, HeldPairingPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
+    Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
 };
 use super::rule::InternedRejoinState;
-use super::{ModelBounds, Safeguard};
+use super::{ModelBounds, ProtocolSafeguard};
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Group {
@@ -231,7 +231,7 @@ impl Group {
         let is_settled = changes(&leader.log).all(|index| index <= leader.commit);
         if self.used.changes < scope.changes
             && is_settled
-            && (has_own || !scope.has(Safeguard::OwnEntryFirst))
+            && (has_own || !scope.has(ProtocolSafeguard::OwnEntryFirst))
         {
             for peer in (0..self.members.len()).filter(|&peer| peer != at) {
                 if !newest.includes(peer) {
@@ -317,7 +317,8 @@ impl Group {
             }
             Action::Delete(at) => {
                 let log = self.committed.0;
-                let why = changes(&log).next_back().filter(|_| scope.has(Safeguard::KnowingWhy));
+                let why =
+                    changes(&log).next_back().filter(|_| scope.has(ProtocolSafeguard::KnowingWhy));
                 self.used.deletions += 1;
                 self.lose(
                     scope,
@@ -327,7 +328,7 @@ impl Group {
                 );
             }
             Action::HearOfRestart(at, peer) => {
-                if scope.has(Safeguard::Forgetting) {
+                if scope.has(ProtocolSafeguard::Forgetting) {
                     self.members[at].forget(peer);
                 }
                 self.meet(at, peer);
@@ -340,13 +341,17 @@ impl Group {
                 self.used.promises += 1;
                 let member = &mut self.members[at];
                 member.partner = Some(peer as u8);
-                let promise = match scope.has(Safeguard::PromisedBounds) {
-                    true => PairingPromise { id: 0, term: member.term.into(), last: member.last() },
-                    false => PairingPromise { id: 0, term: 0, last: LogId::default() },
+                let promise = match scope.has(ProtocolSafeguard::PromisedBounds) {
+                    true => ExclusivePartnerPromise {
+                        id: 0,
+                        term: member.term.into(),
+                        last: member.last(),
+                    },
+                    false => ExclusivePartnerPromise { id: 0, term: 0, last: LogId::default() },
                 };
                 let membership = member.membership();
                 self.members[peer].held =
-                    Some(HeldPairingPromise { from: at, promise, membership });
+                    Some(HeldPartnerPromise { from: at, promise, membership });
             }
             Action::DropPromise(at) => self.members[at].held = None,
         }
@@ -391,7 +396,8 @@ impl Group {
     fn ask_vote(&mut self, scope: &ModelBounds, at: usize, peer: usize) {
         let Ok([candidate, voter]) = self.members.get_disjoint_mut([at, peer]) else { return };
         voter.reach_term(candidate.term);
-        let recounts = candidate.newest().voters.len() > 3 && scope.has(Safeguard::Recounting);
+        let recounts =
+            candidate.newest().voters.len() > 3 && scope.has(ProtocolSafeguard::Recounting);
         if !voter.has_voted
             && candidate.last() >= voter.last()
             && let RaftRole::Candidate { granted, counted } = &mut candidate.part
@@ -468,7 +474,7 @@ impl Group {
         member.obey(scope);
         for peer in (0..self.members.len()).filter(|&peer| peer != at) {
             self.members[peer].unheard = self.members[peer].unheard.with(at);
-            if !scope.has(Safeguard::SecondRound) {
+            if !scope.has(ProtocolSafeguard::SecondRound) {
                 self.members[at].hear_from(peer);
             }
         }

@@ -1,14 +1,14 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
 use snapdex_consensus::rejoin_rule::{
-    self, KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole, RejoinState,
+    self, ExclusivePartnerPromise, KnownMembership, LogId, RejoinReport, RejoinRole, RejoinState,
 };
 use snapdex_protocol::{MemberId, Membership};
 
 use tinyvec::ArrayVec;
 
 use super::rule::InternedRejoinState;
-use super::{ModelBounds, Safeguard};
+use super::{ModelBounds, ProtocolSafeguard};
 
 pub const MAX_MEMBERS: usize = 5;
 
@@ -42,14 +42,14 @@ pub struct Member {
     pub rejoin: InternedRejoinState,
     /// The partner that it has given a pairing promise to.
     pub partner: Option<u8>,
-    pub held: Option<HeldPairingPromise>,
+    pub held: Option<HeldPartnerPromise>,
 }
 
 /// A pairing promise that a member holds from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct HeldPairingPromise {
+pub struct HeldPartnerPromise {
     pub from: usize,
-    pub promise: PairingPromise,
+    pub promise: ExclusivePartnerPromise,
     /// The membership that it was given under, and the index of its entry.
     pub membership: (Entry, usize),
 }
@@ -161,7 +161,7 @@ impl Member {
             matches!(self.part, RaftRole::Leader { .. }) && self.newest().learners.has(peer);
         self.partner.is_none_or(|partner| usize::from(partner) == peer)
             || is_its_learner && is_replicating
-            || !scope.has(Safeguard::KeepingPromise)
+            || !scope.has(ProtocolSafeguard::KeepingPromise)
     }
 
     /// The membership in force, and the index of its entry.
@@ -179,8 +179,9 @@ impl Member {
     }
 
     pub fn may_vote(&self, scope: &ModelBounds, candidate: &Member) -> bool {
-        let term = if scope.has(Safeguard::Floor) { candidate.term.into() } else { u64::MAX };
-        let last = if scope.has(Safeguard::Bar) {
+        let term =
+            if scope.has(ProtocolSafeguard::Floor) { candidate.term.into() } else { u64::MAX };
+        let last = if scope.has(ProtocolSafeguard::Bar) {
             candidate.last()
         } else {
             LogId { term, index: u64::MAX }
@@ -195,14 +196,15 @@ impl Member {
             self.commit as u64,
             &membership(self.given),
         );
-        if !scope.has(Safeguard::AskingLearners) {
+        if !scope.has(ProtocolSafeguard::AskingLearners) {
             known_membership
                 .pending
                 .iter_mut()
                 .chain([&mut known_membership.settled])
                 .for_each(|m| m.learners.clear());
         }
-        if !scope.has(Safeguard::FollowingPending) && !matches!(self.part, RaftRole::Leader { .. })
+        if !scope.has(ProtocolSafeguard::FollowingPending)
+            && !matches!(self.part, RaftRole::Leader { .. })
         {
             known_membership.pending = None;
         }
@@ -221,7 +223,7 @@ impl Member {
         self.follow();
         self.partner = None;
         self.held = None;
-        self.rejoin = InternedRejoinState::of(match scope.has(Safeguard::Suspicion) {
+        self.rejoin = InternedRejoinState::of(match scope.has(ProtocolSafeguard::Suspicion) {
             true => RejoinState::recovering(id(self.me), self.known_membership(scope)),
             false => RejoinState::recovered(),
         });
@@ -237,10 +239,10 @@ impl Member {
         let role = witness.role();
         let is_voter = witness.newest().voters.has(witness.me);
         let promise = witness.held.filter(|held| held.from == self.me).map(|held| held.promise);
-        if promise.is_some() && scope.has(Safeguard::InheritingPromise) {
+        if promise.is_some() && scope.has(ProtocolSafeguard::InheritingPromise) {
             self.partner.get_or_insert(witness.me as u8);
         }
-        let source = if scope.has(Safeguard::FollowingReports) { witness } else { &*self };
+        let source = if scope.has(ProtocolSafeguard::FollowingReports) { witness } else { &*self };
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
         self.rejoin = self.rejoin.after((news, promise), |rejoin| {
@@ -259,7 +261,7 @@ impl Member {
         let Some(min_term) = self.rejoin.min_term().filter(|_| !self.rejoin.is_recovered()) else {
             return;
         };
-        if scope.has(Safeguard::Floor) {
+        if scope.has(ProtocolSafeguard::Floor) {
             self.reach_term(min_term as u8);
             self.has_voted |= u64::from(self.term) == min_term;
         }

@@ -41,11 +41,11 @@ pub struct ModelBounds {
     promises: u8,
     /// The steps with which every history begins.
     opening: &'static [Action],
-    without: Option<Safeguard>,
+    without: Option<ProtocolSafeguard>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Safeguard {
+pub enum ProtocolSafeguard {
     /// A member that starts is a suspect.
     Suspicion,
     /// It moves up to the floor, and votes only above it.
@@ -77,11 +77,11 @@ pub enum Safeguard {
 }
 
 impl ModelBounds {
-    fn has(&self, guard: Safeguard) -> bool {
+    fn has(&self, guard: ProtocolSafeguard) -> bool {
         self.without != Some(guard)
     }
 
-    fn without(self, guard: Safeguard) -> ModelBounds {
+    fn without(self, guard: ProtocolSafeguard) -> ModelBounds {
         ModelBounds { without: Some(guard), ..self }
     }
 }

@@ -5,7 +5,7 @@
 //! with a fixed sequence of actions, and the checker explores the rest. The same bounds must pass with the
 //! safeguard enabled.
 
-use super::Safeguard::*;
+use super::ProtocolSafeguard::*;
 use super::group::Action::{self, *};
 use super::{KEPT, ModelBounds, ONE_LEADER};
 use crate::{breaks, holds};

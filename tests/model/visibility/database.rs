@@ -8,7 +8,7 @@ use snapdex_mvcc::{
     Stamp, Writer,
 };
 
-use super::{ModelBounds, Safeguard};
+use super::{ModelBounds, ProtocolSafeguard};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Database {
@@ -123,7 +123,7 @@ impl Database {
         for writer in self.running() {
             let Transaction { mark, undone, .. } = self.writers[usize::from(writer)];
             let may_commit =
-                usize::from(mark) < self.durable || !scope.has(Safeguard::CommitAwaitsMark);
+                usize::from(mark) < self.durable || !scope.has(ProtocolSafeguard::CommitAwaitsMark);
             actions.push(Action::Abort(writer));
             actions.extend(may_commit.then_some(Action::Commit(writer)));
             actions.extend((undone >> mark & 1 == 0).then_some(Action::RollBack(writer)));
@@ -167,10 +167,14 @@ impl Database {
             Action::Open(view) => (self.open, self.opened) = (Some(view), self.opened + 1),
             Action::Close => self.open = None,
             Action::Horizon => {
-                let open = self.open.filter(|_| scope.has(Safeguard::HorizonListsOpen));
+                let open = self.open.filter(|_| scope.has(ProtocolSafeguard::HorizonListsOpen));
                 let span = open.map(|view| self.snapshot(scope, view).span());
                 let first = |span: &std::ops::RangeInclusive<Position>| {
-                    *if scope.has(Safeguard::HorizonListsSpans) { span.start() } else { span.end() }
+                    *if scope.has(ProtocolSafeguard::HorizonListsSpans) {
+                        span.start()
+                    } else {
+                        span.end()
+                    }
                 };
                 self.log(FeedRecord::Horizon(
                     span.map(|span| (first(&span).0 as u8, span.end().0 as u8)),
@@ -236,7 +240,8 @@ impl Database {
         let incarnation = self.writers[usize::from(writer)].incarnation;
         let id =
             self.writers[..writer.into()].iter().filter(|w| w.incarnation == incarnation).count();
-        let incarnation = if scope.has(Safeguard::NamesAreUnique) { incarnation } else { 0 };
+        let incarnation =
+            if scope.has(ProtocolSafeguard::NamesAreUnique) { incarnation } else { 0 };
         Writer { incarnation: Incarnation(incarnation.into()), id: id as u64 }
     }
 

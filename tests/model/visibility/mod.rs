@@ -36,11 +36,11 @@ pub struct ModelBounds {
     horizons: u8,
     /// Of the database. The replica may crash as often as it likes.
     crashes: u8,
-    without: Option<Safeguard>,
+    without: Option<ProtocolSafeguard>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Safeguard {
+pub enum ProtocolSafeguard {
     /// A commit waits until the stream is durable up to its mark.
     CommitAwaitsMark,
     /// A commit's record names the commands that were rolled back.
@@ -76,11 +76,11 @@ pub enum Action {
 type ModelState = (Database, Replica);
 
 impl ModelBounds {
-    fn has(&self, guard: Safeguard) -> bool {
+    fn has(&self, guard: ProtocolSafeguard) -> bool {
         self.without != Some(guard)
     }
 
-    fn without(self, guard: Safeguard) -> ModelBounds {
+    fn without(self, guard: ProtocolSafeguard) -> ModelBounds {
         ModelBounds { without: Some(guard), ..self }
     }
 
@@ -159,7 +159,7 @@ fn every_answer_is_exact() {
 
 #[test]
 fn every_guard_is_needed() {
-    use Safeguard::*;
+    use ProtocolSafeguard::*;
     for (guard, promise) in [
         (CommitAwaitsMark, DURABLE),
         (RolledBackIsLogged, EXACT),

@@ -3,7 +3,7 @@
 use snapdex_mvcc::{Horizon, Position, RolledBackCommands, Stamp, Writer, WriterOutcome};
 
 use super::database::{BASE, Database, FeedRecord, ModelSnapshot};
-use super::{ModelBounds, Safeguard};
+use super::{ModelBounds, ProtocolSafeguard};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
@@ -58,11 +58,11 @@ impl Replica {
             actions.push(Action::TakeChange);
         }
         let next = self.memory.position + 1;
-        let last = if scope.has(Safeguard::FeedHasNoGaps) { next } else { u8::MAX };
+        let last = if scope.has(ProtocolSafeguard::FeedHasNoGaps) { next } else { u8::MAX };
         for position in next..=last.min(database.fresh().position) {
             let has_changes =
                 database.committer(position).is_none_or(|writer| known.reaches(writer));
-            if has_changes || !scope.has(Safeguard::FeedAwaitsMark) {
+            if has_changes || !scope.has(ProtocolSafeguard::FeedAwaitsMark) {
                 actions.push(Action::TakeRecord(position));
             }
         }
@@ -87,7 +87,7 @@ impl Replica {
             }
             Action::CleanUp(version) => {
                 memory.removed |= 1 << version;
-                if !scope.has(Safeguard::ManifestHasHorizon) {
+                if !scope.has(ProtocolSafeguard::ManifestHasHorizon) {
                     self.checkpoint.removed |= 1 << version;
                 }
             }
@@ -122,7 +122,7 @@ impl<'a> AppliedFeedState<'a> {
             match *record {
                 FeedRecord::Commit(writer) => {
                     let rolled_back = scope
-                        .has(Safeguard::RolledBackIsLogged)
+                        .has(ProtocolSafeguard::RolledBackIsLogged)
                         .then(|| database.rolled_back(writer));
                     let name = database.name(scope, writer);
                     known.commits.push((
@@ -148,10 +148,11 @@ impl<'a> AppliedFeedState<'a> {
         let scope = self.scope;
         let snapshot = self.database.snapshot(self.scope, view);
         let lacks_own = view.caller.is_some_and(|writer| !self.reaches(writer));
-        if !self.horizon.keeps(&snapshot) && scope.has(Safeguard::ProofOfHorizon) {
+        if !self.horizon.keeps(&snapshot) && scope.has(ProtocolSafeguard::ProofOfHorizon) {
             ReplicaAnswer::Closed
-        } else if self.state.position < view.position && scope.has(Safeguard::ProofOfPosition)
-            || lacks_own && scope.has(Safeguard::ProofOfOwnMark)
+        } else if self.state.position < view.position
+            && scope.has(ProtocolSafeguard::ProofOfPosition)
+            || lacks_own && scope.has(ProtocolSafeguard::ProofOfOwnMark)
         {
             ReplicaAnswer::Behind
         } else {
@@ -169,7 +170,7 @@ impl<'a> AppliedFeedState<'a> {
         match (self.outcome(created.writer), self.took_effect(created)) {
             (WriterOutcome::Uncommitted, _) => {
                 created.writer.incarnation.0 < self.incarnation.into()
-                    || !self.scope.has(Safeguard::SilenceIsNoAbort)
+                    || !self.scope.has(ProtocolSafeguard::SilenceIsNoAbort)
             }
             (WriterOutcome::Committed(..), None) => true,
             (WriterOutcome::Committed(..), Some(began)) => {

@@ -36,7 +36,7 @@ const TEXTS: [(TextMatchMode, &str); 13] = [
 
 /// The parameters of the search.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ExtraSearch {
+pub struct ExtraSearchAtSnapshot {
     /// Which of the texts it looks for in titles.
     text: usize,
     /// The only lane that it wants, if any.
@@ -79,11 +79,11 @@ pub enum HitOrder {
     Zone,
 }
 
-impl ExtraSearch {
+impl ExtraSearchAtSnapshot {
     /// One at random.
-    pub fn draw(rng: &mut impl Rng) -> ExtraSearch {
+    pub fn draw(rng: &mut impl Rng) -> ExtraSearchAtSnapshot {
         let order = HitOrder::ALL[rng.random_range(0..HitOrder::ALL.len())];
-        ExtraSearch {
+        ExtraSearchAtSnapshot {
             text: rng.random_range(0..TEXTS.len()),
             lane: rng.random_bool(0.2).then(|| rng.random_range(5..LANES - 1)),
             cheap: rng.random_bool(0.2),

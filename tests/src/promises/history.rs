@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::extra_search::ExtraSearch;
+use super::extra_search::ExtraSearchAtSnapshot;
 use super::random_search::RandomSearch;
 use super::table::{Row, RowEdit, RowPartition};
 
@@ -51,7 +51,7 @@ pub struct RunHistory {
     /// What was done to the cluster.
     pub faults: Vec<FaultEvent>,
     /// Each change in what ailed a process, in order. Every process has at least one.
-    pub conditions: Vec<(Micros, String, ProcessCondition)>,
+    pub conditions: Vec<(Micros, String, ProcessFaultState)>,
     /// The most searches that the nodes, at any one time, said they had answered from cached counts.
     pub cache_hits: u64,
     /// The fewest such that make the run mean what it should.
@@ -126,7 +126,7 @@ pub struct FaultEvent {
 
 /// What was last done to a process. It is only drawn, and never judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProcessCondition {
+pub enum ProcessFaultState {
     /// Nothing ails it.
     Sound,
     /// It is not running.
@@ -214,7 +214,7 @@ pub struct RecordedRead {
     pub reply: Result<ReadAnswer, RequestError>,
     /// What else it asked at the same snapshot and within the same span, and what came of that.
     #[serde(default)]
-    pub extra_search: Option<(ExtraSearch, Result<HitsPage, RequestError>)>,
+    pub extra_search: Option<(ExtraSearchAtSnapshot, Result<HitsPage, RequestError>)>,
     /// The same for a report.
     #[serde(default)]
     pub report: Option<(RandomSearch, Result<RandomSearchAnswer, RequestError>)>,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::checker::Violation;
 use super::history::{
-    Micros, ProcessCondition, ReadChannel, RequestError, RunHistory, TimeSpan, TransactionOutcome,
+    Micros, ProcessFaultState, ReadChannel, RequestError, RunHistory, TimeSpan, TransactionOutcome,
 };
 
 const PIXELS_PER_SECOND: f64 = 16.0;
@@ -20,12 +20,12 @@ const GOOD: &str = "#4c9a6a";
 const REFUSED: &str = "#e0a030";
 const SILENT: &str = "#9aa0a6";
 const BROKEN: &str = "#d81b1b";
-const CONDITIONS: [(ProcessCondition, &str, &str); 5] = [
-    (ProcessCondition::Sound, "#e3efe6", "running"),
-    (ProcessCondition::Down, "#333333", "down"),
-    (ProcessCondition::Paused, "#5b8fd6", "paused"),
-    (ProcessCondition::BadNetwork, "#a070c8", "bad network"),
-    (ProcessCondition::BadDisk, "#b06a30", "bad disk"),
+const CONDITIONS: [(ProcessFaultState, &str, &str); 5] = [
+    (ProcessFaultState::Sound, "#e3efe6", "running"),
+    (ProcessFaultState::Down, "#333333", "down"),
+    (ProcessFaultState::Paused, "#5b8fd6", "paused"),
+    (ProcessFaultState::BadNetwork, "#a070c8", "bad network"),
+    (ProcessFaultState::BadDisk, "#b06a30", "bad disk"),
 ];
 
 /// The shapes so far, and the top of the next row.
@@ -106,7 +106,7 @@ impl SvgTimeline {
             let ends = changes.iter().skip(1).map(|next| next.0).chain([end]);
             let mut stretches: Vec<_> = changes.iter().zip(ends).collect();
             // A short ailment is drawn wider than it was, and must not be painted over.
-            stretches.sort_by_key(|((_, _, condition), _)| *condition != ProcessCondition::Sound);
+            stretches.sort_by_key(|((_, _, condition), _)| *condition != ProcessFaultState::Sound);
             for ((from, _, condition), until) in stretches {
                 for (_, colour, tip) in CONDITIONS.iter().filter(|it| it.0 == *condition) {
                     self.band(TimeSpan { from: *from, until }, colour, tip);

@@ -1,9 +1,9 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
-mod building;
-mod copies;
+mod concurrent_index_build;
 mod dev;
 mod health;
+mod standbys_and_copies;
 mod subscriber;
 mod vacuum;
 mod wal;

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use snapdex_larkspur::{Catalogue, Listing, names};
 
-use crate::full::record::DriverRecord;
+use crate::full::stage_result_files::DriverRoundRecord;
 use crate::traffic::{MutableColumns, RowEdit};
 
 /// The first rank that the catalogue gives to no tag.
@@ -27,7 +27,7 @@ pub struct RowHistory<'a> {
 
 impl<'a> RowHistory<'a> {
     /// Takes the edits out of the records.
-    pub fn new(catalogue: &'a Catalogue, rounds: &mut [Vec<DriverRecord>]) -> Self {
+    pub fn new(catalogue: &'a Catalogue, rounds: &mut [Vec<DriverRoundRecord>]) -> Self {
         let mut tags: Vec<String> = (0..FIRST_SALE).map(|rank| names::tag(rank).into()).collect();
         let mut edits = Vec::new();
         let mut moments = 1;

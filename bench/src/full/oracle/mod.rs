@@ -26,8 +26,8 @@ use snapdex_larkspur::{Catalogue, Listing, Random, Search};
 use self::finance::ExpectedFinanceReport;
 use self::history::RowHistory;
 use self::search_accumulator::{SearchAccumulator, TitleStatistics};
-use super::record::{DriverRecord, SearchSample};
-use crate::check::{AnswerChecker, CheckKind};
+use super::stage_result_files::{DriverRoundRecord, SearchSample};
+use crate::check::{AnswerChecker, CheckedAnswerKind};
 
 /// The most by which two drivers' clocks are taken to differ.
 const SKEW_SECONDS: f64 = 0.25;
@@ -41,7 +41,7 @@ struct SampledSearch {
 
 /// What a listing must have to be given to a sampled search.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum MatchTrigger {
+enum SearchPrefilter {
     Word(u32),
     Category(u32),
     Seller(i64),
@@ -59,7 +59,7 @@ struct PartialCounts {
 /// The verdicts on at most so many samples, on every report, and the drivers' own.
 pub fn judge(
     catalogue: &Catalogue,
-    mut rounds: Vec<Vec<DriverRecord>>,
+    mut rounds: Vec<Vec<DriverRoundRecord>>,
     most: usize,
 ) -> Result<Value> {
     let began = Instant::now();
@@ -72,11 +72,15 @@ pub fn judge(
         for (question, tally) in questions.iter().zip(&pass.tallies) {
             let titles = pass.titles[..=question.moment].iter().copied().sum();
             let verdict = expected::compare(question, tally, titles, &history);
-            let kind = if question.moment == 0 { CheckKind::Pinned } else { CheckKind::Fresh };
+            let kind = if question.moment == 0 {
+                CheckedAnswerKind::Pinned
+            } else {
+                CheckedAnswerKind::Fresh
+            };
             evidence.record(kind, verdict.with_context(|| question.search.body.clone()));
         }
         for report in rounds.iter().flatten().filter_map(|record| record.audit.report.as_ref()) {
-            evidence.record(CheckKind::Report, pass.finance.compare(report));
+            evidence.record(CheckedAnswerKind::Report, pass.finance.compare(report));
         }
     }
     rounds.iter().flatten().for_each(|record| evidence.add(&record.verdicts));
@@ -95,7 +99,7 @@ pub fn judge(
 /// An even choice of the samples whose snapshot is sure, and how many others there were.
 fn questions(
     catalogue: &Catalogue,
-    rounds: &[Vec<DriverRecord>],
+    rounds: &[Vec<DriverRoundRecord>],
     most: usize,
 ) -> (Vec<SampledSearch>, usize) {
     let pinned = rounds.iter().flatten().flat_map(|record| &record.audit.samples);
@@ -131,20 +135,20 @@ fn questions(
 
 impl SampledSearch {
     /// A word's frequency counts every row that has it, so words come before any filter.
-    fn cues(&self) -> Vec<MatchTrigger> {
+    fn cues(&self) -> Vec<SearchPrefilter> {
         let criteria = &self.search.criteria;
         let other = criteria
             .category
-            .map(MatchTrigger::Category)
-            .or(criteria.seller_id.map(MatchTrigger::Seller));
-        let words = criteria.words.iter().copied().map(MatchTrigger::Word);
+            .map(SearchPrefilter::Category)
+            .or(criteria.seller_id.map(SearchPrefilter::Seller));
+        let words = criteria.words.iter().copied().map(SearchPrefilter::Word);
         words.chain(other.filter(|_| criteria.words.is_empty())).collect()
     }
 }
 
 impl PartialCounts {
     fn over(history: &RowHistory, questions: &[SampledSearch]) -> PartialCounts {
-        let mut cues = HashMap::<MatchTrigger, Vec<usize>>::default();
+        let mut cues = HashMap::<SearchPrefilter, Vec<usize>>::default();
         for (place, question) in questions.iter().enumerate() {
             question.cues().into_iter().for_each(|cue| cues.entry(cue).or_default().push(place));
         }
@@ -171,17 +175,17 @@ impl PartialCounts {
         listing: &Listing,
         moments: Range<usize>,
         questions: &[SampledSearch],
-        cues: &HashMap<MatchTrigger, Vec<usize>>,
+        cues: &HashMap<SearchPrefilter, Vec<usize>>,
     ) {
         self.titles[moments.start].count(listing, 1);
         self.titles[moments.end].count(listing, -1);
         if moments.start == 0 {
             self.finance.add(listing);
         }
-        let words = listing.words.iter().copied().map(MatchTrigger::Word);
+        let words = listing.words.iter().copied().map(SearchPrefilter::Word);
         let all = words.chain([
-            MatchTrigger::Category(listing.category),
-            MatchTrigger::Seller(listing.seller_id),
+            SearchPrefilter::Category(listing.category),
+            SearchPrefilter::Seller(listing.seller_id),
         ]);
         let cued = all.filter_map(|cue| cues.get(&cue)).flatten().copied();
         self.cued.extend(cued.filter(|&place| moments.contains(&questions[place].moment)));

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use snapdex_larkspur::{Catalogue, CopyRowSource, table};
 
-use super::dev_folder::{DemoState, DevFolder};
-use crate::client::Client;
+use super::dev_folder::{DemoLoadProgress, DevFolder};
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::terminal::{count, row_bar, warn};
 
 const SEED: u64 = 1;
@@ -17,17 +17,21 @@ const REPLICAS: u16 = 2;
 const SESSIONS: usize = 6;
 
 /// Loads the demo if it was requested or is unfinished. Returns whether it did.
-pub async fn load(home: &mut DevFolder, client: &Client, asked: Option<u64>) -> Result<bool> {
+pub async fn load(
+    home: &mut DevFolder,
+    client: &ClusterHttpClient,
+    asked: Option<u64>,
+) -> Result<bool> {
     let rows = match (home.topology().demo, asked) {
         (None, None) => return Ok(false),
-        (Some(DemoState::Loaded { rows }), _) => {
+        (Some(DemoLoadProgress::Loaded { rows }), _) => {
             if asked.is_some_and(|asked| asked != rows) {
                 let rows = count(rows, "row");
                 warn(format_args!("Keeping the demo of {rows}. For another, give another --dir."));
             }
             return Ok(false);
         }
-        (Some(DemoState::Loading { rows }), _) => asked.unwrap_or(rows),
+        (Some(DemoLoadProgress::Loading { rows }), _) => asked.unwrap_or(rows),
         (None, Some(rows)) => {
             let probe = format!("SELECT 1 FROM {} LIMIT 1", table::NAME);
             ensure!(
@@ -38,13 +42,13 @@ pub async fn load(home: &mut DevFolder, client: &Client, asked: Option<u64>) -> 
             rows
         }
     };
-    home.save_demo(DemoState::Loading { rows })?;
+    home.save_demo(DemoLoadProgress::Loading { rows })?;
     fill(client, rows).await.context("cannot load the demo; run this again to start it afresh")?;
-    home.save_demo(DemoState::Loaded { rows })?;
+    home.save_demo(DemoLoadProgress::Loaded { rows })?;
     Ok(true)
 }
 
-async fn fill(client: &Client, rows: u64) -> Result<()> {
+async fn fill(client: &ClusterHttpClient, rows: u64) -> Result<()> {
     let bar = row_bar("Loading the demo", rows);
     let session = client.session().await?;
     session.batch_execute(&format!("DROP TABLE IF EXISTS {}", table::NAME)).await?;

@@ -31,7 +31,7 @@ pub struct DevTopology {
     pub stores: u16,
     pub zones: Option<u16>,
     pub port: u16,
-    pub demo: Option<DemoState>,
+    pub demo: Option<DemoLoadProgress>,
     #[serde(default)]
     pub database: DatabaseKind,
 }
@@ -49,7 +49,7 @@ pub enum DatabaseKind {
 /// How far the demo has got.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum DemoState {
+pub enum DemoLoadProgress {
     /// The load has begun, and the table may be incomplete.
     Loading { rows: u64 },
     /// The load has ended. The user may have changed the table since.
@@ -91,7 +91,7 @@ impl DevFolder {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn save_demo(&mut self, demo: DemoState) -> Result<()> {
+    pub fn save_demo(&mut self, demo: DemoLoadProgress) -> Result<()> {
         self.topology.demo = Some(demo);
         self.save()
     }

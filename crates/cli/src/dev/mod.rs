@@ -24,9 +24,9 @@ use clap::{Args, value_parser};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::dev_folder::{DatabaseKind, DemoState, DevFolder};
+use self::dev_folder::{DatabaseKind, DemoLoadProgress, DevFolder};
 use self::processes::ChildProcesses;
-use crate::client::Client;
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
 use crate::maintenance::set_cleanup;
 use crate::postgres::Installation;
@@ -106,7 +106,7 @@ async fn serve(
         process.pid = children.start(process)?;
     }
 
-    let client = Client::of(&manifest)?;
+    let client = ClusterHttpClient::of(&manifest)?;
     let prepare = async {
         wait_until_ready(&client).await;
         if arguments.no_cleanup {
@@ -127,7 +127,7 @@ async fn serve(
     say(welcome::text(
         home,
         &client,
-        matches!(home.topology().demo, Some(DemoState::Loaded { .. })),
+        matches!(home.topology().demo, Some(DemoLoadProgress::Loaded { .. })),
     ));
     loop {
         let exit = children.next_exit().await;
@@ -137,7 +137,7 @@ async fn serve(
 
 /// Waits until health is green and the database accepts sessions. It regularly prints why it is
 /// waiting.
-async fn wait_until_ready(client: &Client) {
+async fn wait_until_ready(client: &ClusterHttpClient) {
     let spinner = spinner("Waiting for the cluster");
     let mut next_warning = Instant::now() + WARNING_INTERVAL;
     while let Err(error) = check_ready(client).await {
@@ -149,7 +149,7 @@ async fn wait_until_ready(client: &Client) {
     }
 }
 
-async fn check_ready(client: &Client) -> Result<()> {
+async fn check_ready(client: &ClusterHttpClient) -> Result<()> {
     let health = client.get("/_cluster/health").await?;
     if health["status"] != "green" {
         let details = format!("snapdex status --http {}", client.nodes[0]);

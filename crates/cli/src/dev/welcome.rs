@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::dev_folder::{DatabaseKind, DevFolder};
-use crate::client::{Client, split_address};
+use crate::cluster_http_client::{ClusterHttpClient, split_address};
 use crate::terminal::count;
 
 const FACETED_SEARCH: &str = r#"{"size": 2,
@@ -12,7 +12,7 @@ const FACETED_SEARCH: &str = r#"{"size": 2,
 
 const FIND_UNICORN: &str = r#"{"query": {"match": {"title": "unicorn"}}}"#;
 
-pub fn text(home: &DevFolder, client: &Client, has_demo: bool) -> String {
+pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> String {
     let topology = home.topology();
     let dir = home.path().display();
     let node = &client.nodes[0];

@@ -34,7 +34,7 @@ use snapdex_protocol::{Cluster, Member, write_atomically};
 
 pub use self::installation::Installation;
 use self::installation::LIBRARY;
-use crate::client::split_address;
+use crate::cluster_http_client::split_address;
 use crate::retry::retry;
 
 /// The backends of a killed postmaster exit only when they next wait for something.

@@ -36,7 +36,7 @@ pub struct Arguments {
 
 /// What has been found so far.
 #[derive(Default)]
-struct Differences {
+struct RowDifferences {
     table_rows: u64,
     differences: u64,
     first_differences: Vec<String>,
@@ -63,13 +63,13 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-async fn compare(sides: &TableAndIndex<'_>) -> Result<Differences> {
+async fn compare(sides: &TableAndIndex<'_>) -> Result<RowDifferences> {
     if !sides.has_source() {
         warn("The index keeps no _source, so only its keys can be compared.");
     }
     let index_rows = sides.count_index().await?;
     let bar = row_bar("Comparing", index_rows);
-    let mut findings = Differences::default();
+    let mut findings = RowDifferences::default();
     let mut after = None;
     let mut rows = Vec::new();
     loop {
@@ -98,7 +98,7 @@ async fn compare(sides: &TableAndIndex<'_>) -> Result<Differences> {
     Ok(findings)
 }
 
-impl Differences {
+impl RowDifferences {
     /// Compares the same range of keys on both sides.
     fn merge(
         &mut self,
@@ -174,7 +174,7 @@ mod tests {
         let rows = [(1, 10), (2, 20), (4, 40), (5, 50)].map(row);
         let hits = [(1, 10), (3, 30), (4, 41), (5, 50), (5, 50)].map(hit);
 
-        let mut findings = Differences::default();
+        let mut findings = RowDifferences::default();
         findings.merge(&["price".into()], rows.into_iter(), hits.into());
         let expected = [
             "key 2: the index lacks this row",

@@ -8,10 +8,10 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Column, Row, Statement};
 
 use super::table_value::TableValue;
-use crate::client::{Client, SEARCH_TIMEOUT};
+use crate::cluster_http_client::{ClusterHttpClient, SEARCH_TIMEOUT};
 
 pub struct TableAndIndex<'a> {
-    client: &'a Client,
+    client: &'a ClusterHttpClient,
     index_path: String,
     has_source: bool,
     columns: Vec<String>,
@@ -43,7 +43,7 @@ pub struct Hit {
 }
 
 impl<'a> TableAndIndex<'a> {
-    pub async fn open(client: &'a Client, table: &str) -> Result<Self> {
+    pub async fn open(client: &'a ClusterHttpClient, table: &str) -> Result<Self> {
         let index_path = format!("/{}", path_segment(table));
         let mapping = client.get(&format!("{index_path}/_mapping")).await?;
         let mapping = &mapping[table]["mappings"];

@@ -21,7 +21,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use crate::checkpoint_transfer::{self, CheckpointExporter, CheckpointFetcher, TransferTimeouts};
-use crate::driver::{self, DriverContext, DriverInbox, DriverInput, JoinId, RunningMember};
+use crate::driver::{
+    self, DriverInbox, DriverInput, GroupJoinId, RaftDriverResources, RunningMember,
+};
 use crate::events;
 use crate::group::{Events, Group};
 use crate::log_store::{LogFailure, LogStore};
@@ -35,9 +37,9 @@ const TRUNCATION_DELAY: Duration = Duration::from_millis(6 * TICK_MS);
 /// Runs this process's members of Raft groups. It stops when all its clones and all the handles on
 /// its groups have been dropped.
 #[derive(Clone)]
-pub struct Consensus(Arc<ConsensusShared>);
+pub struct Consensus(Arc<SharedRaftResources>);
 
-struct ConsensusShared {
+struct SharedRaftResources {
     me: MemberId,
     options: Options,
     dir: PathBuf,
@@ -85,7 +87,7 @@ impl Consensus {
         let (inbox, inputs) = DriverInbox::new();
         let (writer, changes) = mpsc::channel();
         let (writing, writer_ended) = mpsc::channel::<()>();
-        let context = DriverContext {
+        let context = RaftDriverResources {
             me,
             network,
             runtime,
@@ -110,7 +112,7 @@ impl Consensus {
         let groups = Mutex::new(disk.groups().map(|group| (group, GroupState::Stored)).collect());
         let dir = dir.into();
         let threads = threads.into();
-        Ok(Consensus(Arc::new(ConsensusShared {
+        Ok(Consensus(Arc::new(SharedRaftResources {
             me,
             options,
             dir,
@@ -144,7 +146,7 @@ impl Consensus {
         applied: u64,
         origin: StartMode,
     ) -> Result<(Group, Events), Error> {
-        let ConsensusShared { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
+        let SharedRaftResources { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
         let refused = |reason: String| Error::Join { group, reason };
         let mut groups = self.0.groups.lock();
         let stored = match groups.get(&group) {
@@ -154,7 +156,7 @@ impl Consensus {
             }
             Some(GroupState::Joined) => return Err(refused("it has been joined already".into())),
         };
-        let join_id = JoinId { group, boot: rand::random() };
+        let join_id = GroupJoinId { group, boot: rand::random() };
         let setup = MemberConfig {
             me: *me,
             members: members.into(),
@@ -243,7 +245,7 @@ impl MonitoredProcess for Consensus {
     }
 }
 
-impl Drop for ConsensusShared {
+impl Drop for SharedRaftResources {
     fn drop(&mut self) {
         self.inbox.send(DriverInput::Stop);
         for thread in self.threads.drain(..) {

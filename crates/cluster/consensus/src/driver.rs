@@ -27,7 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
-use crate::checkpoint_transfer::{CheckpointExport, CheckpointFetcher, FetchedCheckpoint};
+use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, FetchedCheckpoint};
 use crate::events::{CheckpointImport, Event, EventSender};
 use crate::log_store::{LogChange, LogFailure};
 use crate::member::{
@@ -63,7 +63,7 @@ impl Message for MessageBatch {
 
 /// Identifies one joining of a group, so that input for it never reaches a later joining.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct JoinId {
+pub struct GroupJoinId {
     pub group: GroupId,
     pub boot: u64,
 }
@@ -71,16 +71,16 @@ pub struct JoinId {
 pub enum DriverInput {
     Join(Box<RunningMember>),
     Remove(GroupId),
-    Call(JoinId, GroupCall),
+    Call(GroupJoinId, RaftGroupCommand),
     Messages(MessageBatch, usize),
-    Export(GroupId, CheckpointExport),
-    Synced(Vec<Option<JoinId>>),
+    Export(GroupId, CheckpointExportRequest),
+    Synced(Vec<Option<GroupJoinId>>),
     Observed(HealthObservation),
     Vouch,
     Stop,
 }
 
-pub enum GroupCall {
+pub enum RaftGroupCommand {
     Propose(Proposal),
     ReadIndex(ReadIndexWaiter),
     CommitNotice { term: u64, index: u64 },
@@ -113,7 +113,7 @@ impl DriverInbox {
         let _ = self.inputs.send(input);
     }
 
-    pub fn call(&self, join_id: JoinId, call: GroupCall) {
+    pub fn call(&self, join_id: GroupJoinId, call: RaftGroupCommand) {
         self.send(DriverInput::Call(join_id, call));
     }
 
@@ -128,7 +128,7 @@ impl DriverInbox {
 
 /// A member, with the channels that connect it to its caller.
 pub struct RunningMember {
-    join_id: JoinId,
+    join_id: GroupJoinId,
     member: Member,
     event_sender: EventSender,
     status: watch::Sender<Status>,
@@ -140,7 +140,7 @@ pub struct RunningMember {
 
 impl RunningMember {
     pub fn new(
-        join_id: JoinId,
+        join_id: GroupJoinId,
         member: Member,
         event_sender: EventSender,
         status: watch::Sender<Status>,
@@ -156,15 +156,17 @@ impl RunningMember {
         }
     }
 
-    fn call(&mut self, call: GroupCall, inbox: &DriverInbox) {
+    fn call(&mut self, call: RaftGroupCommand, inbox: &DriverInbox) {
         match call {
-            GroupCall::Propose(proposal) => self.member.propose(proposal),
-            GroupCall::ReadIndex(reply) => self.member.read_index(reply),
-            GroupCall::CommitNotice { term, index } => self.member.hear_of_commit(term, index),
-            GroupCall::Checkpointed(index) => self.member.checkpointed(index),
-            GroupCall::SetTargetMembers(members) => self.member.set_target_members(members),
-            GroupCall::Progress(reply) => drop(reply.send(self.member.progress())),
-            GroupCall::RestartAfter { index, epoch } => {
+            RaftGroupCommand::Propose(proposal) => self.member.propose(proposal),
+            RaftGroupCommand::ReadIndex(reply) => self.member.read_index(reply),
+            RaftGroupCommand::CommitNotice { term, index } => {
+                self.member.hear_of_commit(term, index)
+            }
+            RaftGroupCommand::Checkpointed(index) => self.member.checkpointed(index),
+            RaftGroupCommand::SetTargetMembers(members) => self.member.set_target_members(members),
+            RaftGroupCommand::Progress(reply) => drop(reply.send(self.member.progress())),
+            RaftGroupCommand::RestartAfter { index, epoch } => {
                 self.member.restart_after(index);
                 self.event_sender.epoch = epoch;
                 // If the new state still needs an import, the member will ask again.
@@ -173,20 +175,20 @@ impl RunningMember {
                     self.member.imported(Some(index));
                 }
             }
-            GroupCall::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
-            GroupCall::MadeRoom => {}
-            GroupCall::Fetched(files) => {
+            RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
+            RaftGroupCommand::MadeRoom => {}
+            RaftGroupCommand::Fetched(files) => {
                 let inbox = inbox.clone();
                 let join_id = self.join_id;
-                let report = move |index| inbox.call(join_id, GroupCall::Imported(index));
+                let report = move |index| inbox.call(join_id, RaftGroupCommand::Imported(index));
                 self.event_sender.push(Event::Import(CheckpointImport::new(files, report)));
                 self.installing = true;
             }
-            GroupCall::Imported(index) => {
+            RaftGroupCommand::Imported(index) => {
                 self.member.imported(index);
                 (self.fetching, self.installing) = (None, false);
             }
-            GroupCall::Synced => self.member.synced(),
+            RaftGroupCommand::Synced => self.member.synced(),
         }
     }
 
@@ -224,14 +226,14 @@ impl Drop for RunningMember {
 }
 
 /// The resources that the driver uses.
-pub struct DriverContext {
+pub struct RaftDriverResources {
     pub me: MemberId,
     pub network: Network,
     pub runtime: Handle,
     pub fetcher: Arc<CheckpointFetcher>,
     pub inbox: DriverInbox,
     pub failure: LogFailure,
-    pub writer: Sender<Vec<(GroupId, LogChange, Option<JoinId>)>>,
+    pub writer: Sender<Vec<(GroupId, LogChange, Option<GroupJoinId>)>>,
 }
 
 /// What waits to be sent to one peer.
@@ -244,7 +246,7 @@ struct PeerSendQueue {
 struct RaftDriver {
     groups: HashMap<GroupId, Box<RunningMember>>,
     touched: Vec<GroupId>,
-    changes: Vec<(GroupId, LogChange, Option<JoinId>)>,
+    changes: Vec<(GroupId, LogChange, Option<GroupJoinId>)>,
     outgoing: HashMap<MemberId, PeerSendQueue>,
     /// When the messages that are held in `outgoing` must be sent.
     held_until: Option<Instant>,
@@ -256,7 +258,7 @@ struct RaftDriver {
 }
 
 /// Runs turns until told to stop.
-pub fn run(context: &DriverContext, inputs: &Receiver<DriverInput>) {
+pub fn run(context: &RaftDriverResources, inputs: &Receiver<DriverInput>) {
     let mut driver = RaftDriver::default();
     let mut next_tick = Instant::now() + TICK;
     loop {
@@ -288,7 +290,7 @@ pub fn run(context: &DriverContext, inputs: &Receiver<DriverInput>) {
 }
 
 impl RaftDriver {
-    fn take(&mut self, input: DriverInput, context: &DriverContext) {
+    fn take(&mut self, input: DriverInput, context: &RaftDriverResources) {
         match input {
             DriverInput::Join(mut running) => {
                 let group = running.join_id.group;
@@ -321,7 +323,7 @@ impl RaftDriver {
                 join_ids
                     .into_iter()
                     .flatten()
-                    .for_each(|join_id| self.call(join_id, GroupCall::Synced, context));
+                    .for_each(|join_id| self.call(join_id, RaftGroupCommand::Synced, context));
             }
             DriverInput::Observed(HealthObservation { fitness, down }) => {
                 self.fitness = fitness;
@@ -338,8 +340,13 @@ impl RaftDriver {
         }
     }
 
-    fn call(&mut self, join_id: JoinId, call: GroupCall, context: &DriverContext) {
-        self.proposals_this_tick += usize::from(matches!(call, GroupCall::Propose(_)));
+    fn call(
+        &mut self,
+        join_id: GroupJoinId,
+        call: RaftGroupCommand,
+        context: &RaftDriverResources,
+    ) {
+        self.proposals_this_tick += usize::from(matches!(call, RaftGroupCommand::Propose(_)));
         if let Some(running) =
             self.touch(join_id.group).filter(|running| running.join_id == join_id)
         {
@@ -356,7 +363,7 @@ impl RaftDriver {
         Some(running)
     }
 
-    fn tick(&mut self, context: &DriverContext) {
+    fn tick(&mut self, context: &RaftDriverResources) {
         for group in self.groups.keys().copied().collect::<Vec<_>>() {
             if let Some(running) = self.touch(group) {
                 if context.failure.is_set() {
@@ -377,7 +384,7 @@ impl RaftDriver {
     }
 
     /// Logs which silent peers keep groups from voting, so that an operator can act.
-    fn warn_about_silent_peers(&self, context: &DriverContext) {
+    fn warn_about_silent_peers(&self, context: &RaftDriverResources) {
         let mut groups_by_peer = std::collections::BTreeMap::<_, usize>::new();
         for peer in self.groups.values().flat_map(|running| running.member.awaited()) {
             *groups_by_peer.entry(context.network.name_of(peer)).or_default() += 1;
@@ -390,7 +397,7 @@ impl RaftDriver {
         }
     }
 
-    fn flush(&mut self, context: &DriverContext) {
+    fn flush(&mut self, context: &RaftDriverResources) {
         let touched = std::mem::take(&mut self.touched);
         for &group in &touched {
             let Some(running) = self.groups.get_mut(&group) else { continue };
@@ -429,13 +436,13 @@ impl RaftDriver {
         }
     }
 
-    fn write(&mut self, context: &DriverContext) {
+    fn write(&mut self, context: &RaftDriverResources) {
         if !self.changes.is_empty() {
             let _ = context.writer.send(std::mem::take(&mut self.changes));
         }
     }
 
-    fn send(&mut self, context: &DriverContext) {
+    fn send(&mut self, context: &RaftDriverResources) {
         let now = Instant::now();
         let may_wait = |PeerSendQueue { since, envelopes }: &PeerSendQueue| {
             self.are_proposals_frequent
@@ -461,9 +468,9 @@ impl RaftDriver {
 }
 
 fn start_import(
-    join_id: JoinId,
+    join_id: GroupJoinId,
     checkpoint_request: CheckpointRequest,
-    context: &DriverContext,
+    context: &RaftDriverResources,
 ) -> AbortHandle {
     let fetcher = context.fetcher.clone();
     let inbox = context.inbox.clone();
@@ -472,10 +479,10 @@ fn start_import(
             .fetch(checkpoint_request.from, join_id.group, checkpoint_request.at_least)
             .await
         {
-            Ok(files) => inbox.call(join_id, GroupCall::Fetched(files)),
+            Ok(files) => inbox.call(join_id, RaftGroupCommand::Fetched(files)),
             Err(error) => {
                 tracing::warn!("group {} is behind, and will try again: {error}", join_id.group);
-                inbox.call(join_id, GroupCall::Imported(None));
+                inbox.call(join_id, RaftGroupCommand::Imported(None));
             }
         }
     };

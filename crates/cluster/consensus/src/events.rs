@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tokio::sync::mpsc;
 
-use crate::checkpoint_transfer::{CheckpointExport, FetchedCheckpoint};
+use crate::checkpoint_transfer::{CheckpointExportRequest, FetchedCheckpoint};
 use crate::types::Entry;
 
 const QUEUED_BATCHES: usize = 4;
@@ -20,7 +20,7 @@ pub enum Event {
     /// The next entries, in order and without gaps.
     Committed(Vec<Entry>),
     /// A peer asks for our checkpoint, to install it (Raft's InstallSnapshot).
-    Export(CheckpointExport),
+    Export(CheckpointExportRequest),
     /// A peer's checkpoint, because the log cannot bring this member up to date.
     Import(CheckpointImport),
 }
@@ -32,18 +32,18 @@ pub struct CheckpointImport {
     /// The last entry that it includes.
     pub index: u64,
     _files: FetchedCheckpoint,
-    outcome: ImportReporter,
+    outcome: CheckpointImportReporter,
 }
 
 /// Reports how an import ended, exactly once.
-struct ImportReporter(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
+struct CheckpointImportReporter(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
 
 impl CheckpointImport {
     pub(crate) fn new(
         files: FetchedCheckpoint,
         report: impl FnOnce(Option<u64>) + Send + Sync + 'static,
     ) -> Self {
-        let outcome = ImportReporter(Some(Box::new(report)));
+        let outcome = CheckpointImportReporter(Some(Box::new(report)));
         CheckpointImport { dir: files.dir.clone(), index: files.index, _files: files, outcome }
     }
 
@@ -54,7 +54,7 @@ impl CheckpointImport {
     }
 }
 
-impl ImportReporter {
+impl CheckpointImportReporter {
     fn report(&mut self, index: Option<u64>) {
         if let Some(report) = self.0.take() {
             report(index);
@@ -62,7 +62,7 @@ impl ImportReporter {
     }
 }
 
-impl Drop for ImportReporter {
+impl Drop for CheckpointImportReporter {
     fn drop(&mut self) {
         self.report(None);
     }

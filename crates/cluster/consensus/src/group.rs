@@ -8,7 +8,7 @@ use snapdex_protocol::status::GroupReport;
 use tokio::sync::{oneshot, watch};
 
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
-use crate::driver::{DriverInbox, GroupCall, JoinId};
+use crate::driver::{DriverInbox, GroupJoinId, RaftGroupCommand};
 use crate::events::{Event, EventReceiver};
 use crate::member::Proposal;
 use crate::types::{Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status};
@@ -16,7 +16,7 @@ use crate::types::{Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex,
 /// This process's member of a group.
 #[derive(Clone)]
 pub struct Group {
-    pub(crate) join_id: JoinId,
+    pub(crate) join_id: GroupJoinId,
     pub(crate) inbox: DriverInbox,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) fetcher: Arc<CheckpointFetcher>,
@@ -47,7 +47,7 @@ impl Group {
         in_term: Option<u64>,
     ) -> impl Future<Output = Result<u64, ProposeError>> + Send + 'static + use<> {
         let (reply, outcome) = oneshot::channel();
-        self.inbox.call(self.join_id, GroupCall::Propose(Proposal { data, in_term, reply }));
+        self.inbox.call(self.join_id, RaftGroupCommand::Propose(Proposal { data, in_term, reply }));
         async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
@@ -57,19 +57,19 @@ impl Group {
         &self,
     ) -> impl Future<Output = Result<ReadIndex, NotLeader>> + Send + 'static + use<> {
         let (reply, outcome) = oneshot::channel();
-        self.inbox.call(self.join_id, GroupCall::ReadIndex(reply));
+        self.inbox.call(self.join_id, RaftGroupCommand::ReadIndex(reply));
         async { outcome.await.unwrap_or(Err(NotLeader { hint: None })) }
     }
 
     /// Reports that the entry logged at `index` in `term` is committed, as its proposer has learnt.
     /// A follower that has the entry then need not wait to hear that from a leader.
     pub fn hear_of_commit(&self, term: u64, index: u64) {
-        self.inbox.call(self.join_id, GroupCall::CommitNotice { term, index });
+        self.inbox.call(self.join_id, RaftGroupCommand::CommitNotice { term, index });
     }
 
     /// Reports that the caller's state is durable up to `index`, so that the log may be compacted.
     pub fn checkpointed(&self, index: u64) {
-        self.inbox.call(self.join_id, GroupCall::Checkpointed(index));
+        self.inbox.call(self.join_id, RaftGroupCommand::Checkpointed(index));
     }
 
     /// Sets the members that the group should have, with the preferred leader first.
@@ -78,13 +78,13 @@ impl Group {
     /// it one safe step at a time, and [`Progress::membership`] shows how far it has got. A list
     /// that is empty or has duplicates is ignored.
     pub fn set_target_members(&self, members: &[MemberId]) {
-        self.inbox.call(self.join_id, GroupCall::SetTargetMembers(members.into()));
+        self.inbox.call(self.join_id, RaftGroupCommand::SetTargetMembers(members.into()));
     }
 
     /// Makes this member stop leading, voting and accepting entries, or start again. It forgets
     /// nothing meanwhile, so it needs no recovery afterwards.
     pub fn abstain(&self, is_abstaining: bool) {
-        self.inbox.call(self.join_id, GroupCall::Abstain(is_abstaining));
+        self.inbox.call(self.join_id, RaftGroupCommand::Abstain(is_abstaining));
     }
 
     /// The member's term and leader, and whether it votes. These change rarely.
@@ -95,7 +95,7 @@ impl Group {
     /// The state of the log. It is the default if the group has been removed.
     pub async fn progress(&self) -> Progress {
         let (reply, progress) = oneshot::channel();
-        self.inbox.call(self.join_id, GroupCall::Progress(reply));
+        self.inbox.call(self.join_id, RaftGroupCommand::Progress(reply));
         progress.await.unwrap_or_default()
     }
 
@@ -136,14 +136,14 @@ impl Events {
     /// The next event, or `None` once the group is removed. It is safe to cancel.
     pub async fn next(&mut self) -> Option<Event> {
         let Group { inbox, join_id, .. } = &self.group;
-        self.event_receiver.next(|| inbox.call(*join_id, GroupCall::MadeRoom)).await
+        self.event_receiver.next(|| inbox.call(*join_id, RaftGroupCommand::MadeRoom)).await
     }
 
     /// Says that the caller has durably replaced its state with one at `index`, earlier or later.
     /// The next entry follows that. If the log was compacted beyond it, an import comes first.
     pub fn restart_after(&mut self, index: u64) {
         self.event_receiver.epoch += 1;
-        let call = GroupCall::RestartAfter { index, epoch: self.event_receiver.epoch };
+        let call = RaftGroupCommand::RestartAfter { index, epoch: self.event_receiver.epoch };
         self.group.inbox.call(self.group.join_id, call);
     }
 }

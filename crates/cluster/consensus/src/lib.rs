@@ -28,7 +28,7 @@ mod log_store;
 mod member;
 mod types;
 
-pub use checkpoint_transfer::{CheckpointExport, FetchedCheckpoint};
+pub use checkpoint_transfer::{CheckpointExportRequest, FetchedCheckpoint};
 pub use consensus::Consensus;
 pub use events::{CheckpointImport, Event};
 pub use group::{Events, Group};
@@ -41,7 +41,7 @@ pub use types::{
 /// The rejoin rule by itself, so that a model checker can run the real thing.
 pub mod rejoin_rule {
     pub use crate::member::{
-        KnownMembership, LogId, PairingPromise, RejoinReport, RejoinRole, RejoinState,
+        ExclusivePartnerPromise, KnownMembership, LogId, RejoinReport, RejoinRole, RejoinState,
         known_membership,
     };
 }

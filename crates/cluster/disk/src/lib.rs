@@ -15,7 +15,7 @@
 //!
 //! This crate finds damaged files and keeps what is left of them. Each file's owner repairs it.
 
-mod damage;
+mod damaged_files;
 mod free_space;
 mod monitor;
 mod restart;

@@ -28,9 +28,9 @@ const GRACE: Duration = Duration::from_millis(200);
 
 /// Monitors the disk that holds a process's folder.
 #[derive(Clone)]
-pub struct DiskMonitor(pub(crate) Arc<DiskShared>);
+pub struct DiskMonitor(pub(crate) Arc<SharedDiskMonitorState>);
 
-pub(crate) struct DiskShared {
+pub(crate) struct SharedDiskMonitorState {
     pub dir: PathBuf,
     pub me: MemberId,
     pub cluster: Cluster,
@@ -53,7 +53,7 @@ impl DiskMonitor {
         me: MemberId,
         listener: &TcpListener,
     ) -> io::Result<DiskMonitor> {
-        let disk = DiskMonitor(Arc::new(DiskShared {
+        let disk = DiskMonitor(Arc::new(SharedDiskMonitorState {
             dir: folder.path().into(),
             me,
             cluster: cluster.clone(),

@@ -39,19 +39,19 @@ pub struct Batcher<T> {
 
 /// Delays the next batch while it exists. Keep it until the item's outcome is known.
 #[must_use]
-pub struct BatchGuard {
-    _batch: Arc<BatchCompletion>,
+pub struct BatchInFlightGuard {
+    _batch: Arc<WakeConsumerOnDrop>,
 }
 
 /// Wakes the consumer when it is dropped, which is when all of a batch's callers have their
 /// outcomes.
-struct BatchCompletion(Arc<Notify>);
+struct WakeConsumerOnDrop(Arc<Notify>);
 
 struct BatcherState<T> {
     items: VecDeque<T>,
     /// The batch that `items` will form. `ahead` is the last batch that was released.
-    next: Arc<BatchCompletion>,
-    ahead: Weak<BatchCompletion>,
+    next: Arc<WakeConsumerOnDrop>,
+    ahead: Weak<WakeConsumerOnDrop>,
     /// When the next batch is due if `ahead` has completed. `latest` applies if it has not.
     earliest: Instant,
     latest: Instant,
@@ -66,7 +66,7 @@ impl<T> Batcher<T> {
         let wakeup = Arc::new(Notify::new());
         let waiting = BatcherState {
             items: VecDeque::new(),
-            next: Arc::new(BatchCompletion(wakeup.clone())),
+            next: Arc::new(WakeConsumerOnDrop(wakeup.clone())),
             ahead: Weak::new(),
             latest: Instant::now(),
             earliest: Instant::now(),
@@ -77,9 +77,9 @@ impl<T> Batcher<T> {
     }
 
     /// Queues `item`, or drops it if the queue is closed.
-    pub fn push(&self, item: T) -> BatchGuard {
+    pub fn push(&self, item: T) -> BatchInFlightGuard {
         let mut waiting = self.waiting.lock();
-        let guard = BatchGuard { _batch: waiting.next.clone() };
+        let guard = BatchInFlightGuard { _batch: waiting.next.clone() };
         let is_first = waiting.items.is_empty();
         if !waiting.is_closed {
             waiting.items.push_back(item);
@@ -131,7 +131,7 @@ impl<T> Batcher<T> {
         if count == items.len() {
             *ahead = Arc::downgrade(&std::mem::replace(
                 next,
-                Arc::new(BatchCompletion(self.wakeup.clone())),
+                Arc::new(WakeConsumerOnDrop(self.wakeup.clone())),
             ));
             let spacing = SPACING_PER_ITEM.saturating_mul(count as u32 - 1).min(MAX_SPACING);
             (*earliest, *latest) = (now + spacing.min(self.max_wait), now + self.max_wait);
@@ -148,7 +148,7 @@ impl<T> BatcherState<T> {
     }
 }
 
-impl Drop for BatchCompletion {
+impl Drop for WakeConsumerOnDrop {
     fn drop(&mut self) {
         self.0.notify_one();
     }
@@ -167,7 +167,7 @@ mod tests {
     }
 
     /// A queue from which a batch of two has just left.
-    fn behind_a_batch() -> (Batcher<usize>, [BatchGuard; 2]) {
+    fn behind_a_batch() -> (Batcher<usize>, [BatchInFlightGuard; 2]) {
         let batcher = Batcher::new(MAX_WAIT, CommitStage::LogQueue);
         let guard = [0, 1].map(|item| batcher.push(item));
         assert_eq!(at_once(&batcher), Some(vec![0, 1]));

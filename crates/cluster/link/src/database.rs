@@ -16,7 +16,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
-use crate::{Feed, FeedTrim};
+use crate::{CommitFeed, FeedTrim};
 
 /// One process of a database, leader or not. A process that is not the leader answers
 /// [`DatabaseError::NotLeading`].
@@ -30,7 +30,7 @@ pub trait Database: Send + Sync + 'static {
     fn is_leading(&self) -> bool;
 
     /// The feed, as far as this process has applied its log.
-    fn feed(&self) -> &Feed;
+    fn feed(&self) -> &CommitFeed;
 
     /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError>;
@@ -66,7 +66,7 @@ pub trait Database: Send + Sync + 'static {
     /// Cleans this process's own rows, leader or not, once it has reached `through`.
     async fn clean_up(&self, through: Position) -> CleanupProgress;
 
-    /// Makes every process of the database call [`Feed::trim`]. A failure does no harm.
+    /// Makes every process of the database call [`CommitFeed::trim`]. A failure does no harm.
     async fn trim_feed(&self, trim: FeedTrim);
 
     /// The status of this process.

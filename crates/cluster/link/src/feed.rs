@@ -1,7 +1,7 @@
 //! The part of the feed that the database retains because some replica may still need it.
 //!
 //! It is durable state of the database: every process builds it from the committed log, and a
-//! checkpoint contains its [`FeedImage`].
+//! checkpoint contains its [`CommitFeedImage`].
 //!
 //! A shard whose majority is down accepts no commits. It will therefore need only a fixed set of
 //! records when it comes back, however many others follow. Those records are retained, and the rest
@@ -27,14 +27,14 @@ const MAX_CHUNKS_FREED_INLINE: usize = 4;
 
 /// The feed's retained records.
 #[derive(Default)]
-pub struct Feed {
-    image: Mutex<FeedImage>,
+pub struct CommitFeed {
+    image: Mutex<CommitFeedImage>,
     head: watch::Sender<Position>,
 }
 
-/// The contents of a [`Feed`] at one point in time.
+/// The contents of a [`CommitFeed`] at one point in time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FeedImage {
+pub struct CommitFeedImage {
     trimmed: FeedTrim,
     head: Position,
     records: ChunkedRecords,
@@ -85,7 +85,7 @@ impl FeedTrim {
     }
 }
 
-impl Feed {
+impl CommitFeed {
     /// Advances the feed to `through`, given all its records up to there, in order. A commit that
     /// changed no index needs no record.
     ///
@@ -118,7 +118,7 @@ impl Feed {
         let stays =
             before.retained.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
         let after = if stays { before.through } else { Position(0) };
-        let FeedImage { records, trimmed, .. } = image;
+        let CommitFeedImage { records, trimmed, .. } = image;
         let unneeded = records.retain_between(after, trimmed.through, |it| trimmed.retains(it));
         if unneeded.len() > MAX_CHUNKS_FREED_INLINE {
             // If no thread can be started, the chunks are freed here.
@@ -132,12 +132,12 @@ impl Feed {
     }
 
     /// A copy, for a checkpoint. It shares the records.
-    pub fn image(&self) -> FeedImage {
+    pub fn image(&self) -> CommitFeedImage {
         self.image.lock().clone()
     }
 
     /// Replaces everything with a checkpoint's copy.
-    pub fn restore(&self, restored: FeedImage) {
+    pub fn restore(&self, restored: CommitFeedImage) {
         let mut image = self.image.lock();
         *image = restored;
         self.head.send_replace(image.head);
@@ -188,7 +188,7 @@ impl Feed {
     }
 }
 
-impl FeedImage {
+impl CommitFeedImage {
     fn remove_horizon(&mut self) {
         self.records.remove_last(self.horizon_at.unwrap_or(self.head), is_horizon);
     }
@@ -216,7 +216,7 @@ mod tests {
 
     #[test]
     fn batches_join_up_without_gaps_or_repeats() {
-        let feed = Feed::default();
+        let feed = CommitFeed::default();
         feed.append((1..=20_000).map(|n| record(3 * n)), Position(60_007));
         let mut after = Position(4);
         let mut read = Vec::new();
@@ -241,7 +241,7 @@ mod tests {
             }
             record
         };
-        let feed = Feed::default();
+        let feed = CommitFeed::default();
         feed.append([commit(1, 0), long(2), long(3), commit(4, 0)], Position(5));
         let through = |after| match feed.read(Position(after), None) {
             FeedReply::Batch(batch) => batch.through.0,
@@ -254,7 +254,7 @@ mod tests {
     fn only_the_last_horizon_is_kept() {
         let horizon =
             |at| FeedRecord { event: FeedEvent::Horizon(Horizon::default()), ..record(at) };
-        let feed = Feed::default();
+        let feed = CommitFeed::default();
         feed.append([record(1), horizon(2), record(3), horizon(4), record(5)], Position(5));
         let FeedReply::Batch(batch) = feed.read(Position(0), None) else {
             panic!("nothing was trimmed")
@@ -264,10 +264,10 @@ mod tests {
 
     #[test]
     fn a_reader_from_before_the_trim_is_told_so() {
-        let feed = Feed::default();
+        let feed = CommitFeed::default();
         feed.append([record(1), record(2), record(3)], Position(3));
         feed.trim(FeedTrim { through: Position(2), ..FeedTrim::default() });
-        let restored = Feed::default();
+        let restored = CommitFeed::default();
         restored.restore(feed.image());
         assert!(matches!(restored.read(Position(1), None), FeedReply::Trimmed(Position(2))));
         assert!(
@@ -289,7 +289,7 @@ mod tests {
 
     #[test]
     fn a_reader_gets_only_the_commits_to_its_shards_and_needs_all_of_them_untrimmed() {
-        let feed = Feed::default();
+        let feed = CommitFeed::default();
         let commits = (2..=20_000).map(|position| commit(position, (position % 100) as u16));
         feed.append([record(1)].into_iter().chain(commits), Position(20_000));
         let read = |after| feed.read(after, Some(vec![shard(70), shard(7)]));
@@ -317,7 +317,7 @@ mod tests {
                 1..6,
             ),
         ) {
-            let (feed, mut floors) = (Feed::default(), [0; 3]);
+            let (feed, mut floors) = (CommitFeed::default(), [0; 3]);
             let numbered = || (1..).zip(targets.iter().copied());
             feed.append(numbered().map(|(at, to)| to.map_or(record(at), |to| commit(at, to))), Position(40));
             let mut furthest = 0;

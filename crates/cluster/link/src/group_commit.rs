@@ -12,7 +12,7 @@ use std::time::Duration;
 use snapdex_mvcc::Serial;
 use snapdex_protocol::latency::CommitStage;
 
-use crate::batcher::{BatchGuard, Batcher};
+use crate::batcher::{BatchInFlightGuard, Batcher};
 use crate::stream::ChangeStream;
 
 const MAX_WAIT: Duration = Duration::from_millis(3);
@@ -26,7 +26,7 @@ impl GroupCommit {
     }
 
     /// Adds a commit to the next group, which flushes each stream up to the given serial.
-    pub fn join(&self, marks: Vec<(Arc<ChangeStream>, Serial)>) -> BatchGuard {
+    pub fn join(&self, marks: Vec<(Arc<ChangeStream>, Serial)>) -> BatchInFlightGuard {
         self.0.push(marks)
     }
 

@@ -13,7 +13,7 @@
 //!    [`Transaction`], in the order in which it was made, while its row is locked.
 //! 2. The database logs what [`Transaction::prepare`] returns atomically with the commit. It
 //!    releases the row locks only when the commit has its position.
-//! 3. It appends to the [`Feed`] only from its committed log. It begins each incarnation with a
+//! 3. It appends to the [`CommitFeed`] only from its committed log. It begins each incarnation with a
 //!    [`snapdex_mvcc::FeedEvent::Incarnation`], and starts one [`Link`] for that incarnation. Every
 //!    snapshot that it gives out, including a backfill's, carries that incarnation's nonce.
 //! 4. Each [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open
@@ -40,9 +40,9 @@ mod token;
 mod transaction;
 
 pub use backfill::BackfillSender;
-pub use batcher::{BatchGuard, Batcher};
+pub use batcher::{BatchInFlightGuard, Batcher};
 pub use database::{Database, routes};
-pub use feed::{Feed, FeedImage, FeedTrim};
+pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::HorizonLeases;
 pub use link::Link;

@@ -31,9 +31,9 @@ const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
 #[derive(Clone)]
-pub struct Link(Arc<LinkShared>);
+pub struct Link(Arc<SharedLinkState>);
 
-struct LinkShared {
+struct SharedLinkState {
     incarnation: Incarnation,
     database: Arc<dyn Database>,
     nodes: NodeClient,
@@ -61,7 +61,7 @@ impl Link {
         network: Network,
         indexes: impl IntoIterator<Item = (Generation, Arc<IndexDefinition>)>,
     ) -> Link {
-        let link = Link(Arc::new(LinkShared {
+        let link = Link(Arc::new(SharedLinkState {
             incarnation,
             database,
             nodes: NodeClient::new(network),
@@ -181,7 +181,7 @@ impl Link {
     }
 }
 
-impl LinkShared {
+impl SharedLinkState {
     /// Whether the generation belongs to this incarnation or an earlier one. We must not drop a
     /// later incarnation's generations, because we may have been deposed without knowing it.
     fn may_drop(&self, generation: Generation) -> bool {

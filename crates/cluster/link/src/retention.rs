@@ -21,7 +21,7 @@ use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::NodeReport;
 
-use crate::{Feed, FeedTrim};
+use crate::{CommitFeed, FeedTrim};
 
 /// The feed is not kept for a minority of replicas that is more records behind than this.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
@@ -58,7 +58,7 @@ impl FeedRetention {
     }
 
     /// The records that no generation in `map` needs.
-    pub fn unneeded(&self, map: &ClusterMap, feed: &Feed) -> FeedTrim {
+    pub fn unneeded(&self, map: &ClusterMap, feed: &CommitFeed) -> FeedTrim {
         let is_far_back = |position| feed.records_after(position) > self.straggler_records;
         let newcomer_records = RECOVERING_REPLICA_FACTOR * self.straggler_records;
         // How far the feed could be trimmed for the sake of all replicas, and of every majority.
@@ -150,8 +150,8 @@ mod tests {
         }
     }
 
-    fn feed(records: u64) -> Feed {
-        let feed = Feed::default();
+    fn feed(records: u64) -> CommitFeed {
+        let feed = CommitFeed::default();
         let event = FeedEvent::Incarnation(IncarnationStart::default());
         let record = |n| FeedRecord { position: Position(n), event: event.clone() };
         feed.append((1..=records).map(record), Position(records));
@@ -162,7 +162,7 @@ mod tests {
     /// any, is durable.
     fn unneeded(
         retention: &mut FeedRetention,
-        feed: &Feed,
+        feed: &CommitFeed,
         heard: &[(u64, Option<u64>)],
     ) -> Position {
         let replica = |durable| ReplicaReport {

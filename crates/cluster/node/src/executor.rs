@@ -66,9 +66,9 @@ pub fn offload_if<F: Future>(
 /// The threads that read requests, send searches to other nodes and write responses. Clients decide
 /// how much work that is, so it is kept off the threads that carry Raft's messages and commits.
 #[derive(Clone)]
-pub struct RequestExecutor(Arc<ExecutorShared>);
+pub struct RequestExecutor(Arc<SharedExecutorState>);
 
-struct ExecutorShared {
+struct SharedExecutorState {
     runtime: Handle,
     max_helpers: usize,
     state: Mutex<ExecutorState>,
@@ -99,7 +99,7 @@ impl RequestExecutor {
             helpers: 0,
             last_helper_start: Instant::now(),
         });
-        Ok(RequestExecutor(Arc::new(ExecutorShared { runtime, max_helpers: cores, state })))
+        Ok(RequestExecutor(Arc::new(SharedExecutorState { runtime, max_helpers: cores, state })))
     }
 
     /// The runtime whose sockets and timers the tasks use.

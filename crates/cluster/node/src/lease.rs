@@ -21,7 +21,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Tracks the fresh searches in progress, for the node's lease on the horizon.
 #[derive(Default)]
-pub struct SearchLease(Mutex<LeaseState>);
+pub struct SearchHorizonLease(Mutex<LeaseState>);
 
 #[derive(Default)]
 struct LeaseState {
@@ -34,11 +34,11 @@ struct LeaseState {
 
 /// Keeps one search covered by the lease, until it is dropped.
 pub struct LeaseGuard<'a> {
-    search_lease: &'a SearchLease,
+    search_lease: &'a SearchHorizonLease,
     number: u64,
 }
 
-impl SearchLease {
+impl SearchHorizonLease {
     /// Covers any fresh snapshot that is asked for after this call.
     pub fn hold(&self) -> LeaseGuard<'_> {
         let mut holds = self.0.lock();
@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn the_lease_reaches_back_to_the_oldest_search_and_no_further() {
-        let search_lease = SearchLease::default();
+        let search_lease = SearchHorizonLease::default();
         let oldest = || search_lease.lease(MemberId(1)).oldest.0;
         search_lease.raise_floor(Position(3));
         let first = search_lease.hold();

@@ -26,7 +26,7 @@ type Labels = Vec<(&'static str, String)>;
 pub struct Metrics {
     searches: Family<[(&'static str, &'static str); 1], Counter>,
     search_seconds: Histogram,
-    pub search_stages: SearchStages,
+    pub search_stages: SearchStageTimings,
     /// The memory that searches hold, by what it is for. It is read when the metrics are.
     memory: Family<[(&'static str, &'static str); 1], Gauge>,
     pub restarts: Counter,
@@ -44,7 +44,7 @@ pub struct Metrics {
 
 /// Where the time of searches goes. Clones share their counts.
 #[derive(Clone)]
-pub struct SearchStages {
+pub struct SearchStageTimings {
     /// At the root, until the database has given a snapshot.
     pub snapshot: Histogram,
     /// At the root, from sending a request to a leaf until its response has come.
@@ -57,10 +57,10 @@ pub struct SearchStages {
     pub execute: Histogram,
 }
 
-impl SearchStages {
+impl SearchStageTimings {
     fn new() -> Self {
         let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
-        SearchStages {
+        SearchStageTimings {
             snapshot: histogram(),
             leaf_request: histogram(),
             catch_up: histogram(),
@@ -101,7 +101,7 @@ impl Metrics {
         Metrics {
             searches: Family::default(),
             search_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
-            search_stages: SearchStages::new(),
+            search_stages: SearchStageTimings::new(),
             memory: Family::default(),
             restarts: Counter::default(),
             hedges: Counter::default(),
@@ -208,7 +208,7 @@ impl Metrics {
         register_caches(&mut registry, caches);
         register_disk(&mut registry, disk);
         register_peers(&mut registry);
-        let stages = CommitStages(vec![(None, CommitLatencies::of_this_process())]);
+        let stages = CommitStageHistograms(vec![(None, CommitLatencies::of_this_process())]);
         registry.register_collector(Box::new(stages));
         encode(&registry)
     }
@@ -228,7 +228,7 @@ pub async fn fetch_from_stores(network: Network) -> String {
 fn render_stores(stores: impl Iterator<Item = (String, CommitLatencies)>) -> String {
     let mut registry = Registry::with_prefix("snapdex");
     let stores = stores.map(|(name, latencies)| (Some(label(&name)), latencies));
-    registry.register_collector(Box::new(CommitStages(stores.collect())));
+    registry.register_collector(Box::new(CommitStageHistograms(stores.collect())));
     encode(&registry)
 }
 
@@ -240,9 +240,9 @@ fn encode(registry: &Registry) -> String {
 
 /// The histograms of some processes. Those of a store come with its name.
 #[derive(Debug)]
-struct CommitStages(Vec<(Option<String>, CommitLatencies)>);
+struct CommitStageHistograms(Vec<(Option<String>, CommitLatencies)>);
 
-impl Collector for CommitStages {
+impl Collector for CommitStageHistograms {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let help = "How long each stage of a commit took";
         let mut encoder =

@@ -10,19 +10,19 @@ use std::time::Duration;
 
 use snapdex_mvcc::{Position, ShardId};
 use snapdex_protocol::discovery::NodeDiscovery;
-use snapdex_protocol::failure_detector::CheckLinks;
+use snapdex_protocol::failure_detector::GetPeerHealth;
 use snapdex_protocol::maintenance::CheckDisk;
-use snapdex_protocol::map::{ClusterMap, DesiredState, IndexRouting, MoveStage, ReplicaGroup};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState, IndexRouting, MoveStage, ReplicaGroup};
 use snapdex_protocol::status::{
     ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus, NodeReport,
     NodeState, ReplicaStatus, ShardStatus, StoreReport,
 };
-use snapdex_protocol::to_database::{CatalogueEntry, GetStoreReport, SearchSnapshot};
+use snapdex_protocol::to_database::{GetStoreReport, IndexCatalogueEntry, SearchSnapshot};
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Member, MemberId, Network};
 
 use crate::placement::{self, NodeReports};
-use crate::problems;
+use crate::problem_diagnosis;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -32,12 +32,12 @@ pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
     let (mut status, mut disks, links) = tokio::join!(
         gather_groups(discovery, me),
         discovery.network.call_all(&members, &CheckDisk, TIMEOUT),
-        discovery.network.call_all(&members, &CheckLinks, TIMEOUT)
+        discovery.network.call_all(&members, &GetPeerHealth, TIMEOUT)
     );
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
     }
-    status.problems = problems::diagnose(&status, &links);
+    status.problems = problem_diagnosis::diagnose(&status, &links);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);
     status
@@ -137,14 +137,15 @@ fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<
 
 /// The indexes that the database had `before` the map was read, and still has, but the map lacks.
 async fn lost_indexes(network: &Network, before: &SearchSnapshot, map: &ClusterMap) -> Vec<String> {
-    let is_missing = |index: &&CatalogueEntry| !map.routings.contains_key(&index.generation);
+    let is_missing = |index: &&IndexCatalogueEntry| !map.routings.contains_key(&index.generation);
     let missing: Vec<_> = before.indexes.iter().filter(is_missing).collect();
     if missing.is_empty() {
         return Vec::new();
     }
     let stores = network.call_all(&network.cluster().stores, &GetStoreReport, TIMEOUT).await;
     let now = leader(&stores).and_then(|leader| leader.present.as_ref());
-    let is_wanted = |index: &&CatalogueEntry| now.is_none_or(|now| now.indexes.contains(index));
+    let is_wanted =
+        |index: &&IndexCatalogueEntry| now.is_none_or(|now| now.indexes.contains(index));
     missing.into_iter().filter(is_wanted).map(|index| index.name.clone()).collect()
 }
 
@@ -160,18 +161,18 @@ impl StatusBuilder<'_> {
     fn all_know_the_map(&self) -> bool {
         self.map.roster.iter().all(|(id, node)| match self.nodes.get(id) {
             Some(report) => report.map_version == self.map.version,
-            None => node.is_away || node.desired_state != DesiredState::Serving,
+            None => node.is_away || node.desired_state != DesiredNodeState::Serving,
         })
     }
 
     fn state(&self, id: MemberId) -> Option<NodeState> {
         let node = self.map.roster.get(&id)?;
         Some(match node.desired_state {
-            DesiredState::Serving if node.is_away => NodeState::Away,
-            DesiredState::Serving => NodeState::Serving,
-            DesiredState::Draining if self.map.replicas_on(id) == 0 => NodeState::Drained,
-            DesiredState::Draining => NodeState::Draining,
-            DesiredState::Removing => NodeState::Removing,
+            DesiredNodeState::Serving if node.is_away => NodeState::Away,
+            DesiredNodeState::Serving => NodeState::Serving,
+            DesiredNodeState::Draining if self.map.replicas_on(id) == 0 => NodeState::Drained,
+            DesiredNodeState::Draining => NodeState::Draining,
+            DesiredNodeState::Removing => NodeState::Removing,
         })
     }
 

@@ -46,7 +46,7 @@ const MIN_SAMPLES: usize = 4;
 
 requests! {
     HealthProbe = 63 => ProbeReply;
-    CheckLinks = 64 => LinkReport;
+    GetPeerHealth = 64 => PeerHealthReport;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,11 +63,11 @@ struct ProbeReply {
 
 /// Asks a process what its failure detector has seen.
 #[derive(Serialize, Deserialize)]
-pub struct CheckLinks;
+pub struct GetPeerHealth;
 
 /// What a process has seen of the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LinkReport {
+pub struct PeerHealthReport {
     /// Its own fitness to lead.
     pub fitness: LeaderFitness,
     /// The members that answered its latest probe.
@@ -105,9 +105,9 @@ impl MonitoredProcess for () {
 
 /// A process's failure detector. Clones share it.
 #[derive(Clone)]
-pub struct FailureDetector(Arc<DetectorShared>);
+pub struct FailureDetector(Arc<SharedDetectorState>);
 
-struct DetectorShared {
+struct SharedDetectorState {
     me: MemberId,
     discovery: NodeDiscovery,
     state: Mutex<DetectorState>,
@@ -116,14 +116,14 @@ struct DetectorShared {
 #[derive(Default)]
 struct DetectorState {
     round: u64,
-    links: BTreeMap<MemberId, PeerLink>,
+    links: BTreeMap<MemberId, PeerConnectionHealth>,
     writes: LatencyWindow,
     fitness: LeaderFitness,
 }
 
 /// What is known of the link to one member.
 #[derive(Default)]
-struct PeerLink {
+struct PeerConnectionHealth {
     /// Whether it is between a store and a node.
     is_cross_tier: bool,
     /// The round of the first probe that was sent after the last reply.
@@ -144,7 +144,7 @@ struct LatencyWindow(VecDeque<Duration>);
 impl FailureDetector {
     /// The failure detector of the member `me`.
     pub fn new(me: MemberId, discovery: NodeDiscovery) -> FailureDetector {
-        FailureDetector(Arc::new(DetectorShared { me, discovery, state: Mutex::default() }))
+        FailureDetector(Arc::new(SharedDetectorState { me, discovery, state: Mutex::default() }))
     }
 
     /// Adds the answers to other failure detectors and to health checks.
@@ -160,12 +160,12 @@ impl FailureDetector {
         };
         router
             .request::<HealthProbe, _>(answer)
-            .request_with(self, async |detector, CheckLinks| detector.0.state.lock().report())
+            .request_with(self, async |detector, GetPeerHealth| detector.0.state.lock().report())
     }
 
     /// Probes the other members and tells `process` the results. It never returns.
     pub async fn run(self, process: impl MonitoredProcess) {
-        let DetectorShared { me, discovery, state } = &*self.0;
+        let SharedDetectorState { me, discovery, state } = &*self.0;
         let stores: Vec<_> = discovery.network.cluster().stores.iter().map(|s| s.id()).collect();
         let is_store = stores.contains(me);
         let mut probes = JoinSet::new();
@@ -220,9 +220,10 @@ impl DetectorState {
     ) -> Vec<(MemberId, Option<Duration>)> {
         self.links.retain(|id, _| others.contains_key(id));
         for (&id, &is_cross_tier) in others {
-            self.links
-                .entry(id)
-                .or_insert_with(|| PeerLink { is_cross_tier, ..PeerLink::default() });
+            self.links.entry(id).or_insert_with(|| PeerConnectionHealth {
+                is_cross_tier,
+                ..PeerConnectionHealth::default()
+            });
         }
         let peers: Vec<_> = others.iter().filter(|(_, cross)| !**cross).map(|(id, _)| id).collect();
         let first = (self.round as usize * PEERS_PER_ROUND).checked_rem(peers.len()).unwrap_or(0);
@@ -257,7 +258,7 @@ impl DetectorState {
         if let Some(latency) = write_latency {
             self.writes.push(latency);
         }
-        let works = |link: &&PeerLink| link.works(self.round);
+        let works = |link: &&PeerConnectionHealth| link.works(self.round);
         let cross_tier = self.links.values().filter(|link| link.is_cross_tier);
         let peers = self.links.values().filter(|link| !link.is_cross_tier).filter(works);
         // These are the links that commits would cross, if this process led.
@@ -276,25 +277,26 @@ impl DetectorState {
         self.fitness = LeaderFitness {
             unreachable_groups: unreachable_groups as u32,
             unreachable_nodes: unreachable_nodes as u32,
-            network_latency: median(served.into_iter().filter_map(PeerLink::round_trip))
-                + median(peers.filter_map(PeerLink::round_trip)),
+            network_latency: median(
+                served.into_iter().filter_map(PeerConnectionHealth::round_trip),
+            ) + median(peers.filter_map(PeerConnectionHealth::round_trip)),
             disk_latency: self.writes.lower_quartile().unwrap_or_default(),
         };
         self.fitness
     }
 
     fn down(&self) -> Vec<MemberId> {
-        let is_down = |link: &PeerLink| {
+        let is_down = |link: &PeerConnectionHealth| {
             link.refusals >= DOWN_REFUSALS || !link.is_answering(self.round, DOWN_ROUNDS)
         };
         self.links.iter().filter(|(_, link)| is_down(link)).map(|(&id, _)| id).collect()
     }
 
-    fn report(&self) -> LinkReport {
-        let members = |holds: &dyn Fn(&PeerLink) -> bool| {
+    fn report(&self) -> PeerHealthReport {
+        let members = |holds: &dyn Fn(&PeerConnectionHealth) -> bool| {
             self.links.iter().filter(|(_, link)| holds(link)).map(|(&id, _)| id).collect()
         };
-        LinkReport {
+        PeerHealthReport {
             fitness: self.fitness,
             reachable: members(&|link| link.is_answering(self.round, 1)),
             unreachable: members(&|link| link.silent_rounds(self.round) >= REPORTED_ROUNDS),
@@ -302,7 +304,7 @@ impl DetectorState {
     }
 }
 
-impl PeerLink {
+impl PeerConnectionHealth {
     fn silent_rounds(&self, round: u64) -> u64 {
         self.unanswered_since.map_or(0, |since| round - since)
     }

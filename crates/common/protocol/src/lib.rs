@@ -33,6 +33,6 @@ pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;
 pub use transport::{
-    BindError, CallError, Channel, Message, Network, Peer, RECEIVED, ReceivedTotals, Request,
+    BindError, CallError, Channel, Message, Network, Peer, RECEIVED, ReceivedFrameTotals, Request,
     Router, bind,
 };

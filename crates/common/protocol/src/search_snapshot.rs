@@ -12,14 +12,14 @@ pub struct SearchSnapshot {
     /// The snapshot.
     pub snapshot: Snapshot,
     /// The indexes that exist now.
-    pub indexes: Arc<Vec<CatalogueEntry>>,
+    pub indexes: Arc<Vec<IndexCatalogueEntry>>,
     /// For a pin, the index that it names.
     pub pinned_index: Option<String>,
 }
 
 /// An index, as the database knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogueEntry {
+pub struct IndexCatalogueEntry {
     /// Its name.
     pub name: String,
     /// The generation that serves it.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedBatch, Position, ShardId};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-pub use crate::search_snapshot::{CatalogueEntry, SearchSnapshot};
+pub use crate::search_snapshot::{IndexCatalogueEntry, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
 use crate::{MemberId, requests};
 

@@ -108,13 +108,13 @@ impl Body {
     pub fn to_text(&self) -> String {
         #[derive(Serialize)]
         #[serde(untagged)]
-        enum BodyMember<'a> {
+        enum JsonBodyMember<'a> {
             Read(&'a Value),
             Known(&'a RawValue),
         }
         let members = self.members.iter().map(|(name, value)| match (&self.known, name.as_str()) {
-            (Some(known), "aggs" | "aggregations") => (name, BodyMember::Known(&known.text)),
-            _ => (name, BodyMember::Read(value)),
+            (Some(known), "aggs" | "aggregations") => (name, JsonBodyMember::Known(&known.text)),
+            _ => (name, JsonBodyMember::Read(value)),
         });
         let mut text = Vec::with_capacity(1024);
         let printed = serde_json::Serializer::new(&mut text).collect_map(members);

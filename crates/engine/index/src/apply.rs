@@ -20,11 +20,11 @@ use snapdex_segment::Doc;
 
 use crate::commit_replay::{CommitDeltas, find, replay};
 use crate::incarnation_chain::IncarnationChain;
-use crate::outcome_queue::{OutcomeQueue, ShardFeedEvent};
-use crate::part_state::PartState;
-use crate::state::{RESTORED, ReplicaPhase, ReplicaState};
+use crate::part_state::PartWithVisibility;
+use crate::pending_feed_events::{PendingFeedEventQueue, ShardFeedEvent};
+use crate::state::{RESTORED, ReplicaLifecyclePhase, ReplicaState};
 use crate::undo_log::UndoRecord;
-use crate::unresolved::{DocAddress, PendingChange};
+use crate::unresolved_changes::{DocAddress, PendingChange};
 
 /// Describes a change or a feed event that a correct database cannot have sent.
 type ApplyError = String;
@@ -40,7 +40,7 @@ impl ReplicaState {
     }
 
     /// Applies every queued feed event that no longer has to wait.
-    pub(crate) fn resolve(&mut self, outcomes: &mut OutcomeQueue) {
+    pub(crate) fn resolve(&mut self, outcomes: &mut PendingFeedEventQueue) {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
@@ -86,7 +86,8 @@ impl ReplicaState {
                 Change::BackfillComplete(backfill) => {
                     self.expect_backfill()?;
                     self.progress.incarnations = IncarnationChain::starting_with(backfill.nonce);
-                    self.progress.phase = ReplicaPhase::Ready { backfill: Arc::new(backfill) };
+                    self.progress.phase =
+                        ReplicaLifecyclePhase::Ready { backfill: Arc::new(backfill) };
                 }
             }
         }
@@ -133,7 +134,7 @@ impl ReplicaState {
 
     fn expect_backfill(&self) -> Result<(), ApplyError> {
         match self.progress.phase {
-            ReplicaPhase::Building => Ok(()),
+            ReplicaLifecyclePhase::Building => Ok(()),
             _ => Err("its backfill continued after it was complete".into()),
         }
     }
@@ -148,7 +149,7 @@ impl ReplicaState {
         assert!(!self.progress.is_building(), "commits must wait for the backfill");
         // Skip a commit whose rows came with the backfill, and every commit after a failure.
         match &self.progress.phase {
-            ReplicaPhase::Ready { backfill } if !backfill.includes(writer, position) => {}
+            ReplicaLifecyclePhase::Ready { backfill } if !backfill.includes(writer, position) => {}
             _ => return Ok(()),
         }
         if !self.is_unresolved(writer) {
@@ -213,11 +214,11 @@ impl ReplicaState {
 
     fn fail_on(&mut self, result: Result<(), ApplyError>) {
         if let Err(reason) = result {
-            self.progress.phase = ReplicaPhase::Failed { reason: reason.into() };
+            self.progress.phase = ReplicaLifecyclePhase::Failed { reason: reason.into() };
         }
     }
 
-    fn tail(&mut self) -> &mut PartState {
+    fn tail(&mut self) -> &mut PartWithVisibility {
         Arc::make_mut(self.part_states.last_mut().expect("there is always a tail"))
     }
 }

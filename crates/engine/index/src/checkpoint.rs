@@ -13,8 +13,8 @@ use snapdex_schema::Mapping;
 
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
-use crate::merge_policy::ReplicaLimits;
-use crate::outcome_queue::OutcomeQueue;
+use crate::merge_policy::ReplicaSizeThresholds;
+use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::saved_part_state::SavedPartState;
 use crate::state::{ReplicaProgress, ReplicaState};
 
@@ -37,7 +37,7 @@ pub(crate) struct Manifest {
     pub shard: ShardId,
     pub log_index: u64,
     pub progress: ReplicaProgress,
-    pub outcomes: OutcomeQueue,
+    pub outcomes: PendingFeedEventQueue,
     /// Oldest first.
     pub part_states: Vec<SavedPartState>,
 }
@@ -50,7 +50,7 @@ impl Manifest {
             shard,
             log_index: 0,
             progress: ReplicaProgress::default(),
-            outcomes: OutcomeQueue::new(start),
+            outcomes: PendingFeedEventQueue::new(start),
             part_states: Vec::new(),
         }
     }
@@ -75,7 +75,7 @@ impl Manifest {
         Ok(ReplicaState {
             overlays: Default::default(),
             shard: self.shard,
-            limits: ReplicaLimits::default(),
+            limits: ReplicaSizeThresholds::default(),
             progress: self.progress.clone(),
             position: self.outcomes.applied(),
             part_states: part_states.collect::<Result<_>>()?,

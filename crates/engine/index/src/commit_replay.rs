@@ -24,8 +24,8 @@ use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
-use crate::part_state::PartState;
-use crate::unresolved::{DocAddress, PendingChange};
+use crate::part_state::PartWithVisibility;
+use crate::unresolved_changes::{DocAddress, PendingChange};
 use crate::visibility_delta::VisibilityDelta;
 
 type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
@@ -41,7 +41,7 @@ pub struct CommitDeltas {
 /// Sums the changes of `writer` whose command `counts`. A side record that ends a committed version
 /// ends the one that is visible in the views. `view_of` returns the view of the part at an index.
 pub fn replay<'a>(
-    part_states: &[Arc<PartState>],
+    part_states: &[Arc<PartWithVisibility>],
     view_of: impl Fn(usize) -> &'a View,
     writer: Writer,
     counts: impl Fn(Command) -> bool,
@@ -100,7 +100,7 @@ pub fn find<'a>(
 /// The same with a guess. A guess is a version of the right key, so if it is visible then it is the
 /// one that [`find`] would find.
 pub fn find_guessed<'a>(
-    part_states: &[Arc<PartState>],
+    part_states: &[Arc<PartWithVisibility>],
     view_of: impl Fn(usize) -> &'a View,
     key: &Key,
     guess: Option<DocAddress>,

@@ -15,9 +15,9 @@ use snapdex_segment::SegmentWriter;
 use crate::checkpoint::Manifest;
 use crate::error::Result;
 use crate::folder::{ReplicaFolder, discard};
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
 use crate::rewrite::{RewritePlan, SegmentRewrite};
-use crate::saved_part_state::{SaveContext, SavedPartState};
+use crate::saved_part_state::{PartSaveParameters, SavedPartState};
 use crate::term_tables::make_tables;
 
 /// A checkpoint or a merge. [`run`](BackgroundJob::run) it, and hand the result to
@@ -39,7 +39,7 @@ pub(crate) enum JobKind {
 pub(crate) struct CheckpointInput {
     /// The new manifest, still without its parts.
     pub manifest: Manifest,
-    pub segments: Vec<Arc<PartState>>,
+    pub segments: Vec<Arc<PartWithVisibility>>,
     /// What to do with the tails. There are several if they fill faster than one thread seals them.
     pub seals: Vec<RewritePlan>,
     /// What is on disk already.
@@ -92,7 +92,7 @@ impl CheckpointInput {
         let sealed = seal(folder, segment_writer, &seals)?;
 
         let horizon = &manifest.progress.horizon;
-        let context = SaveContext { folder, manifest: manifest.id, horizon, manifest_docs };
+        let context = PartSaveParameters { folder, manifest: manifest.id, horizon, manifest_docs };
         let new = sealed.iter().flat_map(|sealed| &sealed.outputs);
         let part_states = segments.iter().map(Arc::as_ref).chain(new);
         if !manifest.progress.is_building() {

@@ -16,8 +16,8 @@
 //!
 //! | to learn | read |
 //! |---|---|
-//! | how changes and commits arrive, once each and in order | `stream_progress`, `outcome_queue`, `apply` |
-//! | the state of a part's versions | `part_state`, `unresolved` |
+//! | how changes and commits arrive, once each and in order | `stream_progress`, `pending_feed_events`, `apply` |
+//! | the state of a part's versions | `part_state`, `unresolved_changes` |
 //! | which dead versions must stay, and how old snapshots see them | `undo_log`, `visibility_delta`, `past_views` |
 //! | the net effect of a writer's changes, when it commits and when it searches | `commit_replay`, `own_changes` |
 //! | when a replica may answer, and with what | `state` |
@@ -36,10 +36,10 @@ mod folder;
 mod incarnation_chain;
 mod job;
 mod merge_policy;
-mod outcome_queue;
 mod own_changes;
 mod part_state;
 mod past_views;
+mod pending_feed_events;
 mod replica;
 mod rewrite;
 mod saved_part_state;
@@ -49,13 +49,13 @@ mod state;
 mod stream_progress;
 mod term_tables;
 mod undo_log;
-mod unresolved;
+mod unresolved_changes;
 mod visibility_delta;
 
 pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
 pub use job::{BackgroundJob, FinishedJob};
-pub use merge_policy::{CleanupMode, ReplicaLimits};
+pub use merge_policy::{CleanupMode, ReplicaSizeThresholds};
 pub use replica::Replica;
 pub use state::{ReplicaState, ReplicaStats};
 pub use stream_progress::StreamProgress;

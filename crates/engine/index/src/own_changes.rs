@@ -32,9 +32,9 @@ use snapdex_segment::{Doc, View};
 
 use crate::commit_replay::find_guessed;
 use crate::folder::FileId;
-use crate::merge_policy::ReplicaLimits;
-use crate::part_state::PartState;
-use crate::unresolved::{DocAddress, PendingChange};
+use crate::merge_policy::ReplicaSizeThresholds;
+use crate::part_state::PartWithVisibility;
+use crate::unresolved_changes::{DocAddress, PendingChange};
 
 /// The overlays of the writers that have the most changes. All states of a replica share them.
 #[derive(Clone, Default)]
@@ -53,16 +53,16 @@ struct OwnChangesOverlay {
     /// What decided which of those changes count.
     own: Option<OwnChanges>,
     /// One for each change, in the order of the stream.
-    steps: Vec<AppliedChange>,
+    steps: Vec<UndoableOverlayChange>,
     /// The keys of the changes that count, in the order of their first changes.
-    keys: IndexMap<Key, OverlayKeyState, foldhash::fast::RandomState>,
+    keys: IndexMap<Key, OverlayPrimaryKeyState, foldhash::fast::RandomState>,
     /// One for each part of the state that was last searched, in the same order.
-    parts: Vec<PartViews>,
+    parts: Vec<CommittedAndOwnViews>,
 }
 
 /// What one change did, and what it takes to undo it.
 #[derive(Clone, Copy)]
-struct AppliedChange {
+struct UndoableOverlayChange {
     /// The highest command so far. Commands need not ascend: a trigger's may come before those of
     /// the statement that fired it.
     max_command: Command,
@@ -75,12 +75,12 @@ struct AppliedChange {
     is_ended: bool,
 }
 
-struct OverlayKeyState {
+struct OverlayPrimaryKeyState {
     ends_committed: bool,
     last_step: u32,
 }
 
-struct PartViews {
+struct CommittedAndOwnViews {
     id: FileId,
     committed: View,
     /// The same with the writer's changes. It is `None` while they make no difference.
@@ -95,10 +95,10 @@ impl OverlayCache {
     /// `part_states`.
     pub fn views(
         &self,
-        part_states: &[Arc<PartState>],
+        part_states: &[Arc<PartWithVisibility>],
         committed: Vec<View>,
         own: &OwnChanges,
-        limits: &ReplicaLimits,
+        limits: &ReplicaSizeThresholds,
     ) -> Vec<View> {
         let changes =
             part_states.iter().map(|part_state| part_state.unresolved.count_of(own.writer)).sum();
@@ -125,7 +125,7 @@ impl OverlayCache {
 
     /// Forgets the writers and the parts that are not in `part_states`, which are the replica's
     /// newest. A search of an older state may have brought them back.
-    pub fn trim(&self, part_states: &[Arc<PartState>]) {
+    pub fn trim(&self, part_states: &[Arc<PartWithVisibility>]) {
         lock(&self.0).retain(|&writer, cached| {
             // An overlay that is in use is left for the next time, since a search may hold it long.
             if let Ok(mut overlay) = cached.overlay.try_lock() {
@@ -142,7 +142,7 @@ impl OverlayCache {
         &self,
         writer: Writer,
         changes: usize,
-        limits: &ReplicaLimits,
+        limits: &ReplicaSizeThresholds,
     ) -> Option<Arc<Mutex<OwnChangesOverlay>>> {
         if changes as u64 <= limits.undone_versions {
             return None;
@@ -169,7 +169,7 @@ impl OwnChangesOverlay {
     /// `part_states`.
     fn views(
         &mut self,
-        part_states: &[Arc<PartState>],
+        part_states: &[Arc<PartWithVisibility>],
         committed: Vec<View>,
         own: &OwnChanges,
         changes: usize,
@@ -185,7 +185,12 @@ impl OwnChangesOverlay {
     }
 
     /// Applies the same steps to other committed views, which may be of other parts.
-    fn rebase(&mut self, part_states: &[Arc<PartState>], committed: Vec<View>, writer: Writer) {
+    fn rebase(
+        &mut self,
+        part_states: &[Arc<PartWithVisibility>],
+        committed: Vec<View>,
+        writer: Writer,
+    ) {
         let mut old_parts = std::mem::take(&mut self.parts);
         let mut first_step = 0;
         for (part_state, committed) in part_states.iter().zip(committed) {
@@ -199,14 +204,15 @@ impl OwnChangesOverlay {
     }
 
     /// A part's views at another snapshot, unless it would be cheaper to start again.
-    fn moved(&self, old: PartViews, committed: &View) -> Option<PartViews> {
+    fn moved(&self, old: CommittedAndOwnViews, committed: &View) -> Option<CommittedAndOwnViews> {
         // The writer's own versions are in neither committed view, so they stay as they are.
         let changed = committed.difference(&old.committed, self.steps.len())?;
         let (mut shown, hidden): (Vec<_>, Vec<_>) =
             changed.into_iter().partition(|&doc| committed.contains(doc));
         let ended: Vec<_> =
             shown.extract_if(.., |doc| self.ends_committed(&committed.part().key(*doc))).collect();
-        let mut part = PartViews { id: old.id, committed: committed.clone(), own: old.own };
+        let mut part =
+            CommittedAndOwnViews { id: old.id, committed: committed.clone(), own: old.own };
         match &mut part.own {
             Some(own) => {
                 own.catch_up(committed.part());
@@ -221,11 +227,11 @@ impl OwnChangesOverlay {
     /// `first_step`.
     fn laid_over(
         &mut self,
-        part_state: &PartState,
+        part_state: &PartWithVisibility,
         committed: View,
         writer: Writer,
         first_step: usize,
-    ) -> PartViews {
+    ) -> CommittedAndOwnViews {
         let mut shown = Vec::new();
         let steps = self.steps.iter_mut().skip(first_step);
         for (step, (_, change)) in steps.zip(part_state.unresolved.oldest_first(writer)) {
@@ -251,7 +257,7 @@ impl OwnChangesOverlay {
                     .find(key, |doc| hidden.extend(committed.contains(doc).then_some(doc)));
             }
         }
-        let mut part = PartViews { id: part_state.id, committed, own: None };
+        let mut part = CommittedAndOwnViews { id: part_state.id, committed, own: None };
         part.flip(shown, hidden);
         part
     }
@@ -261,7 +267,7 @@ impl OwnChangesOverlay {
     }
 
     /// Undoes every step from the first whose command is `command` or later, newest first.
-    fn undo_from(&mut self, part_states: &[Arc<PartState>], command: Command) {
+    fn undo_from(&mut self, part_states: &[Arc<PartWithVisibility>], command: Command) {
         let mut flips = VisibilityChanges::new(part_states);
         while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
             let Some(place) = step.key else { continue };
@@ -289,7 +295,7 @@ impl OwnChangesOverlay {
     }
 
     /// Applies the changes that have no step yet, as far as the last that `own` may count.
-    fn apply(&mut self, part_states: &[Arc<PartState>], own: &OwnChanges, changes: usize) {
+    fn apply(&mut self, part_states: &[Arc<PartWithVisibility>], own: &OwnChanges, changes: usize) {
         let newest_first = part_states.iter().rev().flat_map(|part_state| {
             part_state
                 .unresolved
@@ -306,7 +312,7 @@ impl OwnChangesOverlay {
         for (part_state, command, change) in new.into_iter().rev() {
             let max_command =
                 self.steps.last().map_or(command, |last| last.max_command.max(command));
-            let mut step = AppliedChange {
+            let mut step = UndoableOverlayChange {
                 max_command,
                 key: None,
                 previous: None,
@@ -348,14 +354,14 @@ impl OwnChangesOverlay {
     }
 
     /// Makes `step`, which is about to be pushed, the last of its key.
-    fn link(&mut self, step: &mut AppliedChange, key: Key, is_side_record: bool) {
+    fn link(&mut self, step: &mut UndoableOverlayChange, key: Key, is_side_record: bool) {
         let last_step =
             u32::try_from(self.steps.len()).expect("memory cannot hold so many changes");
         let entry = self.keys.entry(key);
         step.key = Some(entry.index() as u32);
         match entry {
             Entry::Vacant(new) => {
-                _ = new.insert(OverlayKeyState { ends_committed: is_side_record, last_step })
+                _ = new.insert(OverlayPrimaryKeyState { ends_committed: is_side_record, last_step })
             }
             Entry::Occupied(mut known) => {
                 step.previous = Some(std::mem::replace(&mut known.get_mut().last_step, last_step));
@@ -365,7 +371,7 @@ impl OwnChangesOverlay {
 
     fn find_committed(
         &self,
-        part_states: &[Arc<PartState>],
+        part_states: &[Arc<PartWithVisibility>],
         key: &Key,
         guess: Option<DocAddress>,
     ) -> Option<DocAddress> {
@@ -375,7 +381,7 @@ impl OwnChangesOverlay {
     }
 }
 
-impl PartViews {
+impl CommittedAndOwnViews {
     fn flip(&mut self, mut shown: Vec<Doc>, mut hidden: Vec<Doc>) {
         if self.own.is_none() && shown.is_empty() && hidden.is_empty() {
             return;
@@ -390,21 +396,21 @@ impl PartViews {
 }
 
 impl VisibilityChanges {
-    fn new(part_states: &[Arc<PartState>]) -> Self {
+    fn new(part_states: &[Arc<PartWithVisibility>]) -> Self {
         VisibilityChanges(vec![Default::default(); part_states.len()])
     }
 
-    fn show(&mut self, part_states: &[Arc<PartState>], version: DocAddress) {
+    fn show(&mut self, part_states: &[Arc<PartWithVisibility>], version: DocAddress) {
         self.of(part_states, version).0.push(version.doc);
     }
 
-    fn hide(&mut self, part_states: &[Arc<PartState>], version: DocAddress) {
+    fn hide(&mut self, part_states: &[Arc<PartWithVisibility>], version: DocAddress) {
         self.of(part_states, version).1.push(version.doc);
     }
 
     fn of(
         &mut self,
-        part_states: &[Arc<PartState>],
+        part_states: &[Arc<PartWithVisibility>],
         version: DocAddress,
     ) -> &mut (Vec<Doc>, Vec<Doc>) {
         let place = part_states.iter().position(|part_state| part_state.id == version.part);
@@ -413,7 +419,7 @@ impl VisibilityChanges {
 
     /// Hiding comes last, because applying or undoing steps never shows a doc after it has hidden
     /// it.
-    fn apply(self, parts: &mut [PartViews]) {
+    fn apply(self, parts: &mut [CommittedAndOwnViews]) {
         for (part, (shown, hidden)) in parts.iter_mut().zip(self.0) {
             part.flip(shown, hidden);
         }

@@ -9,7 +9,7 @@
 //!       └── abort, rollback, or ended by its own writer ──► removable (referenced nowhere)
 //! ```
 //!
-//! A [`PartState`] refers only to docs of its own part, so a seal or a merge renumbers the states
+//! A [`PartWithVisibility`] refers only to docs of its own part, so a seal or a merge renumbers the states
 //! of its inputs and touches no other. A side record names a key and not a doc, and is stored with
 //! the part that was the tail when it arrived. Parts with unresolved changes stay ordered by age,
 //! so reading a writer's changes part by part gives them in the order of the stream.
@@ -21,15 +21,15 @@ use snapdex_planted_bugs::Bug;
 use snapdex_segment::{Part, View};
 
 use crate::folder::FileId;
-use crate::merge_policy::{ReplicaLimits, VersionCounts};
+use crate::merge_policy::{ReplicaSizeThresholds, VersionCounts};
 use crate::past_views::{CurrentPartState, PastViews};
-use crate::shared_list::SharedList;
+use crate::shared_list::SharedAppendOnlyList;
 use crate::undo_log::{UndoLog, UndoRecord};
-use crate::unresolved::UnresolvedChanges;
+use crate::unresolved_changes::UnresolvedChanges;
 
 /// A part and its bookkeeping. A clone costs a few reference counts, whatever the part's size.
 #[derive(Clone)]
-pub struct PartState {
+pub struct PartWithVisibility {
     /// Names the part's files. A seal or a merge makes a part with a new id.
     pub id: FileId,
     /// How many versions the part holds.
@@ -42,17 +42,17 @@ pub struct PartState {
     pub unresolved: UnresolvedChanges,
     /// The commits that are not yet in the part's files, or that a running rewrite of the part has
     /// missed. Horizons do not trim these.
-    unsaved: SharedList<Arc<UndoRecord>>,
+    unsaved: SharedAppendOnlyList<Arc<UndoRecord>>,
     past: PastViews,
 }
 
-impl PartState {
+impl PartWithVisibility {
     /// A state with no unsaved commits.
     pub fn new(id: FileId, newest: View, undo_log: UndoLog, unresolved: UnresolvedChanges) -> Self {
         let docs = newest.part().len();
-        let unsaved = SharedList::default();
+        let unsaved = SharedAppendOnlyList::default();
         let past = PastViews::default();
-        PartState { id, docs, newest, undo_log, unresolved, unsaved, past }
+        PartWithVisibility { id, docs, newest, undo_log, unresolved, unsaved, past }
     }
 
     pub fn part(&self) -> &Part {
@@ -104,7 +104,12 @@ impl PartState {
     }
 
     /// The committed versions that `snapshot` sees, which must be kept and must have been reached.
-    pub fn view_at(&self, snapshot: &Snapshot, horizon: &Horizon, limits: &ReplicaLimits) -> View {
+    pub fn view_at(
+        &self,
+        snapshot: &Snapshot,
+        horizon: &Horizon,
+        limits: &ReplicaSizeThresholds,
+    ) -> View {
         debug_assert!(horizon.keeps(snapshot), "the undo log may lack what this snapshot needs");
         let current = CurrentPartState { newest: &self.newest, undo_log: &self.undo_log, horizon };
         let mut view = self.past.rewind(current, snapshot, limits);

@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_segment::{Doc, DocBitmap, View};
 
-use crate::merge_policy::ReplicaLimits;
+use crate::merge_policy::ReplicaSizeThresholds;
 use crate::sparse_doc_set::SparseDocSet;
 use crate::undo_log::{UndoLog, UndoRecord};
 
@@ -73,7 +73,7 @@ impl PastViews {
         &self,
         current: CurrentPartState,
         snapshot: &Snapshot,
-        limits: &ReplicaLimits,
+        limits: &ReplicaSizeThresholds,
     ) -> View {
         let mut view = self.at(current, snapshot.position, limits);
         if snapshot.running.is_some() {
@@ -93,7 +93,12 @@ impl PastViews {
         cache.last.take_if(|(position, _)| is_closed(position));
     }
 
-    fn at(&self, current: CurrentPartState, position: Position, limits: &ReplicaLimits) -> View {
+    fn at(
+        &self,
+        current: CurrentPartState,
+        position: Position,
+        limits: &ReplicaSizeThresholds,
+    ) -> View {
         let CurrentPartState { newest, undo_log, horizon } = current;
         if undo_log.after(position).next().is_none() {
             return newest.clone();
@@ -225,7 +230,7 @@ fn is_shorter<'a>(
 fn flip<'a>(
     mut view: View,
     steps: impl Iterator<Item = (&'a SparseDocSet, &'a SparseDocSet)> + Clone,
-    limits: &ReplicaLimits,
+    limits: &ReplicaSizeThresholds,
 ) -> (View, u64) {
     let versions = steps.clone().map(|(shown, hidden)| shown.len() + hidden.len()).sum();
     if versions <= limits.undone_versions || versions * BULK_RATIO < view.part().len().into() {

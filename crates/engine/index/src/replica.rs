@@ -24,16 +24,16 @@ use crate::error::{FeedGap, Result};
 use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
 use crate::job::{BackgroundJob, CheckpointInput, FinishedJob, JobKind, JobResult};
 use crate::merge_policy::{
-    CleanupMode, MergePolicy, OutputVersionKinds, PartVersionCounts, ReplicaLimits, VersionCounts,
-    VersionKind,
+    CleanupMode, MergePolicy, OutputVersionKinds, PartVersionCounts, ReplicaSizeThresholds,
+    VersionCounts, VersionKind,
 };
-use crate::outcome_queue::OutcomeQueue;
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
+use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::rewrite::RewritePlan;
 use crate::state::ReplicaState;
 use crate::term_tables::make_tables;
 use crate::undo_log::UndoLog;
-use crate::unresolved::UnresolvedChanges;
+use crate::unresolved_changes::UnresolvedChanges;
 
 /// One copy of one shard.
 pub struct Replica {
@@ -42,7 +42,7 @@ pub struct Replica {
     policy: MergePolicy,
     state: ReplicaState,
     log_index: u64,
-    outcomes: OutcomeQueue,
+    outcomes: PendingFeedEventQueue,
 
     folder: Arc<ReplicaFolder>,
     /// The last checkpoint.
@@ -136,7 +136,7 @@ impl Replica {
     }
 
     /// The same replica with other limits than the default.
-    pub fn with_limits(mut self, limits: ReplicaLimits) -> Self {
+    pub fn with_limits(mut self, limits: ReplicaSizeThresholds) -> Self {
         self.state.limits = limits;
         self
     }
@@ -215,7 +215,7 @@ impl Replica {
 
     /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
     /// commits of other shards. The whole batch is rejected if it leaves a gap, or while
-    /// [`ReplicaLimits::queued_outcomes`] events are waiting for the log.
+    /// [`ReplicaSizeThresholds::queued_outcomes`] events are waiting for the log.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
         self.outcomes.receive(self.state.shard, batch, self.state.limits.queued_outcomes)?;
         self.state.resolve(&mut self.outcomes);
@@ -364,7 +364,7 @@ impl Replica {
     /// Plans a rewrite, whose outputs `divide` works out from the kinds of version that are kept.
     fn plan<I: IntoIterator<Item = OutputVersionKinds>>(
         &mut self,
-        inputs: Vec<Arc<PartState>>,
+        inputs: Vec<Arc<PartWithVisibility>>,
         divide: impl Fn(&VersionCounts, &[VersionKind]) -> I,
     ) -> RewritePlan {
         let oldest = inputs.iter().map(|input| input.id).min().unwrap_or(self.last_id);
@@ -377,7 +377,7 @@ impl Replica {
     /// How many versions ended so recently that they will be removable in a second or two. It is 0
     /// for a single input, which is rewritten only to remove its waste, so no waste may be left in
     /// it.
-    fn soon_removable(&self, inputs: &[Arc<PartState>]) -> u64 {
+    fn soon_removable(&self, inputs: &[Arc<PartWithVisibility>]) -> u64 {
         let horizon = self.state.progress.horizon.position();
         let lately = inputs.iter().flat_map(|input| input.undo_log.after(horizon));
         if inputs.len() > 1 { lately.map(|record| record.delta.ended.len()).sum() } else { 0 }
@@ -419,15 +419,16 @@ impl Replica {
         let tail = Part::Tail(Arc::new(Tail::new(self.mapping.clone())));
         let undo_log = UndoLog::default();
         let unresolved = UnresolvedChanges::default();
-        let part_state = PartState::new(self.next_id(), View::none(tail), undo_log, unresolved);
+        let part_state =
+            PartWithVisibility::new(self.next_id(), View::none(tail), undo_log, unresolved);
         self.state.part_states.push(Arc::new(part_state));
     }
 
-    fn tail(&self) -> &PartState {
+    fn tail(&self) -> &PartWithVisibility {
         self.state.part_states.last().expect("there is always a tail")
     }
 
-    fn before_tail(&self) -> &[Arc<PartState>] {
+    fn before_tail(&self) -> &[Arc<PartWithVisibility>] {
         self.state.part_states.split_last().map_or(&[], |(_, before)| before)
     }
 
@@ -450,7 +451,7 @@ impl Replica {
 }
 
 /// The memory that a part takes until it is sealed.
-fn size_bytes(part_state: &PartState) -> usize {
+fn size_bytes(part_state: &PartWithVisibility) -> usize {
     match part_state.part() {
         Part::Tail(tail) => tail.size_bytes(),
         Part::Segment(_) => 0,
@@ -458,7 +459,7 @@ fn size_bytes(part_state: &PartState) -> usize {
 }
 
 /// About how much of a segment's file its rewrite would keep.
-fn needed_bytes(part_state: &PartState) -> u64 {
+fn needed_bytes(part_state: &PartWithVisibility) -> u64 {
     let size_bytes = part_state.part().segment().map_or(0, |segment| segment.size_bytes());
     let removable =
         part_state.version_counts().removable as f64 / f64::from(part_state.docs.max(1));

@@ -25,15 +25,15 @@ use snapdex_segment::{Doc, DocBitmap, DocMap, Part, SegmentWriter};
 use crate::error::Result;
 use crate::folder::{FileId, FileName, ReplicaFolder};
 use crate::merge_policy::{OutputVersionKinds, VersionCounts, VersionKind};
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
 use crate::saved_part_state::write_initial_state;
 use crate::undo_log::UndoRecord;
-use crate::unresolved::{PendingChange, UnresolvedChanges};
+use crate::unresolved_changes::{PendingChange, UnresolvedChanges};
 
 /// What a rewrite is to do.
 pub struct RewritePlan {
     /// Parts of one kind, oldest first, with no other part of that kind between them.
-    pub inputs: Vec<Arc<PartState>>,
+    pub inputs: Vec<Arc<PartWithVisibility>>,
     /// They hold every commit up to here, and none after.
     pub position: Position,
     /// The segments to write. Versions of a kind that none of them takes are removed.
@@ -43,7 +43,7 @@ pub struct RewritePlan {
 /// New segments, and how they relate to the parts that they were made from.
 pub struct SegmentRewrite {
     /// The segments, with what was known of their versions when the work began.
-    pub outputs: Vec<PartState>,
+    pub outputs: Vec<PartWithVisibility>,
     inputs: Vec<FileId>,
     position: Position,
     /// The doc numbering of the first output, if that took the live versions.
@@ -83,7 +83,7 @@ impl SegmentRewrite {
         }
         // Promise 4 rests on this: only removable versions may be left out.
         let before: VersionCounts = inputs.iter().map(|input| input.version_counts()).sum();
-        let after: VersionCounts = outputs.iter().map(PartState::version_counts).sum();
+        let after: VersionCounts = outputs.iter().map(PartWithVisibility::version_counts).sum();
         assert_eq!(after.current, before.current, "a rewrite must keep every current version");
         assert_eq!(after.pinned, before.pinned, "a rewrite must keep every pinned version");
 
@@ -92,9 +92,9 @@ impl SegmentRewrite {
     }
 
     /// Puts the segments in the place of their inputs, as those now stand in `part_states`.
-    pub fn replace_inputs(self, part_states: &mut Vec<Arc<PartState>>, horizon: &Horizon) {
+    pub fn replace_inputs(self, part_states: &mut Vec<Arc<PartWithVisibility>>, horizon: &Horizon) {
         let SegmentRewrite { mut outputs, inputs, position, live } = self;
-        let is_input = |part_state: &Arc<PartState>| inputs.contains(&part_state.id);
+        let is_input = |part_state: &Arc<PartWithVisibility>| inputs.contains(&part_state.id);
         let first =
             part_states.iter().position(is_input).expect("no other job takes the same inputs");
         let current: Vec<_> =
@@ -121,7 +121,7 @@ impl SegmentRewrite {
 }
 
 /// The versions of a part that belong in segments of these kinds.
-fn docs_of(part_state: &PartState, kinds: &[VersionKind]) -> DocBitmap {
+fn docs_of(part_state: &PartWithVisibility, kinds: &[VersionKind]) -> DocBitmap {
     let live = || part_state.newest.docs().chain(part_state.unresolved.docs());
     let mut docs = DocBitmap::with_room(part_state.docs);
     if kinds.contains(&VersionKind::Removable) {
@@ -143,9 +143,9 @@ impl DocRenumbering {
         &self,
         id: FileId,
         segment: Part,
-        inputs: &[Arc<PartState>],
+        inputs: &[Arc<PartWithVisibility>],
         unresolved: UnresolvedChanges,
-    ) -> PartState {
+    ) -> PartWithVisibility {
         let mut live = DocBitmap::with_room(segment.len());
         for (input, part_state) in inputs.iter().enumerate() {
             part_state
@@ -156,10 +156,10 @@ impl DocRenumbering {
         }
         let undo_log =
             self.records(inputs.iter().map(|part_state| part_state.undo_log.iter())).collect();
-        PartState::new(id, live.to_view(segment), undo_log, unresolved)
+        PartWithVisibility::new(id, live.to_view(segment), undo_log, unresolved)
     }
 
-    fn unresolved(&self, inputs: &[Arc<PartState>]) -> UnresolvedChanges {
+    fn unresolved(&self, inputs: &[Arc<PartWithVisibility>]) -> UnresolvedChanges {
         let mut unresolved = UnresolvedChanges::default();
         for (input, part_state) in inputs.iter().enumerate() {
             let place = |doc| self.0.get(input, doc).expect("an unresolved version was kept");

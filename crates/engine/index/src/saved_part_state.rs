@@ -1,4 +1,4 @@
-//! A [`PartState`] on disk, laid out so that a checkpoint writes little more than what is new.
+//! A [`PartWithVisibility`] on disk, laid out so that a checkpoint writes little more than what is new.
 //!
 //! Commits keep ending versions in every live segment, however old, so a part's state is never
 //! final. It is stored as a fixed initial state, in the *origin* file, plus the undo records of
@@ -29,9 +29,9 @@ use snapdex_segment::{Part, Segment, View};
 
 use crate::error::{IndexError, Result};
 use crate::folder::{FileId, FileName, ReplicaFolder};
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
 use crate::undo_log::UndoRecord;
-use crate::unresolved::UnresolvedChanges;
+use crate::unresolved_changes::UnresolvedChanges;
 
 /// A file with this many records is never absorbed by another, so that each is cheap to hold in
 /// memory.
@@ -44,22 +44,22 @@ pub struct SavedPartState {
     /// The origin's writers that are still unresolved, in order.
     writers: Vec<Writer>,
     /// The commits since the origin, oldest first.
-    files: Vec<UndoLogFile>,
+    files: Vec<SavedUndoLogReference>,
     /// The rest of them.
     latest: Vec<Arc<UndoRecord>>,
 }
 
 /// The parameters for saving the parts of one checkpoint.
-pub struct SaveContext<'a> {
+pub struct PartSaveParameters<'a> {
     pub folder: &'a ReplicaFolder,
     pub manifest: FileId,
     pub horizon: &'a Horizon,
-    /// See [`ReplicaLimits::manifest_docs`](crate::ReplicaLimits::manifest_docs).
+    /// See [`ReplicaSizeThresholds::manifest_docs`](crate::ReplicaSizeThresholds::manifest_docs).
     pub manifest_docs: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct UndoLogFile {
+struct SavedUndoLogReference {
     /// The checkpoint that wrote it.
     manifest: FileId,
     records: usize,
@@ -75,7 +75,7 @@ struct InitialPartState {
 }
 
 /// Writes the origin file of a new segment.
-pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartState) -> Result<()> {
+pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartWithVisibility) -> Result<()> {
     let origin = InitialPartState {
         visible: part_state.newest.words().collect(),
         undo_log: part_state.undo_log.iter().cloned().collect(),
@@ -93,8 +93,8 @@ impl SavedPartState {
     /// Adds what has happened to `part_state` after `position`, which this entry is complete up to.
     pub fn update(
         mut self,
-        context: &SaveContext,
-        part_state: &PartState,
+        context: &PartSaveParameters,
+        part_state: &PartWithVisibility,
         position: Position,
     ) -> Result<Self> {
         self.writers = part_state.unresolved.writers().collect();
@@ -117,7 +117,7 @@ impl SavedPartState {
         folder: &ReplicaFolder,
         mapping: &Arc<Mapping>,
         horizon: &Horizon,
-    ) -> Result<PartState> {
+    ) -> Result<PartWithVisibility> {
         let path = folder.path(&FileName::Segment(self.id));
         let segment = Segment::open(&path, mapping.clone())
             .map_err(|error| IndexError::from(error).or_missing())?;
@@ -137,7 +137,7 @@ impl SavedPartState {
         unresolved.retain(|writer| self.writers.binary_search(&writer).is_ok());
         let visible = View::from_words(Part::Segment(Arc::new(segment)), visible);
         let mut part_state =
-            PartState::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
+            PartWithVisibility::new(self.id, visible, checked(undo_log)?.collect(), unresolved);
 
         let filed = self.files.iter().map(|file| self.read(folder, file));
         for records in filed.chain([Ok(self.latest.clone())]) {
@@ -154,19 +154,23 @@ impl SavedPartState {
         [FileName::Segment(self.id), FileName::Origin(self.id)].into_iter().chain(undo_log)
     }
 
-    fn file_latest(&mut self, context: &SaveContext) -> Result<()> {
-        let SaveContext { folder, manifest, .. } = *context;
+    fn file_latest(&mut self, context: &PartSaveParameters) -> Result<()> {
+        let PartSaveParameters { folder, manifest, .. } = *context;
         let mut records = std::mem::take(&mut self.latest);
         while let Some(absorbed) =
             self.files.pop_if(|file| file.records < FULL_FILE_RECORDS.min(2 * records.len()))
         {
             records.splice(..0, self.read(folder, &absorbed)?);
         }
-        self.files.push(UndoLogFile { manifest, records: records.len() });
+        self.files.push(SavedUndoLogReference { manifest, records: records.len() });
         folder.write(&FileName::History { part: self.id, manifest }, &records)
     }
 
-    fn read(&self, folder: &ReplicaFolder, file: &UndoLogFile) -> Result<Vec<Arc<UndoRecord>>> {
+    fn read(
+        &self,
+        folder: &ReplicaFolder,
+        file: &SavedUndoLogReference,
+    ) -> Result<Vec<Arc<UndoRecord>>> {
         let name = self.history_name(file);
         let records: Vec<Arc<UndoRecord>> = folder.read(&name)?;
         if records.len() != file.records {
@@ -175,7 +179,7 @@ impl SavedPartState {
         Ok(records)
     }
 
-    fn history_name(&self, file: &UndoLogFile) -> FileName {
+    fn history_name(&self, file: &SavedUndoLogReference) -> FileName {
         FileName::History { part: self.id, manifest: file.manifest }
     }
 }

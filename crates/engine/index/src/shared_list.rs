@@ -23,28 +23,28 @@ const MAX_CHUNK_ITEMS: usize = 1024;
 /// Items in the order in which they were pushed. A clone costs two reference counts.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<T>", into = "Vec<T>")]
-pub struct SharedList<T: Clone> {
-    earlier: Option<Arc<VecDeque<SharedChunk<T>>>>,
-    last: Option<SharedChunk<T>>,
+pub struct SharedAppendOnlyList<T: Clone> {
+    earlier: Option<Arc<VecDeque<SharedListChunk<T>>>>,
+    last: Option<SharedListChunk<T>>,
     len: usize,
 }
 
 /// Some slots, of which this list has those from `start` up to `end`: at least one.
 #[derive(Clone)]
-struct SharedChunk<T> {
+struct SharedListChunk<T> {
     slots: Arc<[OnceLock<T>]>,
     start: u32,
     end: u32,
 }
 
-impl<T: Clone> SharedList<T> {
+impl<T: Clone> SharedAppendOnlyList<T> {
     pub fn len(&self) -> usize {
         self.len
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         let chunks = self.earlier.iter().flat_map(|chunks| chunks.iter()).chain(&self.last);
-        chunks.flat_map(SharedChunk::items)
+        chunks.flat_map(SharedListChunk::items)
     }
 
     /// The last item first.
@@ -55,16 +55,17 @@ impl<T: Clone> SharedList<T> {
     /// The items that `is_early` accepts, last first. They must come before all the others, since
     /// the last is found by binary search.
     pub fn iter_back_from(&self, is_early: impl Fn(&T) -> bool) -> impl Iterator<Item = &T> {
-        let begins_early = |chunk: &&SharedChunk<T>| chunk.items().next().is_some_and(&is_early);
+        let begins_early =
+            |chunk: &&SharedListChunk<T>| chunk.items().next().is_some_and(&is_early);
         let earlier = self
             .earlier
             .as_ref()
             .map(|chunks| chunks.range(..chunks.partition_point(|chunk| begins_early(&chunk))));
         let mut chunks =
             earlier.into_iter().flatten().chain(self.last.as_ref().filter(begins_early));
-        let slots = chunks.next_back().map_or(&[][..], SharedChunk::own_slots);
+        let slots = chunks.next_back().map_or(&[][..], SharedListChunk::own_slots);
         let early = &slots[..slots.partition_point(|slot| slot.get().is_some_and(&is_early))];
-        chunks.flat_map(SharedChunk::items).chain(early.iter().filter_map(OnceLock::get)).rev()
+        chunks.flat_map(SharedListChunk::items).chain(early.iter().filter_map(OnceLock::get)).rev()
     }
 
     pub fn push_back(&mut self, item: T) {
@@ -74,7 +75,7 @@ impl<T: Clone> SharedList<T> {
         };
         let items = self.len.clamp(MIN_CHUNK_ITEMS, MAX_CHUNK_ITEMS);
         if let Some(full) =
-            unplaced.and_then(|item| self.last.replace(SharedChunk::new(item, items)))
+            unplaced.and_then(|item| self.last.replace(SharedListChunk::new(item, items)))
         {
             self.earlier_mut().push_back(full);
         }
@@ -82,7 +83,7 @@ impl<T: Clone> SharedList<T> {
     }
 
     pub fn push_front(&mut self, item: T) {
-        self.earlier_mut().push_front(SharedChunk::new(item, 1));
+        self.earlier_mut().push_front(SharedListChunk::new(item, 1));
         self.len += 1;
     }
 
@@ -93,23 +94,23 @@ impl<T: Clone> SharedList<T> {
         let is_earlier = earliest.is_some();
         let item = earliest.or(self.last.as_ref())?.items().next().filter(|it| wanted(it))?.clone();
         if is_earlier {
-            self.earlier_mut().pop_front_if(SharedChunk::advance);
+            self.earlier_mut().pop_front_if(SharedListChunk::advance);
         } else {
-            self.last.take_if(SharedChunk::advance);
+            self.last.take_if(SharedListChunk::advance);
         }
         self.len -= 1;
         Some(item)
     }
 
-    fn earlier_mut(&mut self) -> &mut VecDeque<SharedChunk<T>> {
+    fn earlier_mut(&mut self) -> &mut VecDeque<SharedListChunk<T>> {
         Arc::make_mut(self.earlier.get_or_insert_default())
     }
 }
 
-impl<T> SharedChunk<T> {
+impl<T> SharedListChunk<T> {
     fn new(first: T, items: usize) -> Self {
         let slots = [OnceLock::from(first)].into_iter().chain((1..items).map(|_| OnceLock::new()));
-        SharedChunk { slots: slots.collect(), start: 0, end: 1 }
+        SharedListChunk { slots: slots.collect(), start: 0, end: 1 }
     }
 
     fn items(&self) -> impl DoubleEndedIterator<Item = &T> {
@@ -135,28 +136,28 @@ impl<T> SharedChunk<T> {
     }
 }
 
-impl<T: Clone> Default for SharedList<T> {
+impl<T: Clone> Default for SharedAppendOnlyList<T> {
     fn default() -> Self {
-        SharedList { earlier: None, last: None, len: 0 }
+        SharedAppendOnlyList { earlier: None, last: None, len: 0 }
     }
 }
 
-impl<T: Clone> FromIterator<T> for SharedList<T> {
+impl<T: Clone> FromIterator<T> for SharedAppendOnlyList<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        let mut list = SharedList::default();
+        let mut list = SharedAppendOnlyList::default();
         items.into_iter().for_each(|item| list.push_back(item));
         list
     }
 }
 
-impl<T: Clone> From<Vec<T>> for SharedList<T> {
+impl<T: Clone> From<Vec<T>> for SharedAppendOnlyList<T> {
     fn from(items: Vec<T>) -> Self {
         items.into_iter().collect()
     }
 }
 
-impl<T: Clone> From<SharedList<T>> for Vec<T> {
-    fn from(list: SharedList<T>) -> Self {
+impl<T: Clone> From<SharedAppendOnlyList<T>> for Vec<T> {
+    fn from(list: SharedAppendOnlyList<T>) -> Self {
         list.iter().cloned().collect()
     }
 }
@@ -170,7 +171,7 @@ mod tests {
     proptest! {
         #[test]
         fn it_and_its_clones_hold_what_a_deque_would(steps in prop::collection::vec(0..8, 0..200)) {
-            let mut list = SharedList::default();
+            let mut list = SharedAppendOnlyList::default();
             let mut plain = VecDeque::new();
             let mut clones = Vec::new();
             for (item, step) in steps.into_iter().enumerate() {

@@ -26,9 +26,9 @@ use snapdex_segment::{Part, Segment, View, are_intact};
 
 use crate::error::CatchUpError;
 use crate::incarnation_chain::IncarnationChain;
-use crate::merge_policy::{ReplicaLimits, VersionKind};
+use crate::merge_policy::{ReplicaSizeThresholds, VersionKind};
 use crate::own_changes::OverlayCache;
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
 use crate::stream_progress::StreamProgress;
 
 /// The failure reason for a replica whose history differs from the database's.
@@ -38,19 +38,19 @@ pub(crate) const RESTORED: &str = "the database has gone back to an older copy o
 #[derive(Clone)]
 pub struct ReplicaState {
     pub(crate) shard: ShardId,
-    pub(crate) limits: ReplicaLimits,
+    pub(crate) limits: ReplicaSizeThresholds,
     pub(crate) progress: ReplicaProgress,
     /// Every record of the feed up to here has been applied.
     pub(crate) position: Position,
     /// Segments, any tails that are being sealed, and the tail.
-    pub(crate) part_states: Vec<Arc<PartState>>,
+    pub(crate) part_states: Vec<Arc<PartWithVisibility>>,
     pub(crate) overlays: OverlayCache,
 }
 
 /// How far the stream and the feed have been applied to the shard as a whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaProgress {
-    pub phase: ReplicaPhase,
+    pub phase: ReplicaLifecyclePhase,
     pub streams: StreamProgress,
     /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
     pub incarnation: Incarnation,
@@ -61,13 +61,13 @@ pub(crate) struct ReplicaProgress {
 
 impl ReplicaProgress {
     pub fn is_building(&self) -> bool {
-        matches!(self.phase, ReplicaPhase::Building)
+        matches!(self.phase, ReplicaLifecyclePhase::Building)
     }
 }
 
 /// The stages of a replica's life, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) enum ReplicaPhase {
+pub(crate) enum ReplicaLifecyclePhase {
     /// Backfill rows are arriving. Feed events wait, since they may end rows that have yet to come.
     #[default]
     Building,
@@ -115,12 +115,14 @@ impl ReplicaState {
     pub fn proves(&self, snapshot: &Snapshot) -> Result<(), CatchUpError> {
         // Step 1: the backfill.
         match &self.progress.phase {
-            ReplicaPhase::Building => return Err(CatchUpError::Behind),
-            ReplicaPhase::Failed { reason } => return Err(CatchUpError::Failed(reason.clone())),
-            ReplicaPhase::Ready { backfill } if !snapshot.covers(backfill) => {
+            ReplicaLifecyclePhase::Building => return Err(CatchUpError::Behind),
+            ReplicaLifecyclePhase::Failed { reason } => {
+                return Err(CatchUpError::Failed(reason.clone()));
+            }
+            ReplicaLifecyclePhase::Ready { backfill } if !snapshot.covers(backfill) => {
                 return Err(CatchUpError::Closed);
             }
-            ReplicaPhase::Ready { .. } => {}
+            ReplicaLifecyclePhase::Ready { .. } => {}
         }
         // Step 2: the chain of incarnations.
         self.proves_history(snapshot.nonce)?;
@@ -181,14 +183,14 @@ impl ReplicaState {
 
     /// Whether the backfill is complete, and the replica has not failed.
     pub fn is_ready(&self) -> bool {
-        matches!(self.progress.phase, ReplicaPhase::Ready { .. })
+        matches!(self.progress.phase, ReplicaLifecyclePhase::Ready { .. })
     }
 
     /// Why the replica has stopped answering, if it has.
     pub fn failure(&self) -> Option<&str> {
         match &self.progress.phase {
-            ReplicaPhase::Failed { reason } => Some(reason),
-            ReplicaPhase::Building | ReplicaPhase::Ready { .. } => None,
+            ReplicaLifecyclePhase::Failed { reason } => Some(reason),
+            ReplicaLifecyclePhase::Building | ReplicaLifecyclePhase::Ready { .. } => None,
         }
     }
 

@@ -10,14 +10,14 @@ use std::cmp::Reverse;
 use snapdex_segment::Segment;
 
 use crate::merge_policy::VersionKind;
-use crate::part_state::PartState;
+use crate::part_state::PartWithVisibility;
 
 /// Segments beyond this many will be merged soon, unless they have at least [`LASTING_DOCS`] docs.
 const LASTING_SEGMENTS: usize = 16;
 const LASTING_DOCS: u32 = 1 << 20;
 
 /// Builds the missing tables of the segments that qualify.
-pub fn make_tables<'a>(part_states: impl Iterator<Item = &'a PartState>) {
+pub fn make_tables<'a>(part_states: impl Iterator<Item = &'a PartWithVisibility>) {
     let live =
         part_states.filter(|part_state| part_state.version_counts().kind() == VersionKind::Live);
     let mut segments: Vec<&Segment> =

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Horizon, Position, Writer};
 use snapdex_segment::Doc;
 
-use crate::shared_list::SharedList;
+use crate::shared_list::SharedAppendOnlyList;
 use crate::visibility_delta::VisibilityDelta;
 
 /// What one commit changed in one part. It may also combine consecutive commits of which every kept
@@ -40,7 +40,7 @@ pub struct UndoRecord {
 /// The undo records on one part, in the order of the feed. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct UndoLog {
-    records: SharedList<Arc<UndoRecord>>,
+    records: SharedAppendOnlyList<Arc<UndoRecord>>,
     /// How many versions they end.
     ended: u64,
 }

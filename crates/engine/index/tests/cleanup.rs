@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use snapdex_index::{BackgroundJob, CatchUpError, Replica, ReplicaLimits, ReplicaStats};
+use snapdex_index::{BackgroundJob, CatchUpError, Replica, ReplicaSizeThresholds, ReplicaStats};
 use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Horizon, Incarnation,
     Position, Serial, Snapshot, Stamp, Writer,
@@ -55,7 +55,8 @@ impl TestShard {
     fn built(rows: i64) -> Self {
         let dir = TempDir::new().unwrap();
         let heap_bytes_before = HEAP_BYTES.get();
-        let replica = open(dir.path(), Position(0)).unwrap().with_limits(ReplicaLimits::default());
+        let replica =
+            open(dir.path(), Position(0)).unwrap().with_limits(ReplicaSizeThresholds::default());
         let mut shard = TestShard { replica, dir, pins: Vec::new(), heap_bytes_before };
         shard.send((0..rows).map(|key| Change::Backfill(row(key, &label(key, 0)))));
         shard.send([Change::BackfillComplete(shard.now())]);

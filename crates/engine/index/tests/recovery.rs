@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use snapdex_index::{IndexError, Replica, ReplicaLimits};
+use snapdex_index::{IndexError, Replica, ReplicaSizeThresholds};
 use snapdex_mvcc::{
     Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Incarnation, Position,
     Serial, ShardId, Snapshot, Stamp, Writer,
@@ -228,8 +228,10 @@ fn a_checkpoint_writes_only_what_is_new() {
 #[test]
 fn a_long_history_takes_few_files() {
     let (replica, dir) = built();
-    let mut replica =
-        replica.with_limits(ReplicaLimits { manifest_docs: 0, ..ReplicaLimits::default() });
+    let mut replica = replica.with_limits(ReplicaSizeThresholds {
+        manifest_docs: 0,
+        ..ReplicaSizeThresholds::default()
+    });
     let base = files(&replica).into_iter().find(|path| is(path, "segment")).unwrap();
     for key in 0..63 {
         update(&mut replica, key..key + 1);
@@ -264,10 +266,10 @@ fn a_merges_inputs_go_only_after_the_next_checkpoint() {
 #[test]
 fn a_slow_seal_pushes_back() {
     let (replica, _dir) = built();
-    let mut replica = replica.with_limits(ReplicaLimits {
+    let mut replica = replica.with_limits(ReplicaSizeThresholds {
         tail_bytes: 1 << 18,
         unsealed_bytes: 1 << 19,
-        ..ReplicaLimits::default()
+        ..ReplicaSizeThresholds::default()
     });
     while !replica.seal_is_due() {
         update(&mut replica, 0..ROWS);
@@ -286,7 +288,7 @@ fn a_slow_seal_pushes_back() {
 fn a_build_seals_its_full_tails_apart_and_merges_them_as_soon_as_it_ends() {
     const TAILS: i64 = 5;
     let dir = TempDir::new().unwrap();
-    let limits = ReplicaLimits { tail_bytes: 1 << 12, ..ReplicaLimits::default() };
+    let limits = ReplicaSizeThresholds { tail_bytes: 1 << 12, ..ReplicaSizeThresholds::default() };
     let mut replica = open(dir.path(), Position(0)).unwrap().with_limits(limits);
     for first in (0..TAILS).map(|tail| tail * 4000) {
         send(&mut replica, (first..first + 4000).map(|key| Change::Backfill(row(key, "base"))));

@@ -10,7 +10,7 @@ use snapdex_query::{
 };
 
 /// Which buckets an aggregation has.
-pub(crate) enum AggregationShape<'a> {
+pub(crate) enum BucketingKind<'a> {
     /// A metric has no buckets.
     Metric(MetricKind),
     /// One bucket, which is not printed in a `buckets` list and does not count towards the limit.
@@ -48,29 +48,29 @@ pub(crate) struct GroupKeyField<'a> {
     pub nulls: Option<Nulls>,
 }
 
-impl<'a> AggregationShape<'a> {
+impl<'a> BucketingKind<'a> {
     #[inline]
     pub fn of(kind: &'a AggregationKind) -> Self {
         match kind {
-            AggregationKind::Metric(metric) => AggregationShape::Metric(metric.kind),
-            AggregationKind::Filter(_) => AggregationShape::SingleBucket,
-            AggregationKind::Filters(it) => AggregationShape::FixedBuckets(it.queries.len()),
-            AggregationKind::Ranges(it) => AggregationShape::FixedBuckets(it.buckets.len()),
-            AggregationKind::Terms(terms) => AggregationShape::Groups(GroupingRules {
+            AggregationKind::Metric(metric) => BucketingKind::Metric(metric.kind),
+            AggregationKind::Filter(_) => BucketingKind::SingleBucket,
+            AggregationKind::Filters(it) => BucketingKind::FixedBuckets(it.queries.len()),
+            AggregationKind::Ranges(it) => BucketingKind::FixedBuckets(it.buckets.len()),
+            AggregationKind::Terms(terms) => BucketingKind::Groups(GroupingRules {
                 size: terms.size,
                 min_count: terms.min_doc_count,
                 order: &terms.order,
                 returns_all_groups: false,
                 key_len: 1,
             }),
-            AggregationKind::Histogram(histogram) => AggregationShape::Groups(GroupingRules {
+            AggregationKind::Histogram(histogram) => BucketingKind::Groups(GroupingRules {
                 size: usize::MAX,
                 min_count: histogram.min_doc_count,
                 order: &histogram.order,
                 returns_all_groups: true,
                 key_len: 1,
             }),
-            AggregationKind::Composite(composite) => AggregationShape::Groups(GroupingRules {
+            AggregationKind::Composite(composite) => BucketingKind::Groups(GroupingRules {
                 size: composite.size,
                 min_count: 1,
                 order: &[],
@@ -85,7 +85,7 @@ impl<'a> GroupingRules<'a> {
     /// The rules of an aggregation. One that does not group rows gets rules that select nothing.
     #[inline]
     pub fn of(kind: &'a AggregationKind) -> Self {
-        let AggregationShape::Groups(rules) = AggregationShape::of(kind) else {
+        let BucketingKind::Groups(rules) = BucketingKind::of(kind) else {
             return GroupingRules::default();
         };
         rules

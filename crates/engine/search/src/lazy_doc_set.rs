@@ -11,7 +11,7 @@ use crate::doc_set::DocSet;
 
 /// The hidden docs of one term, in one view of a segment. It stands for the term's visible docs.
 /// `cache::term_visibility` builds it, and keeps it up to date.
-pub(crate) struct TermVisibility {
+pub(crate) struct TermHiddenDocs {
     pub field: FieldId,
     pub term: Box<str>,
     pub view_id: ViewId,
@@ -21,7 +21,7 @@ pub(crate) struct TermVisibility {
     pub hidden: Arc<[Doc]>,
 }
 
-impl TermVisibility {
+impl TermHiddenDocs {
     /// How many visible docs have the term.
     pub fn visible(&self) -> u64 {
         u64::from(self.docs) - self.hidden.len() as u64
@@ -42,7 +42,7 @@ impl TermVisibility {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of::<TermVisibility>() + self.term.len() + size_of_val(&*self.hidden)
+        size_of::<TermHiddenDocs>() + self.term.len() + size_of_val(&*self.hidden)
     }
 }
 
@@ -53,7 +53,7 @@ impl TermVisibility {
 pub(crate) struct LazyDocSet {
     len: u64,
     /// Present if the set contains all the visible docs of some term.
-    visibility: Option<(Arc<TermVisibility>, Part)>,
+    visibility: Option<(Arc<TermHiddenDocs>, Part)>,
     /// The docs without that term. If `visibility` is `None`, these are all the docs.
     others: DocSet,
     /// The union of the term's docs and `others`, once it has been built.
@@ -62,12 +62,12 @@ pub(crate) struct LazyDocSet {
 }
 
 impl LazyDocSet {
-    pub fn of_term(visibility: Arc<TermVisibility>, view: &View) -> Self {
+    pub fn of_term(visibility: Arc<TermHiddenDocs>, view: &View) -> Self {
         LazyDocSet::of_term_or(visibility, view, DocSet::new(0).into())
     }
 
     /// The docs of a word, and some `others` that lack it.
-    pub fn of_term_or(visibility: Arc<TermVisibility>, view: &View, others: LazyDocSet) -> Self {
+    pub fn of_term_or(visibility: Arc<TermHiddenDocs>, view: &View, others: LazyDocSet) -> Self {
         assert!(others.visibility.is_none() && !others.is_only_counted);
         let len = visibility.visible() + others.len();
         LazyDocSet {
@@ -94,7 +94,7 @@ impl LazyDocSet {
 
     /// The term whose docs are in the set without being listed, if there is one, and the other
     /// docs.
-    pub fn visibility_and_others(&self) -> (Option<&Arc<TermVisibility>>, &DocSet) {
+    pub fn visibility_and_others(&self) -> (Option<&Arc<TermHiddenDocs>>, &DocSet) {
         assert!(!self.is_only_counted, "matches that were only counted are being read");
         (self.visibility.as_ref().map(|(visibility, _)| visibility), &self.others)
     }

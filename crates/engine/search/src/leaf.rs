@@ -5,7 +5,7 @@
 //! `post_filter`.
 //!
 //! With several leaves, the true scores are known only in the next round. A leaf that is given its
-//! [`SavedMatches`] continues from them. Otherwise it finds the matches again.
+//! [`MatchesBetweenRounds`] continues from them. Otherwise it finds the matches again.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -15,14 +15,14 @@ use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{PartReader, View};
 
 use crate::aggregation::{AggregationContext, MatchAggregator};
-use crate::cache::{CacheHandle, CachingMatcher};
+use crate::cache::{CachingMatcher, IndexCacheHandle};
 use crate::deadline::{Deadline, YieldCheck};
 use crate::doc_set::DocSet;
-use crate::hits::{PartMatches, ProvisionalCollector, TopHitsCollector, wanted};
+use crate::hits::{LocalScoreCollector, PartMatches, TopHitsCollector, wanted};
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 use crate::matching::{Filter, LazyMatches, QueryCompiler, TermOrdinals, find_among};
 use crate::messages::{
-    AggregationReply, AggregationRequests, HitsRequest, ProvisionalHits, RoundRequest,
+    AggregationReply, AggregationRequests, HitsRequest, LocallyScoredHits, RoundRequest,
     RoundResponse, StatisticsSource, TermStatistics, TopHits,
 };
 use crate::scoring::ScoredTerms;
@@ -32,7 +32,7 @@ pub struct LeafSearch<'a> {
     request: &'a Request,
     mapping: &'a Mapping,
     views: &'a [View],
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     deadline: Deadline,
     /// The matches, once they have been found.
     matches: Option<MatchAggregator<'a>>,
@@ -49,13 +49,13 @@ struct HitCandidates {
 }
 
 /// A leaf's matches, saved between two rounds.
-pub struct SavedMatches {
+pub struct MatchesBetweenRounds {
     /// Each set comes with the index of its view.
     matches: Vec<(usize, LazyDocSet)>,
     candidates: Vec<HitCandidates>,
 }
 
-impl SavedMatches {
+impl MatchesBetweenRounds {
     /// About how much memory they take.
     pub fn size_bytes(&self) -> usize {
         let narrowed = self.candidates.iter().flat_map(|part| &part.narrowed);
@@ -70,7 +70,7 @@ impl<'a> LeafSearch<'a> {
         request: &'a Request,
         mapping: &'a Mapping,
         views: &'a [View],
-        cache: CacheHandle<'a>,
+        cache: IndexCacheHandle<'a>,
         deadline: impl YieldCheck,
     ) -> Self {
         let deadline = Deadline::new(deadline);
@@ -79,7 +79,7 @@ impl<'a> LeafSearch<'a> {
     }
 
     /// Continues from matches that were saved for exactly the same request and views.
-    pub fn resume(&mut self, SavedMatches { matches, candidates }: SavedMatches) {
+    pub fn resume(&mut self, MatchesBetweenRounds { matches, candidates }: MatchesBetweenRounds) {
         let mut rows = LeafDocs::default();
         matches.into_iter().for_each(|(place, docs)| rows.add(&self.views[place], docs));
         self.matches = Some(MatchAggregator::new(self.request, rows));
@@ -87,12 +87,12 @@ impl<'a> LeafSearch<'a> {
     }
 
     /// The matches so far, if they would help a later round to pick hits.
-    pub fn into_saved_matches(self) -> Option<SavedMatches> {
+    pub fn into_saved_matches(self) -> Option<MatchesBetweenRounds> {
         let mut places = self.views.iter().enumerate();
         let place =
             |(view, docs): (&View, _)| Some((places.find(|it| std::ptr::eq(it.1, view))?.0, docs));
         let matches = self.matches?.into_rows().into_parts().map(place).collect::<Option<_>>()?;
-        Some(SavedMatches { matches, candidates: self.candidates? })
+        Some(MatchesBetweenRounds { matches, candidates: self.candidates? })
     }
 
     /// Computes the response to one round.
@@ -190,10 +190,10 @@ impl<'a> LeafSearch<'a> {
         hits: usize,
         terms: &ScoredTerms,
         statistics: Vec<TermStatistics>,
-    ) -> Result<Option<ProvisionalHits>> {
+    ) -> Result<Option<LocallyScoredHits>> {
         let hits = hits.min(wanted(self.request));
         let weights = terms.weights(statistics)?;
-        let mut collector = ProvisionalCollector::new(self.request, hits);
+        let mut collector = LocalScoreCollector::new(self.request, hits);
         self.each_part(terms, |matches| collector.collect(matches, &weights, self.cache))?;
         let Some(mut candidates) = collector.finish(self.total()) else { return Ok(None) };
         for ((view, _), HitCandidates { ordinals, .. }) in self.parts_with_candidates() {

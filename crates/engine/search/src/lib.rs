@@ -13,7 +13,7 @@
 //!     └─► reduce ─► SearchResult ─► json
 //! ```
 //!
-//! A leaf needs nothing from an earlier round, although [`SavedMatches`] and [`SearchCaches`] can
+//! A leaf needs nothing from an earlier round, although [`MatchesBetweenRounds`] and [`SearchCaches`] can
 //! save it work. If there is only one leaf, [`search_locally`] runs the same steps in one call.
 //! This crate does no I/O and starts no threads.
 
@@ -42,9 +42,9 @@ mod reduce;
 mod root;
 mod scoring;
 
-pub use cache::{CacheHandle, CacheLimits, CacheStatistics, SearchCaches, query_key};
+pub use cache::{CacheLimits, CacheStatistics, IndexCacheHandle, SearchCaches, query_key};
 pub use deadline::YieldCheck;
 pub use json::{ResponseMetadata, SearchResult};
-pub use leaf::{LeafSearch, SavedMatches};
+pub use leaf::{LeafSearch, MatchesBetweenRounds};
 pub use messages::{RoundRequest, RoundResponse};
 pub use root::{RootSearch, RoundOutcome, depends_only_on_matches, search_locally};

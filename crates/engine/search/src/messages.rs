@@ -23,7 +23,7 @@ pub struct RoundRequest {
 pub struct RoundResponse {
     pub(crate) statistics: Vec<TermStatistics>,
     pub(crate) hits: Option<TopHits>,
-    pub(crate) provisional: Option<ProvisionalHits>,
+    pub(crate) provisional: Option<LocallyScoredHits>,
     pub(crate) replies: Vec<AggregationReply>,
 }
 
@@ -33,7 +33,7 @@ pub(crate) enum HitsRequest {
     /// Nothing.
     None,
     /// The number of matches, and the statistics that their scores depend on. The leaf may also
-    /// send `provisional_hits` [`ProvisionalHits`], which can make a second round unnecessary.
+    /// send `provisional_hits` [`LocallyScoredHits`], which can make a second round unnecessary.
     Count { provisional_hits: usize },
     /// The given number of best hits.
     Rank(usize, StatisticsSource),
@@ -78,20 +78,20 @@ pub(crate) struct Hit {
     pub source: String,
 }
 
-/// A leaf's best hits by its own statistics: see `hits::provisional`. The ordered keys lack their
+/// A leaf's best hits by its own statistics: see `hits::local_scoring`. The ordered keys lack their
 /// first value, which is the score.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ProvisionalHits {
-    pub hits: Vec<(ScoreInputs, Hit)>,
+pub(crate) struct LocallyScoredHits {
+    pub hits: Vec<(DocScoreInputs, Hit)>,
     /// No omitted doc that has these inputs sorts before this key.
-    pub runners_up: Vec<(ScoreInputs, OrderedKey)>,
+    pub runners_up: Vec<(DocScoreInputs, OrderedKey)>,
     /// Any other doc that was left out scored no more than this.
     pub threshold: Option<f32>,
 }
 
 /// All that a doc's score depends on, apart from statistics. Docs with equal inputs always tie.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ScoreInputs(pub Vec<u32>);
+pub(crate) struct DocScoreInputs(pub Vec<u32>);
 
 /// What one round asks about aggregations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -118,12 +118,12 @@ pub(crate) enum AggregationRequest {
     /// [`AggregationReply::TopGroups`].
     TopByCount { size: usize, spare: usize },
     /// The first `size` groups by the aggregation's [`ranking_key`], of those with at least
-    /// `min_count` rows: a [`AggregationReply::TopGroups`]. It has more if later keys are needed to
+    /// `min_count` rows: an [`AggregationReply::TopGroups`]. It has more if later keys are needed to
     /// break a tie.
     TopByOrder { size: usize, min_count: u64 },
     /// The first groups after a key. The reply is an [`AggregationReply::Page`].
     Page { after: Option<OrderedKey>, limit: usize },
-    /// A [`AggregationReply::Count`] for each of these groups, each followed by its
+    /// An [`AggregationReply::Count`] for each of these groups, each followed by its
     /// [`inline_metrics`].
     CountGroups(Vec<OrderedKey>),
     /// Runs sub-aggregations inside each of these groups. One request follows for each

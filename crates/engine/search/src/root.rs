@@ -16,7 +16,7 @@ use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::deadline::YieldCheck;
 use crate::hits::HitReducer;
 use crate::json::SearchResult;
@@ -108,7 +108,7 @@ pub fn search_locally(
     request: &Request,
     mapping: &Mapping,
     views: &[View],
-    cache: CacheHandle,
+    cache: IndexCacheHandle,
     deadline: impl YieldCheck,
 ) -> Result<SearchResult> {
     let mut leaf = LeafSearch::new(request, mapping, views, cache, deadline);

@@ -40,11 +40,11 @@ pub struct ViewId {
 #[derive(Clone, Debug)]
 pub(crate) struct ViewDiffLog {
     id: ViewId,
-    log: Arc<RwLock<FlipRingBuffer>>,
+    log: Arc<RwLock<VisibilityFlipRingBuffer>>,
 }
 
 #[derive(Debug)]
-struct FlipRingBuffer {
+struct VisibilityFlipRingBuffer {
     /// Each doc, and how far back the flip before it is.
     flips: VecDeque<(Doc, u32)>,
     forgotten: u64,
@@ -67,7 +67,7 @@ impl ViewDiffLog {
     fn with_room(room: usize) -> Self {
         static TREES: AtomicU64 = AtomicU64::new(0);
         let id = ViewId { tree: TREES.fetch_add(1, Ordering::Relaxed), flip: 0 };
-        let log = FlipRingBuffer { flips: VecDeque::new(), forgotten: 0, room };
+        let log = VisibilityFlipRingBuffer { flips: VecDeque::new(), forgotten: 0, room };
         ViewDiffLog { id, log: Arc::new(RwLock::new(log)) }
     }
 
@@ -116,7 +116,7 @@ impl ViewDiffLog {
     }
 }
 
-impl FlipRingBuffer {
+impl VisibilityFlipRingBuffer {
     fn last(&self) -> u64 {
         self.forgotten + self.flips.len() as u64
     }

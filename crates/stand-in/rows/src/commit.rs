@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use snapdex_schema::Key;
 
 use crate::catalogue::{Catalogue, CatalogueChange};
-use crate::commit_record::RecordOperation;
+use crate::commit_record::CommitRecordOperation;
 use crate::{CommitRecord, Database, Position, Result, Row, SqlState, Table};
 
 /// This many changes are decoded before any is written. In the worst case, readers sleep while all
@@ -123,8 +123,8 @@ impl PendingCommit {
             SqlState::DATA_CORRUPTED.because(format!("a commit is unreadable: {error}"))
         })?;
         match (step, &self.table) {
-            (RecordOperation::Define(name, definition), _) => self.define(name, &definition),
-            (RecordOperation::Table(name), current) => {
+            (CommitRecordOperation::Define(name, definition), _) => self.define(name, &definition),
+            (CommitRecordOperation::Table(name), current) => {
                 let next = self.catalogue.get(name);
                 if !next.zip(current.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(&a.heap, &b.heap)) {
                     let next = next.cloned();
@@ -132,10 +132,10 @@ impl PendingCommit {
                     self.table = next;
                 }
             }
-            (RecordOperation::Remove { key, moved_to }, Some(_)) => {
+            (CommitRecordOperation::Remove { key, moved_to }, Some(_)) => {
                 self.changes.push((key, HeapChange::Remove { moved_to }, self.position));
             }
-            (RecordOperation::Put(bytes), Some(table)) => {
+            (CommitRecordOperation::Put(bytes), Some(table)) => {
                 let row = Row::from_bytes(bytes);
                 self.changes.push((
                     row.key(table.schema().key),

@@ -27,7 +27,7 @@ pub struct CommitRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum RecordOperation<'a> {
+pub(crate) enum CommitRecordOperation<'a> {
     Define(&'a str, Box<CatalogueChange>),
     /// The operations that follow apply to this table.
     Table(&'a str),
@@ -45,7 +45,7 @@ pub(crate) struct CommitRecordBuilder {
 }
 
 impl CommitRecordBuilder {
-    pub fn push(&mut self, step: &RecordOperation) {
+    pub fn push(&mut self, step: &CommitRecordOperation) {
         self.piece.reserve(USUAL_STEP_BYTES);
         append(step, &mut self.piece);
         if self.piece.len() >= PIECE_BYTES {
@@ -54,7 +54,7 @@ impl CommitRecordBuilder {
     }
 
     pub fn push_writes(&mut self, schema: &Schema, write_set: &WriteSet) {
-        self.push(&RecordOperation::Table(&schema.name));
+        self.push(&CommitRecordOperation::Table(&schema.name));
         let successors: HashMap<_, _> = write_set
             .surviving_versions()
             .filter_map(|(row, origin)| Some((origin?, row)))
@@ -63,11 +63,11 @@ impl CommitRecordBuilder {
             let key = row.key(schema.key);
             let moved_to = successors.get(&slot).map(|row| row.key(schema.key));
             if moved_to.as_ref() != Some(&key) {
-                self.push(&RecordOperation::Remove { key, moved_to });
+                self.push(&CommitRecordOperation::Remove { key, moved_to });
             }
         }
         for (row, _) in write_set.surviving_versions() {
-            self.push(&RecordOperation::Put(row.bytes()));
+            self.push(&CommitRecordOperation::Put(row.bytes()));
         }
     }
 

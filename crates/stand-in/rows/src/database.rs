@@ -10,8 +10,8 @@ use crate::latch::Latch;
 use crate::locks::{HeldLocks, LockOwner, LockTable};
 use crate::snapshot::{SnapshotRegistry, SnapshotScope};
 use crate::{
-    CommitRecord, OpenSnapshot, PendingCommit, Position, Result, RetainedPositions, Snapshot,
-    Table, TableId, VersionCounts,
+    CommitRecord, OpenSnapshot, PendingCommit, Position, Result, RetainedSnapshotPositions,
+    Snapshot, Table, TableId, VersionCounts,
 };
 
 /// The maximum number of items that cleanup handles while it holds a table's latch.
@@ -20,16 +20,16 @@ const STEPS_BETWEEN_PAUSES: usize = 16;
 
 /// A set of tables. All clones refer to the same tables.
 #[derive(Clone, Default)]
-pub struct Database(Arc<DatabaseState>);
+pub struct Database(Arc<SharedDatabaseState>);
 
 #[derive(Default)]
-struct DatabaseState {
+struct SharedDatabaseState {
     catalogue: RwLock<Arc<Catalogue>>,
     registry: Arc<SnapshotRegistry>,
     locks: Arc<Latch<LockTable>>,
     /// Held while a commit is applied.
     applying: Mutex<()>,
-    /// Held for a whole cleanup, so that each cleanup uses later [`RetainedPositions`] than the
+    /// Held for a whole cleanup, so that each cleanup uses later [`RetainedSnapshotPositions`] than the
     /// last.
     cleaning: Mutex<()>,
     /// Stops cleanup from removing versions while a secondary index is built from them.
@@ -66,7 +66,7 @@ impl Database {
     }
 
     /// The positions that an open or a future snapshot may have.
-    pub fn retained(&self) -> RetainedPositions {
+    pub fn retained(&self) -> RetainedSnapshotPositions {
         self.0.registry.retained()
     }
 

@@ -48,7 +48,7 @@ pub use locks::LockOwner;
 pub use row::{Row, Version};
 pub use schema::{Column, Schema};
 pub use snapdex_schema::Key;
-pub use snapshot::{OpenSnapshot, Position, RetainedPositions, Snapshot};
+pub use snapshot::{OpenSnapshot, Position, RetainedSnapshotPositions, Snapshot};
 pub use transaction::{
     InsertOutcome, Isolation, OnConflict, RowLockOutcome, Savepoint, Transaction,
 };

@@ -46,7 +46,7 @@ pub(crate) enum SnapshotScope {
 /// The positions that may still be read. The set remains valid after it is computed, because every
 /// later snapshot is either at or after `present`, or is a copy of one in `open`.
 #[derive(Clone, Debug)]
-pub struct RetainedPositions {
+pub struct RetainedSnapshotPositions {
     /// This position and all later ones are retained.
     pub present: Position,
     /// The positions of open snapshots before it, in order.
@@ -84,7 +84,7 @@ impl Snapshot {
     }
 }
 
-impl RetainedPositions {
+impl RetainedSnapshotPositions {
     /// The position of the oldest snapshot in `open` that is at or after `position`.
     pub(crate) fn first_from(&self, position: Position) -> Option<Position> {
         self.open.get(self.open.partition_point(|open| *open < position)).copied()
@@ -123,7 +123,7 @@ impl SnapshotRegistry {
         Snapshot(Arc::new(RegisteredSnapshot { position, number, registry: self.clone() }))
     }
 
-    pub fn retained(&self) -> RetainedPositions {
+    pub fn retained(&self) -> RetainedSnapshotPositions {
         let registry = self.open.read();
         let present = self.present();
         let past = || registry.values().filter(|snapshot| snapshot.position < present);
@@ -133,7 +133,7 @@ impl SnapshotRegistry {
         drop(registry);
         open.sort_unstable();
         open.dedup();
-        RetainedPositions { present, open, followed_from }
+        RetainedSnapshotPositions { present, open, followed_from }
     }
 
     pub fn list(&self) -> Vec<OpenSnapshot> {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use snapdex_sql::{MemoryHost, ServerResources, serve};
+use snapdex_sql::{MemoryHost, SharedServerResources, serve};
 use tokio::net::TcpListener;
 
 #[tokio::main]
@@ -12,6 +12,6 @@ async fn main() -> std::io::Result<()> {
     let address = std::env::args().nth(1).unwrap_or_else(|| "127.0.0.1:0".into());
     let listener = TcpListener::bind(address).await?;
     println!("listening on {}", listener.local_addr()?);
-    serve(listener, Arc::new(MemoryHost::default()), ServerResources::default()).await;
+    serve(listener, Arc::new(MemoryHost::default()), SharedServerResources::default()).await;
     Ok(())
 }

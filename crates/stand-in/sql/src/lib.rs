@@ -35,4 +35,4 @@ pub use host::{
     Host, Leadership, NoticeSender, SnapdexFunctionCall, SnapshotPurpose, TransactionHooks,
 };
 pub use memory_host::MemoryHost;
-pub use server::{ServerResources, serve};
+pub use server::{SharedServerResources, serve};

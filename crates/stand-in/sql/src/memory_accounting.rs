@@ -35,7 +35,7 @@ pub(crate) struct MemoryCharge {
 }
 
 /// Items that stay charged until the iterator is dropped.
-pub(crate) struct ChargedIterator<I> {
+pub(crate) struct MemoryChargedIterator<I> {
     items: I,
     _memory: MemoryCharge,
 }
@@ -92,8 +92,8 @@ impl MemoryCharge {
     }
 
     /// Keeps the charge for as long as the items that it was made for.
-    pub fn keep_with<I: IntoIterator>(self, items: I) -> ChargedIterator<I::IntoIter> {
-        ChargedIterator { items: items.into_iter(), _memory: self }
+    pub fn keep_with<I: IntoIterator>(self, items: I) -> MemoryChargedIterator<I::IntoIter> {
+        MemoryChargedIterator { items: items.into_iter(), _memory: self }
     }
 }
 
@@ -107,7 +107,7 @@ impl Drop for MemoryCharge {
     }
 }
 
-impl<I: Iterator> Iterator for ChargedIterator<I> {
+impl<I: Iterator> Iterator for MemoryChargedIterator<I> {
     type Item = I::Item;
 
     fn next(&mut self) -> Option<I::Item> {

@@ -78,7 +78,7 @@ enum ThreadPool {
 
 /// Why a time slice ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum PauseReason {
+enum TimeSliceEndReason {
     /// The session could have gone on.
     Yielded,
     /// It waits for its client's next message.
@@ -93,7 +93,7 @@ thread_local! {
     static SLICE_BYTES: Cell<usize> = const { Cell::new(0) };
     /// Whether the session has met large work in this time slice.
     static IS_LARGE: Cell<bool> = const { Cell::new(false) };
-    static PAUSE: Cell<PauseReason> = const { Cell::new(PauseReason::Waiting) };
+    static PAUSE: Cell<TimeSliceEndReason> = const { Cell::new(TimeSliceEndReason::Waiting) };
     static DETACHED: RefCell<Option<SemaphorePermit<'static>>> = const { RefCell::new(None) };
 }
 
@@ -111,11 +111,11 @@ pub(crate) async fn run(future: BoxFuture<'static, ()>, background: Handle) {
 
 /// Ends the session's time slice.
 pub(crate) async fn yield_now() {
-    PAUSE.set(PauseReason::Yielded);
+    PAUSE.set(TimeSliceEndReason::Yielded);
     tokio::task::yield_now().await;
     // A `select!` may poll this again within the same time slice. Only the end of the slice resets
     // the pause.
-    while POOL.get().is_some() && PAUSE.get() == PauseReason::Yielded {
+    while POOL.get().is_some() && PAUSE.get() == TimeSliceEndReason::Yielded {
         tokio::task::yield_now().await;
     }
 }
@@ -173,7 +173,11 @@ pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
     let mut waiting = std::pin::pin!(waiting);
     poll_fn(|context| {
         let poll = waiting.as_mut().poll(context);
-        PAUSE.set(if poll.is_pending() { PauseReason::Idle } else { PauseReason::Waiting });
+        PAUSE.set(if poll.is_pending() {
+            TimeSliceEndReason::Idle
+        } else {
+            TimeSliceEndReason::Waiting
+        });
         poll
     })
     .await
@@ -207,7 +211,7 @@ struct SessionTask {
     last_slice_end: Instant,
     /// `is_large` and `pause` are from the end of the last time slice.
     is_large: bool,
-    pause: PauseReason,
+    pause: TimeSliceEndReason,
 }
 
 /// Clears the thread's state at the end of a time slice, even after a panic.
@@ -221,7 +225,7 @@ impl SessionTask {
             usage: Duration::ZERO,
             last_slice_end,
             is_large: false,
-            pause: PauseReason::Waiting,
+            pause: TimeSliceEndReason::Waiting,
         }
     }
 
@@ -233,7 +237,7 @@ impl SessionTask {
         poll_fn(|context| {
             let now = Instant::now();
             let leak = match now - self.last_slice_end {
-                _ if self.pause == PauseReason::Yielded => Duration::ZERO,
+                _ if self.pause == TimeSliceEndReason::Yielded => Duration::ZERO,
                 wait if wait >= LONG_WAIT => MAX_USAGE,
                 wait => (wait / LEAK_RATIO).min(MAX_LEAK_PER_WAIT),
             };
@@ -241,7 +245,9 @@ impl SessionTask {
             self.last_slice_end = now;
             let should_move = match pool {
                 ThreadPool::Foreground => self.is_large || self.usage > MAX_FOREGROUND_USAGE,
-                ThreadPool::Background => self.pause == PauseReason::Idle && self.usage.is_zero(),
+                ThreadPool::Background => {
+                    self.pause == TimeSliceEndReason::Idle && self.usage.is_zero()
+                }
             };
             if std::mem::replace(&mut may_move, true) && should_move {
                 return Poll::Ready(true);
@@ -257,7 +263,8 @@ impl SessionTask {
         POOL.set(Some(pool));
         let poll = self.future.as_mut().poll(context);
         self.is_large = IS_LARGE.get();
-        self.pause = if coop::has_budget_remaining() { PAUSE.get() } else { PauseReason::Yielded };
+        self.pause =
+            if coop::has_budget_remaining() { PAUSE.get() } else { TimeSliceEndReason::Yielded };
         self.last_slice_end = Instant::now();
         let used = match cpu_time_before {
             Some(before) => thread_cpu_time().saturating_sub(before),
@@ -274,7 +281,7 @@ impl Drop for TimeSliceGuard {
     fn drop(&mut self) {
         POOL.set(None);
         SLICE_BYTES.set(0);
-        PAUSE.set(PauseReason::Waiting);
+        PAUSE.set(TimeSliceEndReason::Waiting);
         if IS_LARGE.replace(false) {
             DETACHED.set(None);
         }

@@ -29,22 +29,25 @@ const STARTUP_GRACE: Duration = Duration::from_millis(500);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What all the sessions of a server share.
-pub struct ServerResources {
+pub struct SharedServerResources {
     /// The runtime for large statements. Its threads should have a low priority.
     pub background: Handle,
     /// The memory that sessions may hold, apart from their transactions' changes.
     pub memory: MemoryBudget,
 }
 
-impl Default for ServerResources {
+impl Default for SharedServerResources {
     /// The current runtime, and no limit on memory.
-    fn default() -> ServerResources {
-        ServerResources { background: Handle::current(), memory: MemoryBudget::new(usize::MAX) }
+    fn default() -> SharedServerResources {
+        SharedServerResources {
+            background: Handle::current(),
+            memory: MemoryBudget::new(usize::MAX),
+        }
     }
 }
 
 /// Serves clients until the future is dropped, which ends their sessions.
-pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: ServerResources) {
+pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: SharedServerResources) {
     let backends = Arc::new(BackendRegistry::default());
     let mut connections = JoinSet::new();
     // For each recent connection: the end of its grace period, and a channel that closes when its

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_link::{BackfillSender, MAX_ROW_BYTES};
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query as query;
 use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
@@ -43,12 +43,17 @@ impl IndexDescriptor {
 
 /// The table's index, as it is described to nodes. This is called often, so it decodes only the
 /// first fields of the descriptor.
-pub fn catalogue_entry(table: &Table) -> Option<CatalogueEntry> {
+pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
     let attachment = table.attachment()?;
     let ((generation, answers_since), _): ((_, Option<_>), _) =
         postcard::take_from_bytes(&attachment.descriptor).ok()?;
     let since = answers_since.unwrap_or(Position(attachment.since.0));
-    Some(CatalogueEntry { name: table.schema().name.clone(), generation, since, instead: None })
+    Some(IndexCatalogueEntry {
+        name: table.schema().name.clone(),
+        generation,
+        since,
+        instead: None,
+    })
 }
 
 /// Reads the body of `create_index`.

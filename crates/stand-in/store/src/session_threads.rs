@@ -12,7 +12,7 @@ use std::time::Duration;
 use snapdex_protocol::latency::CommitStage;
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
-use snapdex_sql::{Host, MAX_SESSIONS, ServerResources};
+use snapdex_sql::{Host, MAX_SESSIONS, SharedServerResources};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{Instant, sleep_until};
@@ -75,7 +75,8 @@ impl SessionThreads {
 
     /// Serves SQL until the future is dropped.
     pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>, memory: MemoryBudget) {
-        let resources = ServerResources { background: self.runtimes()[1].handle().clone(), memory };
+        let resources =
+            SharedServerResources { background: self.runtimes()[1].handle().clone(), memory };
         self.handle().spawn(sample_queue());
         let _ = self.handle().spawn(snapdex_sql::serve(listener, host, resources)).await;
     }

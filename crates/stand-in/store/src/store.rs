@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::RwLock;
 use snapdex_consensus::Status;
-use snapdex_link::{Feed, FeedTrim};
+use snapdex_link::{CommitFeed, FeedTrim};
 use snapdex_mvcc::Position;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
@@ -19,7 +19,7 @@ use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
 
 use crate::leader::{Leader, LeadershipLost, describe};
-use crate::replica::{LogOperation, RowCleaner, StoreReplica};
+use crate::replica::{LogOperation, RowVersionCleaner, StoreReplica};
 use crate::transaction::StoreTransaction;
 use crate::write_budget::WriteMemoryBudget;
 
@@ -33,7 +33,7 @@ const MAX_REPORTED_SNAPSHOTS: usize = 1000;
 pub struct Store {
     me: MemberId,
     replica: StoreReplica,
-    cleaner: RowCleaner,
+    cleaner: RowVersionCleaner,
     network: Network,
     write_budget: Arc<WriteMemoryBudget>,
     leader: RwLock<Option<Arc<Leader>>>,
@@ -52,7 +52,7 @@ impl Store {
         network: Network,
         write_budget: Arc<WriteMemoryBudget>,
     ) -> Store {
-        let cleaner = RowCleaner::new(replica.state.clone());
+        let cleaner = RowVersionCleaner::new(replica.state.clone());
         Store { me, replica, cleaner, network, write_budget, leader: RwLock::default() }
     }
 
@@ -156,7 +156,7 @@ impl snapdex_link::Database for Store {
         self.leader().is_ok()
     }
 
-    fn feed(&self) -> &Feed {
+    fn feed(&self) -> &CommitFeed {
         &self.replica.state.feed
     }
 

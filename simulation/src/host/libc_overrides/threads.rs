@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{real, real_syscall, take_over, to_c};
 use crate::host::ids::ThreadId;
-use crate::host::run_permit::RunPermit;
+use crate::host::run_permit::ThreadRunPermit;
 use crate::host::threads::{self, WaitCondition, maybe_give_way, sleep, wait};
 use crate::host::{CURRENT, memory, with};
 
@@ -25,7 +25,7 @@ type ThreadStartRoutine = extern "C" fn(*mut c_void) -> *mut c_void;
 
 struct ThreadStart {
     thread: ThreadId,
-    permit: &'static RunPermit,
+    permit: &'static ThreadRunPermit,
     routine: ThreadStartRoutine,
     argument: *mut c_void,
 }

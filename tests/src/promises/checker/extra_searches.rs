@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 
 use super::answer_contents::{bm25, check_scores, check_zones};
 use super::model::PartitionState;
-use crate::promises::extra_search::{CHEAP, ExtraSearch, HitOrder, MAX_HITS, TextMatchMode};
+use crate::promises::extra_search::{
+    CHEAP, ExtraSearchAtSnapshot, HitOrder, MAX_HITS, TextMatchMode,
+};
 use crate::promises::history::{HitsPage, NO_SCORE};
 use crate::promises::table::{Row, Rows, TITLES, ZONES};
 
-pub struct RowClass {
+pub struct EquivalentRowGroup {
     title: usize,
     cheap: bool,
     rows: u64,
@@ -21,7 +23,7 @@ pub struct RowClass {
     firsts: Vec<Row>,
 }
 
-pub fn classes(rows: &Rows) -> Vec<RowClass> {
+pub fn classes(rows: &Rows) -> Vec<EquivalentRowGroup> {
     let mut members: BTreeMap<_, Vec<Row>> = BTreeMap::new();
     for row in rows.values() {
         members.entry((row.title as usize, row.amount < CHEAP)).or_default().push(*row);
@@ -34,7 +36,7 @@ pub fn classes(rows: &Rows) -> Vec<RowClass> {
             rows.select_nth_unstable_by(last, |one, other| order.compare(one, other));
             firsts.extend(rows[..=last].iter().map(|row| (row.id, *row)));
         }
-        RowClass {
+        EquivalentRowGroup {
             title,
             cheap,
             rows: rows.len() as u64,
@@ -46,7 +48,7 @@ pub fn classes(rows: &Rows) -> Vec<RowClass> {
 }
 
 pub fn check(
-    extra_search: &ExtraSearch,
+    extra_search: &ExtraSearchAtSnapshot,
     page: &HitsPage,
     states: &[&PartitionState],
 ) -> Result<(), String> {
@@ -83,7 +85,11 @@ pub fn check(
 }
 
 /// The score of a title, if it matches, in an index that has `rows` rows with each.
-fn score(extra_search: &ExtraSearch, title: usize, rows: &[u64; TITLES.len()]) -> Option<f64> {
+fn score(
+    extra_search: &ExtraSearchAtSnapshot,
+    title: usize,
+    rows: &[u64; TITLES.len()],
+) -> Option<f64> {
     let (matching, text) = extra_search.text();
     let words = || text.split(' ').map(|word| bm25(word, title, rows));
     let has = |word| TITLES[title].contains(word);

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
-use super::extra_searches::{RowClass, classes};
+use super::extra_searches::{EquivalentRowGroup, classes};
 use super::{CheckResult, Promise};
 use crate::promises::history::{
     PartitionChecksum, ReadQuery, RunHistory, Snapshot, Transaction, TransactionNumber,
@@ -22,7 +22,7 @@ pub struct PartitionState {
     pub ranked: RowSummary,
     /// Of the head alone.
     pub head: RowSummary,
-    pub classes: Vec<RowClass>,
+    pub classes: Vec<EquivalentRowGroup>,
 }
 
 /// A summary of some rows.

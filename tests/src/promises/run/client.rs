@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::raw_pg_client::{RawPgClient, Reply};
 use super::{RunPlan, read_query};
-use crate::promises::extra_search::ExtraSearch;
+use crate::promises::extra_search::ExtraSearchAtSnapshot;
 use crate::promises::history::{
     Micros, PostgresEvents, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RequestError,
     RequestKind, RunHistory, Snapshot, TimeSpan,
@@ -312,8 +312,8 @@ impl<'a> Client<'a> {
         let from = self.shared.now();
         // Two requests share a snapshot only by a token, and two calls by being in one statement.
         let shares = via == ReadChannel::Search || token.is_some();
-        let extra_search =
-            (shares && self.shared.plan.is_varied()).then(|| ExtraSearch::draw(&mut self.rng));
+        let extra_search = (shares && self.shared.plan.is_varied())
+            .then(|| ExtraSearchAtSnapshot::draw(&mut self.rng));
         let reports = shares && self.shared.plan.has_reports();
         let report = reports && self.rng.random_bool(REPORT_CHANCE);
         let report = report.then(|| RandomSearch::draw(&mut self.rng));

@@ -26,7 +26,7 @@ const MAX_CONCURRENT_TRANSFERS: usize = 16;
 
 /// A peer's request for our checkpoint. Dropping it rejects the request, and the peer will ask
 /// again.
-pub struct CheckpointExport {
+pub struct CheckpointExportRequest {
     parent: PathBuf,
     at_least: u64,
     slot: Option<OwnedSemaphorePermit>,
@@ -50,7 +50,7 @@ pub struct CheckpointExporter {
     pub throttle: Throttle,
 }
 
-impl CheckpointExport {
+impl CheckpointExportRequest {
     /// The peer needs a checkpoint at this index or later.
     pub fn at_least(&self) -> u64 {
         self.at_least
@@ -103,7 +103,7 @@ impl CheckpointExporter {
     pub fn routes(
         self: &Arc<Self>,
         router: Router,
-        ask: impl Fn(GroupId, CheckpointExport) + Send + Sync + 'static,
+        ask: impl Fn(GroupId, CheckpointExportRequest) + Send + Sync + 'static,
     ) -> Router {
         let ask = Arc::new(ask);
         let closer = self.clone();
@@ -118,7 +118,7 @@ impl CheckpointExporter {
     async fn offer(
         self: Arc<Self>,
         OpenTransfer { group, at_least }: OpenTransfer,
-        ask: Arc<impl Fn(GroupId, CheckpointExport)>,
+        ask: Arc<impl Fn(GroupId, CheckpointExportRequest)>,
     ) -> Result<CheckpointOffer, String> {
         let providing = async {
             let slot = match group.is_urgent() {
@@ -126,7 +126,7 @@ impl CheckpointExporter {
                 false => Some(self.slots.clone().acquire_owned().await.ok()?),
             };
             let (reply, provided) = oneshot::channel();
-            ask(group, CheckpointExport { parent: self.dir.clone(), at_least, slot, reply });
+            ask(group, CheckpointExportRequest { parent: self.dir.clone(), at_least, slot, reply });
             provided.await.ok()
         };
         let Ok(Some(held)) = timeout(self.timeouts.provide, providing).await else {

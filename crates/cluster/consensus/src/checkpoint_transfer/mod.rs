@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use snapdex_protocol::Network;
 
-pub use self::export::{CheckpointExport, CheckpointExporter};
+pub use self::export::{CheckpointExportRequest, CheckpointExporter};
 pub use self::fetch::{CheckpointFetcher, FetchedCheckpoint};
 pub use self::messages::TransferTimeouts;
 

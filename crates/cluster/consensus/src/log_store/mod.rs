@@ -3,7 +3,7 @@
 //! The writer does group commit: it writes everything that was queued while it was busy, from any
 //! groups, as one batch with one fsync. So batches grow with the load and with the disk's latency,
 //! and a single write is not delayed. Besides its entries, each group has two small records: its
-//! hard state and its [`LogMeta`].
+//! hard state and its [`RaftLogMetadata`].
 //!
 //! A batch is synced before the next is written, because a power cut can lose any unsynced page,
 //! not only the last ones, and on opening the engine verifies only the entries of its last batch.
@@ -33,7 +33,7 @@ use tokio::sync::watch;
 
 use self::engine::Engine;
 pub use self::failure::LogFailure;
-use crate::member::{LogMeta, LogReader, LogWrite, StoredHardState, StoredLog};
+use crate::member::{LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 use crate::types::GroupId;
 
 const HARD_KEY: &[u8] = b"hard";
@@ -68,9 +68,9 @@ pub enum LogChange {
     Remove,
 }
 
-struct EntryIndexer;
+struct EntryIndexAccessor;
 
-impl MessageExt for EntryIndexer {
+impl MessageExt for EntryIndexAccessor {
     type Entry = Entry;
 
     fn index(entry: &Entry) -> u64 {
@@ -87,7 +87,7 @@ impl LogStore {
     /// Loads what an earlier run stored for `group`. The group must not have been written to since.
     pub fn load(&self, group: GroupId) -> Result<StoredLog, String> {
         let hard: StoredHardState = self.record(group, HARD_KEY)?;
-        let meta: LogMeta = self.record(group, META_KEY)?;
+        let meta: RaftLogMetadata = self.record(group, META_KEY)?;
         let base = meta.base.index;
         // Compacted entries can reappear, if the engine had moved them to another file.
         let mut writes = self.writes.lock();
@@ -181,7 +181,7 @@ fn add(batch: &mut LogBatch, GroupId(id): GroupId, change: LogChange) -> raft_en
     if write.reset {
         batch.add_command(id, Command::Clean);
     }
-    batch.add_entries::<EntryIndexer>(id, &write.entries)?;
+    batch.add_entries::<EntryIndexAccessor>(id, &write.entries)?;
     batch.put(id, HARD_KEY.into(), postcard::to_stdvec(&write.hard).map_err(unencodable)?)?;
     if let Some(meta) = write.meta {
         batch.put(id, META_KEY.into(), postcard::to_stdvec(&meta).map_err(unencodable)?)?;
@@ -202,7 +202,7 @@ impl LogReader for (LogStore, GroupId) {
         // A purge can move an entry after the engine has looked it up and before it reads it.
         for _ in 0..READ_ATTEMPTS {
             let mut entries = Vec::new();
-            match disk.engine.fetch_entries_to::<EntryIndexer>(
+            match disk.engine.fetch_entries_to::<EntryIndexAccessor>(
                 *id,
                 low,
                 high,

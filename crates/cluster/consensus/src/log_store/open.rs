@@ -4,7 +4,7 @@
 //! it. That is right after a crash. After damage, it would silently lose acknowledged entries and
 //! destroy what is left of them. So batches are numbered, and every few seconds the number of the
 //! last synced batch is saved in a separate file. A log that ends before that batch is damaged. The
-//! engine's repairs can also be undone ([`RecoveryBackup`]), which leaves a damaged log as it was
+//! engine's repairs can also be undone ([`PreRecoveryLogBackup`]), which leaves a damaged log as it was
 //! found.
 //!
 //! An entry's own checksum is verified when it is read. If that fails, the next start verifies
@@ -23,7 +23,7 @@ use raft_engine::{LogBatch, ReadableSize};
 use snapdex_protocol::{read_checksummed, write_checksummed};
 
 use super::engine::{Engine, SyncTrackingFileSystem};
-use super::{BATCH_BYTES, EntryIndexer, LogStore};
+use super::{BATCH_BYTES, EntryIndexAccessor, LogStore};
 use crate::types::{Error, GroupId};
 
 const FILE_BYTES: u64 = 16 << 20;
@@ -47,7 +47,7 @@ impl LogStore {
 
     pub(super) fn open_sized(dir: &Path, file_bytes: u64) -> Result<LogStore, Error> {
         let failed = |source| Error::Log { dir: dir.into(), source };
-        let undo = RecoveryBackup::prepare(dir).map_err(failed)?;
+        let undo = PreRecoveryLogBackup::prepare(dir).map_err(failed)?;
         // The engine has assertions about its files, which a damaged folder may break.
         let files = SyncTrackingFileSystem::default();
         let opened = catch_unwind(AssertUnwindSafe(|| LogStore::recover(dir, file_bytes, &files)));
@@ -131,7 +131,8 @@ impl LogStore {
             let most = Some(BATCH_BYTES);
             let entries = &mut Vec::new();
             next +=
-                self.engine.fetch_entries_to::<EntryIndexer>(id, next, end, most, entries)? as u64;
+                self.engine.fetch_entries_to::<EntryIndexAccessor>(id, next, end, most, entries)?
+                    as u64;
         }
         Ok(())
     }
@@ -144,17 +145,17 @@ pub(super) fn number_batch(batch: &mut LogBatch, number: u64) -> raft_engine::Re
 /// A backup of the log's files from before the engine's recovery. It has a copy of the newest file
 /// of each kind, which the engine may truncate, and hard links to the others, which it may only
 /// delete.
-struct RecoveryBackup {
+struct PreRecoveryLogBackup {
     log: PathBuf,
     kept: PathBuf,
 }
 
-impl RecoveryBackup {
-    fn prepare(log: &Path) -> io::Result<RecoveryBackup> {
+impl PreRecoveryLogBackup {
+    fn prepare(log: &Path) -> io::Result<PreRecoveryLogBackup> {
         if let Ok(lock) = File::open(log.join("LOCK")) {
             lock.try_lock().map_err(|_| io::Error::other("it is open already"))?;
         }
-        let undo = RecoveryBackup { log: log.into(), kept: log.join(UNDO) };
+        let undo = PreRecoveryLogBackup { log: log.into(), kept: log.join(UNDO) };
         if undo.kept.exists() {
             undo.discard()?;
         }

@@ -19,7 +19,7 @@ use parking_lot::MutexGuard;
 use raft_engine::internals::LogQueue;
 
 use super::{LogStore, META_KEY};
-use crate::member::LogMeta;
+use crate::member::RaftLogMetadata;
 
 /// A purge copies the entries that are still needed, and a busy group has many. So the log may hold
 /// this much garbage for each group, up to a limit, before it is purged.
@@ -111,7 +111,7 @@ impl LogStore {
     /// About the size of all the entries that have not been compacted.
     fn wanted_bytes(&self) -> u64 {
         let metas = self.groups().filter_map(|group| self.record(group, META_KEY).ok());
-        metas.map(|meta: LogMeta| meta.size_bytes()).sum()
+        metas.map(|meta: RaftLogMetadata| meta.size_bytes()).sum()
     }
 
     fn files(&self) -> impl Iterator<Item = PathBuf> {

@@ -236,7 +236,7 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
                 assert!(durable.iter().all(|&kept| disk.groups().any(|group| group == kept)));
                 for GroupId(id) in disk.groups() {
                     assert_eq!(
-                        disk.engine.get_entry::<EntryIndexer>(id, 1).unwrap(),
+                        disk.engine.get_entry::<EntryIndexAccessor>(id, 1).unwrap(),
                         entries.last().cloned()
                     );
                 }

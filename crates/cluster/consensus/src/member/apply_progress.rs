@@ -35,11 +35,11 @@ pub struct ApplyProgress {
     /// Every member had the log up to this index when a leader last checked. If a member has lost
     /// it since, the only cost is a checkpoint transfer.
     pub everywhere: u64,
-    import: ImportState,
+    import: CheckpointImportState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum ImportState {
+enum CheckpointImportState {
     /// An import may start when this many ticks have passed.
     Idle(u32),
     Running,
@@ -51,7 +51,7 @@ impl ApplyProgress {
             delivered: index,
             checkpointed: index,
             everywhere: 0,
-            import: ImportState::Idle(0),
+            import: CheckpointImportState::Idle(0),
         }
     }
 
@@ -95,7 +95,8 @@ impl Member {
 
     /// Ends an import: the caller's state has reached `index`, or the attempt failed.
     pub fn imported(&mut self, index: Option<u64>) {
-        self.applied.import = ImportState::Idle(if index.is_some() { 0 } else { RETRY_TICKS });
+        self.applied.import =
+            CheckpointImportState::Idle(if index.is_some() { 0 } else { RETRY_TICKS });
         if let Some(index) = index.filter(|&index| index > self.applied.delivered) {
             self.restart_after(index);
         }
@@ -113,7 +114,7 @@ impl Member {
     }
 
     pub(super) fn tick_applied(&mut self) {
-        if let ImportState::Idle(ticks) = &mut self.applied.import {
+        if let CheckpointImportState::Idle(ticks) = &mut self.applied.import {
             *ticks = ticks.saturating_sub(1);
         }
         let base = self.raft.store().base().index;
@@ -158,8 +159,8 @@ impl Member {
     }
 
     fn import(&mut self, checkpoint_request: CheckpointRequest) {
-        if self.applied.import == ImportState::Idle(0) {
-            self.applied.import = ImportState::Running;
+        if self.applied.import == CheckpointImportState::Idle(0) {
+            self.applied.import = CheckpointImportState::Running;
             self.effects.checkpoint_request = Some(checkpoint_request);
         }
     }

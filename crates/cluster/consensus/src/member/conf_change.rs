@@ -23,7 +23,7 @@ const LEARNER_SILENT_TICKS: u32 = 200;
 const NEWCOMER_SILENT_TICKS: u32 = 10;
 
 /// The members that the caller wants, the preferred leader first.
-pub struct TargetMembers {
+pub struct DesiredMembership {
     pub members: Vec<MemberId>,
     /// Whether the caller has set a target. Until then, `members` only orders the preferred
     /// leaders.
@@ -34,7 +34,7 @@ impl Member {
     /// Sets the target members. An empty list, or one with duplicates, is ignored.
     pub fn set_target_members(&mut self, members: Vec<MemberId>) {
         if Membership::initial(&members).is_well_formed() {
-            self.target = TargetMembers { members, is_named: true };
+            self.target = DesiredMembership { members, is_named: true };
         }
     }
 

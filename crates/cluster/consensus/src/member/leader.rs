@@ -21,7 +21,7 @@ use super::WINDOW_MESSAGES;
 use super::leader_transfer::TransferReason;
 use super::log::GroupLog;
 use super::membership::in_force;
-use super::wire::{FitnessReport, MessageBody};
+use super::wire::{LeaderFitnessReport, MessageBody};
 use super::{HEARTBEAT_TICKS, Member};
 use crate::types::{MemberProgress, NotLeader, ProposeError, ReadIndex};
 
@@ -80,7 +80,7 @@ struct FollowerState {
     round: u64,
     /// The commit index that it was last sent.
     told: u64,
-    fitness_report: FitnessReport,
+    fitness_report: LeaderFitnessReport,
 }
 
 struct ReadIndexRound {
@@ -124,7 +124,7 @@ impl LeaderState {
         self.followers.retain(|follower| peers.contains(&follower.id));
         for &id in peers {
             if self.followers.iter().all(|follower| follower.id != id) {
-                let fitness_report = FitnessReport::default();
+                let fitness_report = LeaderFitnessReport::default();
                 self.followers.push(FollowerState {
                     id,
                     silent_ticks: 0,
@@ -151,14 +151,14 @@ impl LeaderState {
         }
     }
 
-    pub fn note_fitness_report(&mut self, id: MemberId, fitness_report: FitnessReport) {
+    pub fn note_fitness_report(&mut self, id: MemberId, fitness_report: LeaderFitnessReport) {
         self.followers
             .iter_mut()
             .filter(|f| f.id == id)
             .for_each(|f| f.fitness_report = fitness_report);
     }
 
-    pub fn fitness_report_of(&self, id: MemberId) -> Option<FitnessReport> {
+    pub fn fitness_report_of(&self, id: MemberId) -> Option<LeaderFitnessReport> {
         self.followers
             .iter()
             .find(|follower| follower.id == id)

@@ -17,7 +17,7 @@
 use snapdex_protocol::MemberId;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 
-use super::wire::FitnessReport;
+use super::wire::LeaderFitnessReport;
 use super::{Member, TICK_MS};
 
 const TICKS_PER_SECOND: u64 = 1000 / TICK_MS;
@@ -87,9 +87,9 @@ impl Member {
         self.fitness = fitness;
     }
 
-    pub(super) fn fitness_report(&self) -> FitnessReport {
+    pub(super) fn fitness_report(&self) -> LeaderFitnessReport {
         let backoff = self.backoff.cause.filter(|_| self.ticks < self.backoff.until_tick);
-        FitnessReport { fitness: self.fitness, backoff }
+        LeaderFitnessReport { fitness: self.fitness, backoff }
     }
 
     /// The member that this one should transfer leadership to, if any is ready to take it.
@@ -116,7 +116,7 @@ impl Member {
             return Some((id, TransferReason::Unfit(unfit_reason)));
         }
 
-        let is_acceptable = |(_, fitness_report): &(MemberId, FitnessReport)| {
+        let is_acceptable = |(_, fitness_report): &(MemberId, LeaderFitnessReport)| {
             fitness_report.backoff.is_none()
                 && fitness_report.fitness.is_about_as_good_as(&self.fitness)
         };

@@ -43,16 +43,16 @@ pub struct StoredHardState {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LogMeta {
+pub struct RaftLogMetadata {
     /// The last entry that has been compacted away.
     pub base: LogId,
-    runs: Vec<EntryRun>,
+    runs: Vec<SameTermEntryRun>,
     /// The membership in force at the base, and those of later entries.
     memberships: Vec<Membership>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct EntryRun {
+struct SameTermEntryRun {
     first: u64,
     term: u64,
     /// The total size of all entries that were ever appended before this run.
@@ -63,7 +63,7 @@ struct EntryRun {
 #[derive(Clone, Debug, Default)]
 pub struct StoredLog {
     pub hard: StoredHardState,
-    pub meta: LogMeta,
+    pub meta: RaftLogMetadata,
     pub last: u64,
 }
 
@@ -76,13 +76,13 @@ pub struct LogWrite {
     pub entries: Vec<Entry>,
     pub hard: StoredHardState,
     /// The metadata, if it has changed. Entries up to its base may be deleted.
-    pub meta: Option<LogMeta>,
+    pub meta: Option<RaftLogMetadata>,
 }
 
 pub struct GroupLog {
     /// As of the last write.
     pub hard: StoredHardState,
-    meta: LogMeta,
+    meta: RaftLogMetadata,
     meta_changed: bool,
     last: u64,
     end_bytes: u64,
@@ -93,7 +93,7 @@ pub struct GroupLog {
     cold_reads: Cell<u8>,
 }
 
-impl LogMeta {
+impl RaftLogMetadata {
     /// The size of the entries, give or take a run.
     pub fn size_bytes(&self) -> u64 {
         let ends = self.runs.first().zip(self.runs.last());
@@ -104,7 +104,7 @@ impl LogMeta {
 impl StoredLog {
     /// Whether the hard state, the metadata and the last index agree.
     pub fn is_consistent(&self) -> bool {
-        let LogMeta { base, runs, memberships } = &self.meta;
+        let RaftLogMetadata { base, runs, memberships } = &self.meta;
         let covered = runs.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
         covered
             && memberships.iter().all(|m| m.is_well_formed() && m.index <= self.last)
@@ -144,7 +144,7 @@ impl GroupLog {
     }
 
     /// The metadata, if it has changed since this was last called.
-    pub fn take_meta(&mut self) -> Option<LogMeta> {
+    pub fn take_meta(&mut self) -> Option<RaftLogMetadata> {
         std::mem::take(&mut self.meta_changed).then(|| self.meta.clone())
     }
 
@@ -152,7 +152,12 @@ impl GroupLog {
     ///
     /// A log that has been compacted to nothing is reset too. The disk may still hold entries that were
     /// overwritten, and once those that replaced them are gone, nothing else would say so.
-    pub fn write(&self, was_reset: bool, entries: Vec<Entry>, meta: Option<LogMeta>) -> LogWrite {
+    pub fn write(
+        &self,
+        was_reset: bool,
+        entries: Vec<Entry>,
+        meta: Option<RaftLogMetadata>,
+    ) -> LogWrite {
         let is_emptied = meta.is_some() && self.last == self.base().index;
         LogWrite { reset: was_reset || is_emptied, entries, hard: self.hard, meta }
     }
@@ -167,12 +172,15 @@ impl GroupLog {
             self.cache_bytes -= size_bytes(&entry);
         }
         for entry in entries {
-            let continues = |run: &EntryRun| {
+            let continues = |run: &SameTermEntryRun| {
                 run.term == entry.term && self.end_bytes - run.offset_bytes < RUN_BYTES
             };
             if !self.meta.runs.last().is_some_and(continues) {
-                let run =
-                    EntryRun { first: entry.index, term: entry.term, offset_bytes: self.end_bytes };
+                let run = SameTermEntryRun {
+                    first: entry.index,
+                    term: entry.term,
+                    offset_bytes: self.end_bytes,
+                };
                 self.meta.runs.push(run);
                 self.meta_changed = true;
             }

@@ -19,7 +19,7 @@ mod leader;
 mod leader_transfer;
 mod log;
 mod membership;
-mod pairing;
+mod partner_promises;
 mod peer_session;
 mod receive;
 mod rejoin;
@@ -39,18 +39,18 @@ use snapdex_protocol::{MemberId, Membership};
 
 use self::apply_progress::ApplyProgress;
 pub use self::apply_progress::CheckpointRequest;
-use self::conf_change::TargetMembers;
+use self::conf_change::DesiredMembership;
 use self::election::ElectionTimer;
 use self::leader::{LeaderState, PendingRejections};
 pub use self::leader::{Proposal, ReadIndexWaiter};
 use self::leader_transfer::LeadershipBackoff;
-pub use self::log::{GroupLog, LogMeta, LogReader, LogWrite, StoredHardState, StoredLog};
+pub use self::log::{GroupLog, LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 pub use self::membership::known_membership;
-use self::pairing::PairingState;
+use self::partner_promises::PartnerPromises;
 use self::peer_session::{PeerSession, PeerSessions};
 pub use self::rejoin::RejoinState;
 pub use self::wire::{
-    KnownMembership, LogId, MessageEnvelope, PairingPromise, RejoinReport, RejoinRole,
+    ExclusivePartnerPromise, KnownMembership, LogId, MessageEnvelope, RejoinReport, RejoinRole,
 };
 use self::wire::{MessageBody, RaftMessage};
 use crate::types::{Options, Progress, StartMode, Status};
@@ -91,11 +91,11 @@ pub struct Member {
     raft: Raft<GroupLog>,
     /// The committed membership that the caller knew of at the start, or else the initial members.
     given: Membership,
-    target: TargetMembers,
+    target: DesiredMembership,
     options: Options,
     sessions: PeerSessions,
     rejoin: RejoinState,
-    pairing: PairingState,
+    pairing: PartnerPromises,
     is_abstaining: bool,
     fitness: LeaderFitness,
     backoff: LeadershipBackoff,
@@ -162,10 +162,10 @@ impl Member {
             raft,
             sessions: PeerSessions::new(boot),
             given,
-            target: TargetMembers { members, is_named: false },
+            target: DesiredMembership { members, is_named: false },
             options,
             rejoin,
-            pairing: PairingState::default(),
+            pairing: PartnerPromises::default(),
             is_abstaining: false,
             fitness: LeaderFitness::default(),
             backoff: LeadershipBackoff::default(),

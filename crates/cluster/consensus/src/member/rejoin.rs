@@ -64,7 +64,7 @@
 //! while the one that it replaces is dead.
 //!
 //! **Third way: a partner that holds a promise.** While one of three voters is down, each of the
-//! other two promises to take part in Raft with its partner only (see `pairing.rs`). What it
+//! other two promises to take part in Raft with its partner only (see `partner_promises.rs`). What it
 //! promised before is bounded by the term and log in its promise. What it promised afterwards it
 //! promised to the partner, which has not restarted since, or it would not have the promise. So the
 //! later of the two terms is a valid `min_term`, and the more advanced of the two logs a valid
@@ -92,15 +92,15 @@ pub struct RejoinState {
     /// It is `None` until the bounds are known.
     min_term: Option<u64>,
     /// It is `None` once the member has recovered.
-    poll: Option<RecoveryPoll>,
+    poll: Option<RejoinPoll>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct RecoveryPoll {
+struct RejoinPoll {
     me: MemberId,
     /// The newest settled membership that anybody has named, and what our own log has pending on it.
     known: KnownMembership,
-    responders: BTreeMap<MemberId, RecoveryResponder>,
+    responders: BTreeMap<MemberId, RejoinPollResponder>,
     /// Increases whenever one more peer is found to know of this boot. Each request carries it.
     round: u64,
     vouched: bool,
@@ -109,7 +109,7 @@ struct RecoveryPoll {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct RecoveryResponder {
+struct RejoinPollResponder {
     /// The first round that began after it knew of this boot.
     knows_since: Option<u64>,
     silent_ticks: u32,
@@ -125,7 +125,7 @@ impl RejoinState {
     /// The state at any other start. `known` is the membership from the member's disk and its
     /// caller.
     pub fn recovering(me: MemberId, known: KnownMembership) -> Self {
-        let poll = RecoveryPoll {
+        let poll = RejoinPoll {
             me,
             known,
             responders: BTreeMap::new(),
@@ -174,12 +174,12 @@ impl RejoinState {
 
     /// The peers that the first way has to ask, as far as is known yet.
     pub fn asked(&self) -> BTreeSet<MemberId> {
-        self.poll.as_ref().map(RecoveryPoll::asked).unwrap_or_default()
+        self.poll.as_ref().map(RejoinPoll::asked).unwrap_or_default()
     }
 
     /// The peers that the first way is still waiting for.
     pub fn awaited(&self) -> Vec<MemberId> {
-        let needed = self.poll.iter().flat_map(RecoveryPoll::needed);
+        let needed = self.poll.iter().flat_map(RejoinPoll::needed);
         needed.filter(|(_, w)| w.silent_ticks >= SILENCE_TICKS).map(|(id, _)| id).collect()
     }
 
@@ -248,7 +248,7 @@ impl RejoinState {
     }
 }
 
-impl RecoveryPoll {
+impl RejoinPoll {
     fn reports(&self) -> impl Iterator<Item = &RejoinReport> {
         self.responders.values().filter_map(|responder| responder.report.as_ref())
     }
@@ -268,12 +268,12 @@ impl RecoveryPoll {
         self.memberships().flat_map(Membership::members).filter(|&id| id != self.me).collect()
     }
 
-    fn needed(&self) -> impl Iterator<Item = (MemberId, &RecoveryResponder)> {
+    fn needed(&self) -> impl Iterator<Item = (MemberId, &RejoinPollResponder)> {
         let asked = self.asked().into_iter().filter_map(|id| Some((id, self.responders.get(&id)?)));
         asked.filter(|(_, responder)| !self.is_left_out(responder))
     }
 
-    fn is_left_out(&self, responder: &RecoveryResponder) -> bool {
+    fn is_left_out(&self, responder: &RejoinPollResponder) -> bool {
         self.vouched && responder.silent_ticks >= SILENCE_TICKS
     }
 
@@ -333,7 +333,7 @@ impl RecoveryPoll {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::member::PairingPromise;
+    use crate::member::ExclusivePartnerPromise;
 
     const LAST: LogId = LogId { term: 4, index: 10 };
 
@@ -410,7 +410,8 @@ mod tests {
         let ahead = LogId { term: 7, index: 11 };
         for (pledged, min_term, min_log) in [(LogId::default(), 5, LAST), (ahead, 7, ahead)] {
             let mut rejoin = recovering(&three, &[2]);
-            let promise = Some(PairingPromise { id: 1, term: pledged.term, last: pledged });
+            let promise =
+                Some(ExclusivePartnerPromise { id: 1, term: pledged.term, last: pledged });
             rejoin.reported(MemberId(2), RejoinReport { promise, ..report(0, &three) });
             assert_eq!(rejoin.min_term(), Some(min_term));
             assert!(

@@ -53,7 +53,7 @@ pub enum MessageBody {
         round: u64,
     },
     Report(Box<RejoinReport>),
-    Pairing(PairingMessage),
+    Pairing(PartnerPromiseMessage),
     Raft {
         term: u64,
         message: RaftMessage,
@@ -70,7 +70,7 @@ pub enum MessageBody {
         index: u64,
     },
     /// A follower sends this with each answer to a heartbeat.
-    Fitness(FitnessReport),
+    Fitness(LeaderFitnessReport),
     /// Asks whether the receiver is still in `term`. ReadIndex and the recount of votes use it.
     Poll {
         term: u64,
@@ -84,7 +84,7 @@ pub enum MessageBody {
 
 /// How good a leader a member would be.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct FitnessReport {
+pub struct LeaderFitnessReport {
     pub fitness: LeaderFitness,
     /// Why it is backing off from leadership, if it is.
     pub backoff: Option<UnfitReason>,
@@ -106,12 +106,12 @@ pub struct RejoinReport {
     /// The memberships that it knows.
     pub known_membership: KnownMembership,
     /// The promise that it holds from an earlier boot of the member that asks.
-    pub promise: Option<PairingPromise>,
+    pub promise: Option<ExclusivePartnerPromise>,
 }
 
-/// A member's promise to take part in Raft with one partner only, from now on. See `pairing.rs`.
+/// A member's promise to take part in Raft with one partner only, from now on. See `partner_promises.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PairingPromise {
+pub struct ExclusivePartnerPromise {
     /// Chosen at random by the partner, and never used twice.
     pub id: u64,
     /// The member's term when it gave the promise.
@@ -122,13 +122,13 @@ pub struct PairingPromise {
 
 /// How a promise is given and taken back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum PairingMessage {
+pub enum PartnerPromiseMessage {
     /// `membership` is the entry that made the sender's membership.
     RequestPromise {
         id: u64,
         membership: LogId,
     },
-    Promise(PairingPromise),
+    Promise(ExclusivePartnerPromise),
     Withdraw {
         id: u64,
     },
@@ -207,7 +207,7 @@ impl LogId {
     }
 }
 
-impl PairingPromise {
+impl ExclusivePartnerPromise {
     /// Whether an honest member could give it.
     pub fn is_well_formed(&self) -> bool {
         self.term < MAX_NUMBER && self.last.fits(self.term)

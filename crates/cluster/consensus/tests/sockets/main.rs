@@ -1,7 +1,7 @@
 //! Whole members, with their threads, over real sockets and disks.
 
 mod harness;
-mod moves;
+mod membership_changes;
 
 use std::fs;
 use std::path::Path;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdex_link::{Database, Feed, Index, Link, Transaction};
+use snapdex_link::{CommitFeed, Database, Index, Link, Transaction};
 use snapdex_mvcc::{ChangeBatch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
@@ -155,7 +155,7 @@ fn definition(shards: u16) -> IndexDefinition {
 }
 
 #[derive(Default)]
-struct IdleDatabase(Feed);
+struct IdleDatabase(CommitFeed);
 
 #[async_trait]
 impl Database for IdleDatabase {
@@ -163,7 +163,7 @@ impl Database for IdleDatabase {
         true
     }
 
-    fn feed(&self) -> &Feed {
+    fn feed(&self) -> &CommitFeed {
         &self.0
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::map::{ClusterMap, DesiredState};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState};
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::timeout_at;
 
@@ -22,7 +22,7 @@ pub async fn drain(
     Path(name): Path<String>,
     call: HttpRequest,
 ) -> HandlerResult {
-    assign(&node, name, DesiredState::Draining, call).await
+    assign(&node, name, DesiredNodeState::Draining, call).await
 }
 
 pub async fn undrain(
@@ -30,7 +30,7 @@ pub async fn undrain(
     Path(name): Path<String>,
     call: HttpRequest,
 ) -> HandlerResult {
-    assign(&node, name, DesiredState::Serving, call).await
+    assign(&node, name, DesiredNodeState::Serving, call).await
 }
 
 pub async fn remove(
@@ -38,7 +38,7 @@ pub async fn remove(
     Path(name): Path<String>,
     call: HttpRequest,
 ) -> HandlerResult {
-    assign(&node, name, DesiredState::Removing, call).await
+    assign(&node, name, DesiredNodeState::Removing, call).await
 }
 
 /// Shows the settings, after changing any that the body gives.
@@ -71,7 +71,7 @@ pub async fn settings(State(node): State<Arc<Node>>, mut call: HttpRequest) -> H
 async fn assign(
     node: &Node,
     name: String,
-    desired_state: DesiredState,
+    desired_state: DesiredNodeState,
     mut call: HttpRequest,
 ) -> HandlerResult {
     change(node, &ChangeRoster::Assign(name, desired_state), &mut call).await?;

@@ -31,7 +31,7 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The nodes of a cluster in which none has a map.
-struct InitialNodes {
+struct BootstrapNodes {
     /// By name.
     nodes: Vec<NodeInfo>,
     removed: BTreeSet<MemberId>,
@@ -73,7 +73,7 @@ async fn another_node_bootstraps(network: &Network, me: MemberId) -> bool {
 
 /// Returns all the nodes if none has a map. Otherwise it returns the names of the members that are
 /// silent or have one.
-async fn poll_members(network: &Network) -> Result<InitialNodes, Vec<String>> {
+async fn poll_members(network: &Network) -> Result<BootstrapNodes, Vec<String>> {
     let stores = &network.cluster().stores;
     let asked = [&network.nodes()[..], stores].concat();
     let mut replies = network.call_all(&asked, &DescribeCluster, TIMEOUT).await;
@@ -91,7 +91,7 @@ async fn poll_members(network: &Network) -> Result<InitialNodes, Vec<String>> {
             Some(None) | None => awaited.push(node.name),
         }
     }
-    if awaited.is_empty() { Ok(InitialNodes { nodes, removed }) } else { Err(awaited) }
+    if awaited.is_empty() { Ok(BootstrapNodes { nodes, removed }) } else { Err(awaited) }
 }
 
 /// The nodes that some store's map has as removed, and none has on its roster.
@@ -105,7 +105,7 @@ fn removed<'a>(stores: impl Iterator<Item = &'a ClusterDescription> + Clone) -> 
     removed
 }
 
-fn first_map(InitialNodes { nodes, removed }: InitialNodes) -> ClusterMap {
+fn first_map(BootstrapNodes { nodes, removed }: BootstrapNodes) -> ClusterMap {
     let entries = nodes.into_iter().map(|info| (info.member.id(), RosterEntry::new(info)));
     let mut map = ClusterMap { version: 1, roster: entries.collect(), ..ClusterMap::default() };
     (map.bootstrap_id, map.moved) = (rand::random(), removed);

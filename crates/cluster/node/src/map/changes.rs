@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Generation;
 use snapdex_protocol::map::{
-    ClusterMap, DesiredState, IndexRouting, NodeInfo, ReplicaGroup, RosterEntry,
+    ClusterMap, DesiredNodeState, IndexRouting, NodeInfo, ReplicaGroup, RosterEntry,
 };
 use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, NotLeader};
 use snapdex_protocol::{MemberId, Membership, requests};
@@ -26,7 +26,7 @@ pub enum ChangeRoster {
     /// Adds a node, or updates its address and zone.
     Register(NodeInfo),
     /// Drains the node of this name, removes it, or has it serve again.
-    Assign(String, DesiredState),
+    Assign(String, DesiredNodeState),
     /// Changes the settings that are given.
     Set { replace_after_seconds: Option<u64>, copy_bytes_per_second: Option<u64> },
 }
@@ -60,7 +60,7 @@ impl MapGroupMember {
         &self,
         change: ChangeRoster,
     ) -> Result<Result<Arc<ClusterMap>>, NotLeader> {
-        if let ChangeRoster::Assign(name, DesiredState::Removing) = &change {
+        if let ChangeRoster::Assign(name, DesiredNodeState::Removing) = &change {
             self.group.read_index().await.map_err(|_| self.not_leader())?;
             let mut named = self.copy.get().nodes();
             named.retain(|node| node.name == *name);
@@ -132,10 +132,10 @@ fn register(map: &mut ClusterMap, info: NodeInfo) -> Result<()> {
     Ok(())
 }
 
-fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredState) -> Result<()> {
+fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> Result<()> {
     let id = MemberId::of(name);
     let is_other = |&(&other, node): &(&MemberId, &RosterEntry)| {
-        other != id && node.desired_state == DesiredState::Serving && !node.is_away
+        other != id && node.desired_state == DesiredNodeState::Serving && !node.is_away
     };
     let others = map.roster.iter().filter(is_other).count();
     let shards = map.routings.values().flat_map(|routing| {
@@ -148,10 +148,10 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredState) -> Resu
     };
     match (desired_state, most_copies) {
         _ if node.desired_state == desired_state => {}
-        (DesiredState::Draining, _) if others == 0 => {
+        (DesiredNodeState::Draining, _) if others == 0 => {
             return Err(refusal(format!("{name} is the last node that serves; add another first")));
         }
-        (DesiredState::Draining, Some((copies, index))) if others < copies => {
+        (DesiredNodeState::Draining, Some((copies, index))) if others < copies => {
             return Err(refusal(format!(
                 "[{index}] has {copies} copies of each shard, and without {name} only {others} \
                  nodes would serve; add a node first"

@@ -32,7 +32,7 @@ use self::applier::MapApplier;
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, stay_registered};
-use crate::group;
+use crate::raft_group_helpers;
 
 /// Each bootstrap has its own Raft group. Otherwise, after all copies of the map were lost, an old
 /// disk could bring back a log with the same terms and indexes but different entries.
@@ -118,7 +118,7 @@ impl MapVoter {
             has_peers,
         )?;
         let applied = applier.subscribe();
-        let origin = group::origin(map, ReplicaGroup::Map);
+        let origin = raft_group_helpers::origin(map, ReplicaGroup::Map);
         let (group, events) = block_in_place(|| {
             self.consensus.join(
                 group_id(map.bootstrap_id),
@@ -143,7 +143,7 @@ impl MapVoter {
             () = refounded => Ok(()),
             outcome = applier.run(&group, events) => outcome,
             () = allocator::run(&member, self.me) => Ok(()),
-            () = group::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
+            () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
         };
         *self.member.write() = None;
         outcome
@@ -183,6 +183,6 @@ impl MapGroupMember {
     }
 
     fn not_leader(&self) -> NotLeader {
-        group::not_leader(&self.group)
+        raft_group_helpers::not_leader(&self.group)
     }
 }

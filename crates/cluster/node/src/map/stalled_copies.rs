@@ -20,14 +20,14 @@ const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct StalledCopies {
     /// The progress of each copy, and how long it has been unchanged.
-    copies: HashMap<(ReplicaGroup, MemberId), (CopyProgress, Duration)>,
+    copies: HashMap<(ReplicaGroup, MemberId), (ReplicaCopyProgress, Duration)>,
     /// The excluded nodes, each with the time that it has left.
     excluded: HashMap<MemberId, Duration>,
 }
 
 /// Counters that change while a copy makes progress.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct CopyProgress {
+struct ReplicaCopyProgress {
     copied_bytes: u64,
     versions: Option<(u64, u64)>,
 }
@@ -77,9 +77,9 @@ fn leads(report: &NodeReport, replica_group: ReplicaGroup) -> bool {
     group.is_some_and(|group| group.leading)
 }
 
-fn copy_progress(report: &NodeReport, replica_group: ReplicaGroup) -> CopyProgress {
+fn copy_progress(report: &NodeReport, replica_group: ReplicaGroup) -> ReplicaCopyProgress {
     let versions = replica(report, replica_group).map(|it| (it.live_versions, it.dead_versions));
-    CopyProgress { copied_bytes: report.copied_bytes, versions }
+    ReplicaCopyProgress { copied_bytes: report.copied_bytes, versions }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, RosterEntry};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGroup, RosterEntry};
 
 use super::NodeReports;
 
@@ -156,15 +156,15 @@ fn hosts(map: &ClusterMap, node_reports: &NodeReports) -> Vec<NodeModel> {
     let host = |(at, (&node, entry)): (usize, (_, &RosterEntry))| {
         let zone = entry.info.zone.clone().map_or(at, |zone| *zones.entry(zone).or_insert(at));
         let condition = match entry.desired_state {
-            DesiredState::Removing => NodeCondition::Removing,
-            DesiredState::Draining => NodeCondition::Draining,
-            DesiredState::Serving
+            DesiredNodeState::Removing => NodeCondition::Removing,
+            DesiredNodeState::Draining => NodeCondition::Draining,
+            DesiredNodeState::Serving
                 if node_reports.is_up(node) && !node_reports.is_unfit_target(node) =>
             {
                 NodeCondition::Open
             }
-            DesiredState::Serving if entry.is_away => NodeCondition::Away,
-            DesiredState::Serving => NodeCondition::Closed,
+            DesiredNodeState::Serving if entry.is_away => NodeCondition::Away,
+            DesiredNodeState::Serving => NodeCondition::Closed,
         };
         NodeModel { node, zone, condition }
     };

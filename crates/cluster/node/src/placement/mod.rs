@@ -18,7 +18,7 @@ mod tests;
 use std::collections::HashSet;
 
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGroup};
 
 use self::cluster_model::ClusterModel;
 pub use self::initial_placement::{place_generation, place_map_voters};
@@ -52,7 +52,7 @@ pub fn lacks_copies(map: &ClusterMap, replica_group: ReplicaGroup) -> bool {
     let serving = map
         .roster
         .values()
-        .filter(|node| node.desired_state == DesiredState::Serving && !node.is_away);
+        .filter(|node| node.desired_state == DesiredNodeState::Serving && !node.is_away);
     map.replica_nodes(replica_group).len()
         < cluster_model::copies(map, replica_group).min(serving.count())
 }
@@ -90,7 +90,7 @@ fn arrivals(map: &ClusterMap, node_reports: &NodeReports, node: MemberId) -> usi
 /// Deletes removed nodes from the roster, once no group refers to them.
 fn drop_removed_nodes(map: &mut ClusterMap) {
     let removing =
-        map.roster.iter().filter(|(_, node)| node.desired_state == DesiredState::Removing);
+        map.roster.iter().filter(|(_, node)| node.desired_state == DesiredNodeState::Removing);
     let empty: HashSet<_> =
         removing.map(|(&node, _)| node).filter(|&node| map.replicas_on(node) == 0).collect();
     map.roster.retain(|node, _| !empty.contains(node));

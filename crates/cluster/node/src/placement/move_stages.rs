@@ -5,7 +5,7 @@
 //! previous stage.
 
 use snapdex_protocol::MemberId;
-use snapdex_protocol::map::{ClusterMap, DesiredState, MoveStage, ReplicaGroup, ReplicaMove};
+use snapdex_protocol::map::{ClusterMap, DesiredNodeState, MoveStage, ReplicaGroup, ReplicaMove};
 
 use super::NodeReports;
 
@@ -77,7 +77,7 @@ fn redirected(
 ) -> Option<MoveStage> {
     let is_gone = |node: MemberId| map.roster.get(&node).is_none_or(|node| node.is_gone());
     let is_draining = |node| {
-        map.roster.get(&node).is_some_and(|node| node.desired_state == DesiredState::Draining)
+        map.roster.get(&node).is_some_and(|node| node.desired_state == DesiredNodeState::Draining)
     };
     let lost_replica_node = map
         .replica_nodes(replica_group)

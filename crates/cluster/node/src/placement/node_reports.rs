@@ -17,12 +17,12 @@ pub struct NodeReports {
     /// Nodes that have been silent for a while but are not being replaced yet, or to which a copy
     /// has recently stalled.
     pub avoided: HashSet<MemberId>,
-    pub(super) groups: HashMap<ReplicaGroup, GroupSummary>,
+    pub(super) groups: HashMap<ReplicaGroup, ReplicaReportsSummary>,
 }
 
 /// A summary of the reports of one group's replicas.
 #[derive(Default)]
-pub(super) struct GroupSummary {
+pub(super) struct ReplicaReportsSummary {
     /// The latest membership that any replica knows to be committed.
     pub membership: Membership,
     pub leader: Option<MemberId>,
@@ -83,7 +83,7 @@ impl NodeReports {
 
     /// Whether the group has a leader whose replica can be copied.
     pub(super) fn is_movable(&self, replica_group: ReplicaGroup) -> bool {
-        let is_led = |group: &GroupSummary| {
+        let is_led = |group: &ReplicaReportsSummary| {
             group.in_sync.iter().any(|&(node, _)| group.leader == Some(node))
         };
         self.groups.get(&replica_group).is_some_and(is_led)
@@ -97,7 +97,7 @@ impl NodeReports {
     /// Whether the node's replica votes and has caught up with the feed.
     pub(super) fn has_caught_up(&self, replica_group: ReplicaGroup, node: MemberId) -> bool {
         self.groups.get(&replica_group).is_some_and(
-            |GroupSummary { membership, in_sync, previous_position, .. }| {
+            |ReplicaReportsSummary { membership, in_sync, previous_position, .. }| {
                 let is_level = |position| {
                     previous_position.is_some_and(|previous_position| position >= previous_position)
                 };

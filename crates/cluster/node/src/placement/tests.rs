@@ -9,7 +9,7 @@ use snapdex_protocol::status::DiskState;
 use snapdex_protocol::{Member, Membership};
 use snapdex_schema::{IndexDefinition, KeyType, Mapping};
 
-use super::node_reports::GroupSummary;
+use super::node_reports::ReplicaReportsSummary;
 use super::*;
 use crate::search::{LoadSpread, spread};
 
@@ -96,7 +96,7 @@ impl SimulatedCluster {
         let group = |membership: &Membership| {
             let live = || membership.voters.iter().copied().filter(|&node| self.is_up(node));
             let leader = live().next().filter(|_| membership.has_majority(|node| self.is_up(node)));
-            GroupSummary {
+            ReplicaReportsSummary {
                 membership: membership.clone(),
                 leader,
                 settled: (1, leader.is_some()),
@@ -178,7 +178,7 @@ impl SimulatedCluster {
 
     fn serving(&self) -> Vec<MemberId> {
         let serves =
-            |node: &RosterEntry| node.desired_state == DesiredState::Serving && !node.is_away;
+            |node: &RosterEntry| node.desired_state == DesiredNodeState::Serving && !node.is_away;
         self.map.roster.iter().filter(|(_, node)| serves(node)).map(|(&id, _)| id).collect()
     }
 
@@ -230,13 +230,14 @@ impl SimulatedCluster {
 enum Event {
     AddNode,
     AddIndex(u16, u16),
-    Assign(prop::sample::Index, DesiredState),
+    Assign(prop::sample::Index, DesiredNodeState),
     /// A node is given up for lost, and the last that was comes back.
     Lose(prop::sample::Index),
 }
 
 fn event() -> impl Strategy<Value = Event> {
-    let desired_state = prop_oneof![Just(DesiredState::Serving), Just(DesiredState::Draining)];
+    let desired_state =
+        prop_oneof![Just(DesiredNodeState::Serving), Just(DesiredNodeState::Draining)];
     prop_oneof![
         Just(Event::AddNode),
         (1..=12_u16, 2..=3_u16).prop_map(|(shards, replicas)| Event::AddIndex(shards, replicas)),
@@ -278,7 +279,7 @@ proptest! {
             match event {
                 Event::AddNode => world.add_node(),
                 Event::AddIndex(shards, replicas) => world.add_index(shards, replicas),
-                Event::Assign(node, desired_state) if can_spare_one || desired_state == DesiredState::Serving => {
+                Event::Assign(node, desired_state) if can_spare_one || desired_state == DesiredNodeState::Serving => {
                     world.entry(node.index(world.nodes.len())).desired_state = desired_state;
                 }
                 Event::Lose(node) if can_spare_one => {
@@ -321,7 +322,7 @@ proptest! {
 
         let held = world.map.replica_groups().skip(1);
         let held = held.filter(|&shard| world.map.replica_nodes(shard).contains(&world.nodes[0])).count();
-        world.entry(0).desired_state = DesiredState::Draining;
+        world.entry(0).desired_state = DesiredNodeState::Draining;
         // The nodes that shared its shards cannot take them, and get their part by a second move.
         prop_assert!(world.settle() <= held + held / 2 + 1);
     }
@@ -350,7 +351,7 @@ fn with_no_node_to_spare_only_an_operator_gives_up_a_copy() {
             .len()
             == 3)
     );
-    world.entry(2).desired_state = DesiredState::Removing;
+    world.entry(2).desired_state = DesiredNodeState::Removing;
     world.settle();
     assert_eq!(world.map.roster.len(), 2);
     world.expect_balance();

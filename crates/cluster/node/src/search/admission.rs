@@ -65,7 +65,7 @@ struct AdmissionState {
 }
 
 /// Counts a search as in progress until it is dropped.
-struct InProgressGuard<'a>(&'a AdmissionControl);
+struct SearchInProgressGuard<'a>(&'a AdmissionControl);
 
 impl AdmissionControl {
     pub fn new(cores: usize) -> Self {
@@ -80,7 +80,7 @@ impl AdmissionControl {
 
     /// Runs a search. Its wait for a snapshot must be part of `search`, or stalls go unnoticed.
     pub async fn track<T>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
-        let _in_progress = InProgressGuard::begin(self);
+        let _in_progress = SearchInProgressGuard::begin(self);
         search.await.inspect(|_| self.state.lock().record_progress(Instant::now()))
     }
 
@@ -134,18 +134,18 @@ impl AdmissionState {
     }
 }
 
-impl<'a> InProgressGuard<'a> {
+impl<'a> SearchInProgressGuard<'a> {
     fn begin(control: &'a AdmissionControl) -> Self {
         let mut state = control.state.lock();
         if state.in_progress < MIN_STALLED_SEARCHES {
             state.record_progress(Instant::now());
         }
         state.in_progress += 1;
-        InProgressGuard(control)
+        SearchInProgressGuard(control)
     }
 }
 
-impl Drop for InProgressGuard<'_> {
+impl Drop for SearchInProgressGuard<'_> {
     fn drop(&mut self) {
         self.0.state.lock().in_progress -= 1;
     }
@@ -214,7 +214,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn after_a_stall_a_slow_node_may_have_a_longer_queue_than_the_stall() {
         let control = AdmissionControl::new(1);
-        let _waiting: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
+        let _waiting: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         tokio::time::advance(Duration::from_secs(1)).await;
         control.track(async { Ok(()) }).await.unwrap();
         assert!(control.admit(|| Duration::from_secs(2)).is_ok());
@@ -223,16 +223,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_slow_search_is_not_a_stall() {
         let control = AdmissionControl::new(1);
-        let _slow = InProgressGuard::begin(&control);
+        let _slow = SearchInProgressGuard::begin(&control);
         tokio::time::advance(Duration::from_secs(2)).await;
-        let _flood: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
+        let _flood: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         assert!(control.admit(|| BURST_DELAYS.end).is_err());
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_gaps_that_refusals_leave_are_not_stalls() {
         let control = AdmissionControl::new(1);
-        let _waiting: Vec<_> = (0..100).map(|_| InProgressGuard::begin(&control)).collect();
+        let _waiting: Vec<_> = (0..100).map(|_| SearchInProgressGuard::begin(&control)).collect();
         for _ in 0..20 {
             assert!(control.admit(|| BURST_DELAYS.end).is_err());
             tokio::time::advance(3 * MIN_STALL).await;

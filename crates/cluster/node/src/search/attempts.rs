@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use snapdex_protocol::MemberId;
 use tokio::time::{Instant, sleep};
 
-use super::contexts::ContextId;
+use super::contexts::SearchContextId;
 use super::leaf_messages::{AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork};
 use super::node_loads::HedgeReason;
 use super::plan::SearchPlan;
@@ -36,7 +36,7 @@ const LEFT_BEHIND_FACTOR: u32 = 4;
 
 /// The shards that one node searches, with the id under which it keeps state between rounds.
 pub struct LeafAssignment {
-    context: ContextId,
+    context: SearchContextId,
     node: MemberId,
     shards: Vec<u16>,
 }
@@ -57,12 +57,12 @@ struct RoundAttempts<'a> {
     work: &'a LeafWork,
     /// How many leaves the round began with.
     leaves: usize,
-    finished: Mutex<FinishedAttempts>,
+    finished: Mutex<FinishedAttemptTotals>,
 }
 
 /// Sums over the attempts that have succeeded.
 #[derive(Clone, Copy, Default)]
-struct FinishedAttempts {
+struct FinishedAttemptTotals {
     attempts: u32,
     shards: u32,
     took: Duration,
@@ -70,7 +70,7 @@ struct FinishedAttempts {
 
 impl LeafAssignment {
     pub fn new(SelectedNode { node, shards }: SelectedNode) -> Arc<LeafAssignment> {
-        Arc::new(LeafAssignment { context: ContextId::random(), node, shards })
+        Arc::new(LeafAssignment { context: SearchContextId::random(), node, shards })
     }
 }
 
@@ -231,7 +231,7 @@ impl RoundAttempts<'_> {
     }
 }
 
-impl FinishedAttempts {
+impl FinishedAttemptTotals {
     /// Whether about half of `leaves` have finished. That is always true of a single leaf.
     fn are_half_of(self, leaves: usize) -> bool {
         self.attempts as usize >= leaves / 2
@@ -257,7 +257,7 @@ mod tests {
         sleep(Duration::from_millis(100)).await;
         let is_left = |attempts: u32, shards_each: u32, millis_each| {
             let took = attempts * Duration::from_millis(millis_each);
-            let finished = FinishedAttempts { attempts, shards: attempts * shards_each, took };
+            let finished = FinishedAttemptTotals { attempts, shards: attempts * shards_each, took };
             finished.are_half_of(14) && finished.have_left_behind(&attempt)
         };
         assert!(is_left(7, 4, 20));

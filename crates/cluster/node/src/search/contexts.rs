@@ -14,11 +14,11 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdex_index::ReplicaState;
-use snapdex_search::SavedMatches;
+use snapdex_search::MatchesBetweenRounds;
 use snapdex_segment::View;
 use tokio::time::sleep;
 
-use super::request::BoundRequest;
+use super::request::ParsedIndexRequest;
 
 const ROOM_BYTES_PER_CORE: usize = 32 << 20;
 /// The estimated size of a context's request, and of each of its views.
@@ -29,45 +29,45 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Names one leaf of one search, through all its rounds.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ContextId([u8; 16]);
+pub struct SearchContextId([u8; 16]);
 
 /// What a leaf has found in the first round.
 pub struct SearchContext {
-    pub request: Arc<BoundRequest>,
+    pub request: Arc<ParsedIndexRequest>,
     pub states: Arc<[ReplicaState]>,
     pub views: Vec<View>,
-    pub saved_matches: SavedMatches,
+    pub saved_matches: MatchesBetweenRounds,
 }
 
 /// The searches on this node that are between rounds.
-pub struct SearchContexts(Mutex<ContextStore<SearchContext>>);
+pub struct SearchContexts(Mutex<SearchContextTable<SearchContext>>);
 
-struct ContextStore<T> {
+struct SearchContextTable<T> {
     /// The contexts and their sizes: first those added since the last sweep, then the older ones.
-    ages: [HashMap<ContextId, (T, usize)>; 2],
+    ages: [HashMap<SearchContextId, (T, usize)>; 2],
     room_bytes: usize,
 }
 
-impl ContextId {
+impl SearchContextId {
     /// Correct answers depend on ids being unique, so an id has 128 random bits.
-    pub fn random() -> ContextId {
-        ContextId(rand::random())
+    pub fn random() -> SearchContextId {
+        SearchContextId(rand::random())
     }
 }
 
 impl SearchContexts {
     pub fn new(cores: usize) -> SearchContexts {
-        SearchContexts(Mutex::new(ContextStore::new(ROOM_BYTES_PER_CORE * cores)))
+        SearchContexts(Mutex::new(SearchContextTable::new(ROOM_BYTES_PER_CORE * cores)))
     }
 
     /// Keeps a context, if there is room.
-    pub fn keep(&self, id: ContextId, context: SearchContext) {
+    pub fn keep(&self, id: SearchContextId, context: SearchContext) {
         let SearchContext { views, saved_matches, .. } = &context;
         let size_bytes = REQUEST_BYTES + VIEW_BYTES * views.len() + saved_matches.size_bytes();
         let _unwanted = self.0.lock().put(id, context, size_bytes);
     }
 
-    pub fn take(&self, id: ContextId) -> Option<SearchContext> {
+    pub fn take(&self, id: SearchContextId) -> Option<SearchContext> {
         self.0.lock().take(id)
     }
 
@@ -81,12 +81,12 @@ impl SearchContexts {
 }
 
 /// Each method returns what it removes, so that the caller can drop it after releasing the lock.
-impl<T> ContextStore<T> {
+impl<T> SearchContextTable<T> {
     fn new(room_bytes: usize) -> Self {
-        ContextStore { ages: Default::default(), room_bytes }
+        SearchContextTable { ages: Default::default(), room_bytes }
     }
 
-    fn put(&mut self, id: ContextId, kept: T, size_bytes: usize) -> Option<T> {
+    fn put(&mut self, id: SearchContextId, kept: T, size_bytes: usize) -> Option<T> {
         if size_bytes > self.room_bytes {
             return Some(kept);
         }
@@ -96,13 +96,13 @@ impl<T> ContextStore<T> {
         earlier
     }
 
-    fn take(&mut self, id: ContextId) -> Option<T> {
+    fn take(&mut self, id: SearchContextId) -> Option<T> {
         let (kept, size_bytes) = self.ages.iter_mut().find_map(|age| age.remove(&id))?;
         self.room_bytes += size_bytes;
         Some(kept)
     }
 
-    fn sweep(&mut self) -> HashMap<ContextId, (T, usize)> {
+    fn sweep(&mut self) -> HashMap<SearchContextId, (T, usize)> {
         self.ages.swap(0, 1);
         self.room_bytes += self.ages[0].values().map(|(_, size_bytes)| size_bytes).sum::<usize>();
         std::mem::take(&mut self.ages[0])
@@ -115,7 +115,8 @@ mod tests {
 
     #[test]
     fn the_room_is_bounded_and_comes_back() {
-        let (mut store, ids) = (ContextStore::new(100), [(); 3].map(|()| ContextId::random()));
+        let (mut store, ids) =
+            (SearchContextTable::new(100), [(); 3].map(|()| SearchContextId::random()));
         assert_eq!([0, 1, 2].map(|at| store.put(ids[at], at, 40)), [None, None, Some(2)]);
         assert!(store.sweep().is_empty());
         assert_eq!([store.take(ids[0]), store.take(ids[0])], [Some(0), None]);

@@ -24,10 +24,10 @@ use super::leaf_messages::{
 };
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
-use super::request::{BoundRequest, Response};
+use super::request::{ParsedIndexRequest, Response};
 use super::{Deadline, out_of_memory, root};
 use crate::database::DatabaseClient;
-use crate::lease::SearchLease;
+use crate::lease::SearchHorizonLease;
 use crate::metrics::Metrics;
 use crate::shards::LocalReplicas;
 
@@ -45,7 +45,7 @@ pub struct Coordinator {
     pub network: Network,
     pub database: DatabaseClient,
     pub map: watch::Receiver<Arc<ClusterMap>>,
-    pub lease: SearchLease,
+    pub lease: SearchHorizonLease,
     pub admission: AdmissionControl,
     /// For the bodies of requests, the replies that are gathered for them, and their responses.
     pub request_memory: MemoryBudget,
@@ -78,7 +78,7 @@ impl Coordinator {
             network,
             database,
             map,
-            lease: SearchLease::default(),
+            lease: SearchHorizonLease::default(),
             admission: AdmissionControl::new(resources.cores),
             request_memory: MemoryBudget::new(resources.request_bytes / 2),
             leaves,
@@ -228,7 +228,7 @@ impl Coordinator {
         let now_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_micros() as i64);
         let caches = self.leaves.local.shared.caches.clone();
         let request =
-            Arc::new(BoundRequest::new(body, routing.clone(), now_micros, deadline, caches)?);
+            Arc::new(ParsedIndexRequest::new(body, routing.clone(), now_micros, deadline, caches)?);
         let snapshot = Arc::new(snapshot);
         loop {
             let plan = SearchPlan::new(&self.leaves, &routing, body, &request, snapshot.clone());

@@ -21,12 +21,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
 use super::contexts::SearchContexts;
-use super::leaf_job::{LeafJob, LeafShared, RequestSource, proof_error};
+use super::leaf_job::{LeafJob, RequestSource, SharedLeafResources, proof_error};
 use super::leaf_messages::{
     AttemptId, LeafError, LeafRequest, LeafResponse, LeafWork, RemoteLeafRequest,
 };
 use super::scheduler::{Scheduler, SearchPriority};
-use crate::metrics::SearchStages;
+use crate::metrics::SearchStageTimings;
 use crate::shards::LocalReplicas;
 
 /// How long a replica may take to catch up before the root is told to look elsewhere.
@@ -46,7 +46,7 @@ pub struct SearchResources {
 pub struct Leaf {
     shards: Arc<LocalReplicas>,
     pub scheduler: Scheduler,
-    pub shared: Arc<LeafShared>,
+    pub shared: Arc<SharedLeafResources>,
     /// The attempts whose replicas have caught up.
     running: Mutex<HashSet<AttemptId>>,
     /// The attempts of other nodes. Dropping one's sender cancels it.
@@ -54,19 +54,19 @@ pub struct Leaf {
 }
 
 /// Counts an attempt as running until it is dropped.
-struct RunningGuard<'a>(&'a Leaf, AttemptId);
+struct RunningAttemptGuard<'a>(&'a Leaf, AttemptId);
 
 impl Leaf {
     pub fn new(
         shards: Arc<LocalReplicas>,
         resources: SearchResources,
-        stages: SearchStages,
+        stages: SearchStageTimings,
     ) -> std::io::Result<Self> {
         let SearchResources { cores, cache_bytes, request_bytes } = resources;
         // One search's groups may take a quarter of what all running searches may.
         let group_bytes = request_bytes / 8;
         let limits = CacheLimits { entry_bytes: cache_bytes, group_bytes, ..Default::default() };
-        let shared = LeafShared {
+        let shared = SharedLeafResources {
             caches: Arc::new(SearchCaches::new(limits)),
             parse_cache: AggregationParseCache::default(),
             contexts: SearchContexts::new(cores),
@@ -148,7 +148,7 @@ impl Leaf {
         }
 
         self.running.lock().insert(request.attempt);
-        let _running = RunningGuard(self, request.attempt);
+        let _running = RunningAttemptGuard(self, request.attempt);
         let priority =
             SearchPriority { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
@@ -191,7 +191,7 @@ impl Leaf {
     }
 }
 
-impl Drop for RunningGuard<'_> {
+impl Drop for RunningAttemptGuard<'_> {
     fn drop(&mut self) {
         self.0.running.lock().remove(&self.1);
     }

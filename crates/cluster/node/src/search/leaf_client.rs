@@ -17,7 +17,7 @@ use super::leaf_messages::{
     RemoteLeafRequest,
 };
 use super::node_loads::{LoadReport, NodeLoads};
-use super::request::BoundRequest;
+use super::request::ParsedIndexRequest;
 use super::round_trips::RoundTripTimes;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
@@ -67,7 +67,7 @@ impl LeafClient {
         &self,
         node: MemberId,
         request: LeafRequest,
-        bound: &Arc<BoundRequest>,
+        bound: &Arc<ParsedIndexRequest>,
         body: impl FnOnce() -> Arc<str>,
     ) -> Result<LeafResponse, LeafError> {
         if node == self.me {

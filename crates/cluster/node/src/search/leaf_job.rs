@@ -15,14 +15,14 @@ use tokio::time::Instant;
 use super::Deadline;
 use super::contexts::{SearchContext, SearchContexts};
 use super::leaf_messages::{LeafRequest, LeafResponse, LeafWork};
-use super::request::BoundRequest;
+use super::request::ParsedIndexRequest;
 use super::scheduler::CorePermit;
-use crate::metrics::SearchStages;
+use crate::metrics::SearchStageTimings;
 
 /// Where a leaf gets the search from.
 pub enum RequestSource {
     /// The root is on this node, and has parsed it already.
-    Local(Arc<BoundRequest>),
+    Local(Arc<ParsedIndexRequest>),
     Remote {
         body: Arc<str>,
         routing: Arc<IndexRouting>,
@@ -32,16 +32,16 @@ pub enum RequestSource {
 }
 
 /// What the search threads have in common.
-pub struct LeafShared {
+pub struct SharedLeafResources {
     pub caches: Arc<SearchCaches>,
     pub parse_cache: AggregationParseCache,
     pub contexts: SearchContexts,
-    pub stages: SearchStages,
+    pub stages: SearchStageTimings,
 }
 
 /// The part of a request that runs on a search thread.
 pub struct LeafJob {
-    pub shared: Arc<LeafShared>,
+    pub shared: Arc<SharedLeafResources>,
     pub request: LeafRequest,
     pub source: RequestSource,
     /// One for each shard. They have all been proved.
@@ -91,13 +91,13 @@ impl LeafJob {
 }
 
 impl RequestSource {
-    fn bind(self, shared: &LeafShared) -> Result<Arc<BoundRequest>> {
+    fn bind(self, shared: &SharedLeafResources) -> Result<Arc<ParsedIndexRequest>> {
         match self {
             RequestSource::Local(request) => Ok(request),
             RequestSource::Remote { body, routing, now_micros, deadline } => {
                 let body = shared.parse_cache.parse(&body)?;
                 let caches = shared.caches.clone();
-                BoundRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
+                ParsedIndexRequest::new(&body, routing, now_micros, deadline, caches).map(Arc::new)
             }
         }
     }

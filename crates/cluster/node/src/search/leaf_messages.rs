@@ -9,7 +9,7 @@ use snapdex_protocol::{Message, requests};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RoundRequest, RoundResponse};
 
-use super::contexts::ContextId;
+use super::contexts::SearchContextId;
 use super::node_loads::LoadReport;
 use super::request::Response;
 
@@ -21,7 +21,7 @@ pub struct AttemptId(u64);
 #[derive(Serialize, Deserialize)]
 pub struct LeafRequest {
     pub attempt: AttemptId,
-    pub context: ContextId,
+    pub context: SearchContextId,
     pub generation: Generation,
     pub shards: Vec<u16>,
     pub snapshot: Arc<Snapshot>,

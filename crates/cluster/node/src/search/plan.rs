@@ -11,14 +11,14 @@ use snapdex_schema::Error;
 
 use super::leaf_client::LeafClient;
 use super::leaf_messages::LeafError;
-use super::request::BoundRequest;
+use super::request::ParsedIndexRequest;
 use super::shard_pruning::shards_to_visit;
 
 /// One search in progress, on the node that received it.
 pub struct SearchPlan<'a> {
     pub leaves: &'a LeafClient,
     pub routing: &'a Arc<IndexRouting>,
-    pub request: &'a Arc<BoundRequest>,
+    pub request: &'a Arc<ParsedIndexRequest>,
     pub snapshot: Arc<Snapshot>,
     pub failures: FailedReplicas,
     pub shards: Vec<u16>,
@@ -40,7 +40,7 @@ impl<'a> SearchPlan<'a> {
         leaves: &'a LeafClient,
         routing: &'a Arc<IndexRouting>,
         body: &'a Body,
-        request: &'a Arc<BoundRequest>,
+        request: &'a Arc<ParsedIndexRequest>,
         snapshot: Arc<Snapshot>,
     ) -> Self {
         SearchPlan {

@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_search::{CacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult};
+use snapdex_search::{IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult};
 use snapdex_segment::View;
 
 use super::Deadline;
 use super::scheduler::CorePermit;
 
 /// A parsed request, and the index that it is for.
-pub struct BoundRequest {
+pub struct ParsedIndexRequest {
     pub parsed: Request,
     /// The value of `now` in the request, which is the same on every node.
     pub now_micros: i64,
@@ -33,17 +33,17 @@ pub struct Response {
     pub json: String,
 }
 
-impl BoundRequest {
+impl ParsedIndexRequest {
     pub fn new(
         body: &Body,
         routing: Arc<IndexRouting>,
         now_micros: i64,
         deadline: Deadline,
         caches: Arc<SearchCaches>,
-    ) -> Result<BoundRequest> {
+    ) -> Result<ParsedIndexRequest> {
         let parsed = Request::parse(body, &routing.definition.mapping, now_micros)?;
         let pit_id = body.pit()?.map(|pit| pit.id);
-        Ok(BoundRequest { parsed, now_micros, deadline, routing, pit_id, caches })
+        Ok(ParsedIndexRequest { parsed, now_micros, deadline, routing, pit_id, caches })
     }
 
     pub fn mapping(&self) -> &Mapping {
@@ -79,7 +79,7 @@ impl BoundRequest {
         Response { total: answer.total(), shards, json }
     }
 
-    fn cache(&self) -> CacheHandle<'_> {
+    fn cache(&self) -> IndexCacheHandle<'_> {
         self.caches.of_index(self.routing.generation.0, self.routing.definition.caches_counts)
     }
 }

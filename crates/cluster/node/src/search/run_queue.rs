@@ -86,7 +86,7 @@ pub struct CpuAccount {
 
 /// What a search does after a slice.
 #[derive(Debug, PartialEq, Eq)]
-pub enum SliceOutcome {
+pub enum TimeSliceOutcome {
     Continue,
     /// It has given up its core, until [`RunQueue::next`] returns it or it is cancelled.
     Wait(QueueKey),
@@ -216,7 +216,7 @@ impl<T> RunQueue<T> {
         may_wait: bool,
         search: impl FnOnce() -> T,
         now: Instant,
-    ) -> Result<SliceOutcome> {
+    ) -> Result<TimeSliceOutcome> {
         self.heavy += usize::from(account.worked < SHORT && account.worked + slice >= SHORT);
         account.worked += slice;
         // A search that turns out to be heavy loses its boost, and then the credit for its age.
@@ -238,10 +238,10 @@ impl<T> RunQueue<T> {
         // Yield only to a search that is due earlier.
         let first = self.waiting.first_key_value();
         if !may_wait || first.is_none_or(|((due, _), _)| *due >= account.due) {
-            return Ok(SliceOutcome::Continue);
+            return Ok(TimeSliceOutcome::Continue);
         }
         self.running -= 1;
-        Ok(SliceOutcome::Wait(self.join(account.due, search(), now)))
+        Ok(TimeSliceOutcome::Wait(self.join(account.due, search(), now)))
     }
 
     fn rate(&self, account: &CpuAccount) -> u32 {
@@ -254,7 +254,7 @@ impl<T> RunQueue<T> {
         }
     }
 
-    fn wait_for_long_slot(&mut self, account: &CpuAccount, search: T) -> Result<SliceOutcome> {
+    fn wait_for_long_slot(&mut self, account: &CpuAccount, search: T) -> Result<TimeSliceOutcome> {
         if self.long_queue.len() >= LONG_QUEUE_PER_CORE * self.cores {
             return Err(ErrorKind::Overloaded
                 .because("too many long searches are waiting; try again when some have finished"));
@@ -262,7 +262,7 @@ impl<T> RunQueue<T> {
         let key = self.key(account.due);
         self.long_queue.push_back((key, search));
         self.running -= 1;
-        Ok(SliceOutcome::Wait(key))
+        Ok(TimeSliceOutcome::Wait(key))
     }
 
     pub fn is_waiting(&self, key: QueueKey) -> bool {
@@ -366,7 +366,7 @@ mod tests {
                 } else if let Ok(slice_outcome) =
                     queue.charge(account, STEP, true, || at, now + STEP)
                 {
-                    return slice_outcome == SliceOutcome::Continue;
+                    return slice_outcome == TimeSliceOutcome::Continue;
                 } else {
                     outcome.refused += 1;
                 }
@@ -392,8 +392,8 @@ mod tests {
         queue.join(old.due(), "old", now);
         assert_eq!(queue.next(), Some("old"));
         let mut work = || queue.charge(&mut old, SHORT / 2, true, || "old", now).unwrap();
-        assert_eq!(work(), SliceOutcome::Continue);
-        assert!(matches!(work(), SliceOutcome::Wait(_)));
+        assert_eq!(work(), TimeSliceOutcome::Continue);
+        assert!(matches!(work(), TimeSliceOutcome::Wait(_)));
     }
 
     #[test]

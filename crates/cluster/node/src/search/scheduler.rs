@@ -28,7 +28,7 @@ use tokio::time::timeout;
 
 use super::node_loads::LoadReport;
 use super::out_of_memory;
-use super::run_queue::{CpuAccount, LONG_QUEUE_PER_CORE, QueueKey, RunQueue, SliceOutcome};
+use super::run_queue::{CpuAccount, LONG_QUEUE_PER_CORE, QueueKey, RunQueue, TimeSliceOutcome};
 
 /// How long a search runs before it may have to give way. A core stands idle while the next thread wakes,
 /// so slices should be long. With one millisecond for each core, some slice still ends every millisecond.
@@ -46,9 +46,9 @@ const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Shares a node's cores among searches.
 #[derive(Clone)]
-pub struct Scheduler(Arc<SchedulerShared>);
+pub struct Scheduler(Arc<SharedSchedulerState>);
 
-struct SchedulerShared {
+struct SharedSchedulerState {
     state: Mutex<SchedulerState>,
     slice: Duration,
     max_asleep: usize,
@@ -92,9 +92,9 @@ struct SearchJob {
 }
 
 /// A running search's permission to use a core.
-pub struct CorePermit(Rc<PermitState>);
+pub struct CorePermit(Rc<CorePermitState>);
 
-struct PermitState {
+struct CorePermitState {
     scheduler: Scheduler,
     worker: Arc<SearchThread>,
     is_cancelled: Arc<AtomicBool>,
@@ -120,7 +120,7 @@ impl Scheduler {
         });
         let memory = MemoryBudget::new(memory_bytes);
         let slice = (SLICE_PER_CORE * cores as u32).clamp(MIN_SLICE, MAX_SLICE);
-        Ok(Scheduler(Arc::new(SchedulerShared { state, slice, max_asleep, memory })))
+        Ok(Scheduler(Arc::new(SharedSchedulerState { state, slice, max_asleep, memory })))
     }
 
     /// The budget that running searches are charged to.
@@ -275,7 +275,7 @@ impl Scheduler {
 
     /// Runs a job to its end. Returns its account, and the time that has not been charged yet.
     fn execute(&self, worker: &Arc<SearchThread>, job: SearchJob) -> (CpuAccount, Duration) {
-        let meter = Rc::new(PermitState {
+        let meter = Rc::new(CorePermitState {
             scheduler: self.clone(),
             worker: worker.clone(),
             is_cancelled: job.is_cancelled,
@@ -316,7 +316,7 @@ impl YieldCheck for CorePermit {
     }
 }
 
-impl PermitState {
+impl CorePermitState {
     fn end_slice(&self) -> Result<()> {
         let now = Instant::now();
         let mut account = self.account.get();
@@ -325,7 +325,7 @@ impl PermitState {
         let waiter = || QueuedSearch::Asleep(self.worker.clone());
         let slice = now - self.slice_began.get();
         let slice_outcome = state.queue.charge(&mut account, slice, may_wait, waiter, now);
-        if let Ok(SliceOutcome::Wait(key)) = slice_outcome {
+        if let Ok(TimeSliceOutcome::Wait(key)) = slice_outcome {
             state.asleep += 1;
             self.sleep(&mut state, key, &mut account);
             state.asleep -= 1;

@@ -23,7 +23,7 @@ const MAX_LINGER: Duration = Duration::from_millis(25);
 
 /// The latest position at which any of a node's replicas has been searched.
 #[derive(Default)]
-pub struct SearchedPosition {
+pub struct LatestSearchedPosition {
     position: AtomicU64,
     risen: Notify,
 }
@@ -32,7 +32,7 @@ pub struct SearchedPosition {
 #[derive(Clone)]
 pub struct ReplicaWaker {
     own: Arc<Notify>,
-    searched: Arc<SearchedPosition>,
+    searched: Arc<LatestSearchedPosition>,
 }
 
 /// One replica's pause between turns.
@@ -43,7 +43,7 @@ pub struct LingerTimer {
 }
 
 impl ReplicaWaker {
-    pub fn new(searched: Arc<SearchedPosition>) -> Self {
+    pub fn new(searched: Arc<LatestSearchedPosition>) -> Self {
         ReplicaWaker { own: Arc::default(), searched }
     }
 
@@ -55,7 +55,7 @@ impl ReplicaWaker {
 
     /// Tells the node's other replicas that they are about to be searched at `position`.
     pub fn wake_siblings(&self, Position(position): Position) {
-        let SearchedPosition { position: latest, risen } = &*self.searched;
+        let LatestSearchedPosition { position: latest, risen } = &*self.searched;
         if latest.load(Relaxed) < position && latest.fetch_max(position, Relaxed) < position {
             risen.notify_waiters();
         }
@@ -104,7 +104,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn lingering_ends_early_only_for_somebody_who_needs_the_replica() {
-        let searched = Arc::new(SearchedPosition::default());
+        let searched = Arc::new(LatestSearchedPosition::default());
         let own = ReplicaWaker::new(searched.clone());
         let other = ReplicaWaker::new(searched);
         let linger = &mut LingerTimer::new(own.clone());

@@ -31,14 +31,14 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use self::driver::{NodeServices, ReplicaConfig, ReplicaDriver, repair};
+use self::driver::{ReplicaConfig, ReplicaDependencies, ReplicaDriver, repair};
 pub use self::feed::FeedDispatcher;
-use self::input_batching::SearchedPosition;
+use self::input_batching::LatestSearchedPosition;
 use self::jobs::JobPools;
 pub use self::replica_handle::ReplicaHandle;
-use self::tail_budget::TailBudget;
+use self::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
-use crate::group;
+use crate::raft_group_helpers;
 
 /// A shard's group id is its generation, followed by this many bits of its number.
 const SHARD_BITS: u32 = 12;
@@ -52,9 +52,9 @@ pub struct LocalReplicas {
     consensus: Consensus,
     database: DatabaseClient,
     pub job_pools: JobPools,
-    tails: TailBudget,
+    tails: TailMemoryBudget,
     pub feed: FeedDispatcher,
-    searched: Arc<SearchedPosition>,
+    searched: Arc<LatestSearchedPosition>,
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
     open: RwLock<HashMap<ShardId, Arc<ReplicaHandle>>>,
@@ -198,7 +198,7 @@ impl LocalReplicas {
         };
         drop(map);
 
-        let services = NodeServices {
+        let services = ReplicaDependencies {
             me: self.me,
             map: maps.clone(),
             database: self.database.clone(),
@@ -217,7 +217,7 @@ impl LocalReplicas {
 
         let stop = CancellationToken::new();
         let following = async {
-            group::follow_target_members(&group, replica_group, self.me, maps).await;
+            raft_group_helpers::follow_target_members(&group, replica_group, self.me, maps).await;
             stop.cancel();
             anyhow::Ok(())
         };
@@ -253,7 +253,7 @@ impl LocalReplicas {
         });
         match is_unchanged && routing.initial_boots.contains(&self.boot) {
             true => StartMode::New,
-            false => group::origin(map, replica_group),
+            false => raft_group_helpers::origin(map, replica_group),
         }
     }
 

@@ -6,7 +6,7 @@ use snapdex_protocol::to_node::AppliedSerial;
 
 /// A replica at one moment.
 #[derive(Clone)]
-pub struct PublishedState {
+pub struct PublishedReplicaState {
     pub state: ReplicaState,
     pub log_index: u64,
     pub stream: AppliedSerial,
@@ -23,11 +23,11 @@ pub enum CleanupPhase {
     Saving,
 }
 
-impl PublishedState {
+impl PublishedReplicaState {
     pub fn of(replica: &Replica, durable_position: Position, cleanup_phase: CleanupPhase) -> Self {
         let (incarnation, serial) = replica.stream();
         let stream = AppliedSerial { incarnation, serial };
-        PublishedState {
+        PublishedReplicaState {
             state: replica.state(),
             log_index: replica.log_index(),
             stream,

@@ -16,14 +16,14 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::early_ack::{BatchHeader, EarlyAck};
 use super::feed::EmptyFeedRange;
 use super::input_batching::ReplicaWaker;
-use super::published_state::{CleanupPhase, PublishedState};
-use crate::group;
+use super::published_state::{CleanupPhase, PublishedReplicaState};
+use crate::raft_group_helpers;
 
 /// A handle on an open replica.
 pub struct ReplicaHandle {
     shard: ShardId,
     group: Group,
-    published: watch::Receiver<PublishedState>,
+    published: watch::Receiver<PublishedReplicaState>,
     empty_range: EmptyFeedRange,
     waker: ReplicaWaker,
     early_ack: watch::Sender<EarlyAck>,
@@ -36,7 +36,7 @@ impl ReplicaHandle {
     pub(super) fn new(
         shard: ShardId,
         group: Group,
-        published: watch::Receiver<PublishedState>,
+        published: watch::Receiver<PublishedReplicaState>,
         empty_range: EmptyFeedRange,
         waker: ReplicaWaker,
     ) -> Self {
@@ -57,7 +57,8 @@ impl ReplicaHandle {
         &self,
         batch: Bytes,
     ) -> impl Future<Output = Result<AppendReply, NotLeader>> + use<> {
-        let proposed = CommitStage::Replicate.time(group::propose(&self.group, batch.clone()));
+        let proposed =
+            CommitStage::Replicate.time(raft_group_helpers::propose(&self.group, batch.clone()));
         let mut published = self.published.clone();
         let early_ack = self.early_ack.clone();
         let waker = self.waker.clone();
@@ -72,7 +73,7 @@ impl ReplicaHandle {
                 early_ack.send_modify(|early_ack| early_ack.add(index, header, applied));
             }
             let mut early_ack = early_ack.subscribe();
-            let is_applied = |now: &PublishedState| {
+            let is_applied = |now: &PublishedReplicaState| {
                 if now.log_index < index {
                     waker.wake();
                 }
@@ -180,7 +181,7 @@ impl ReplicaHandle {
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;
-        let PublishedState { durable_position, stream, .. } = *self.published.borrow();
+        let PublishedReplicaState { durable_position, stream, .. } = *self.published.borrow();
         let stats = state.stats();
         let proof = expected.map(|snapshot| state.proves(snapshot));
         ReplicaReport {

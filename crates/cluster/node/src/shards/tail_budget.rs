@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use snapdex_index::ReplicaLimits;
+use snapdex_index::ReplicaSizeThresholds;
 
 /// The total size of all tails at which they are due to be sealed.
 const NODE_BYTES: usize = 256 << 20;
@@ -17,13 +17,13 @@ const MIN_BYTES: usize = 4 << 20;
 /// A handle on the shared budget. The node keeps one, which does not count, and each replica has a
 /// clone.
 #[derive(Clone, Default)]
-pub struct TailBudget(Arc<()>);
+pub struct TailMemoryBudget(Arc<()>);
 
-impl TailBudget {
+impl TailMemoryBudget {
     /// The size at which a replica should now seal its tail.
     pub fn bytes(&self) -> usize {
         let replicas = Arc::strong_count(&self.0) - 1;
-        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, ReplicaLimits::default().tail_bytes)
+        (NODE_BYTES / replicas.max(1)).clamp(MIN_BYTES, ReplicaSizeThresholds::default().tail_bytes)
     }
 }
 
@@ -33,10 +33,10 @@ mod tests {
 
     #[test]
     fn a_share_shrinks_while_there_are_many_replicas() {
-        let node = TailBudget::default();
+        let node = TailMemoryBudget::default();
         let mut replicas = vec![node.clone(); 32];
         assert_eq!(replicas[0].bytes(), NODE_BYTES / 32);
         replicas.truncate(1);
-        assert_eq!(replicas[0].bytes(), ReplicaLimits::default().tail_bytes);
+        assert_eq!(replicas[0].bytes(), ReplicaSizeThresholds::default().tail_bytes);
     }
 }

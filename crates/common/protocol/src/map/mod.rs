@@ -15,7 +15,7 @@ use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_schema::IndexDefinition;
 
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
-pub use self::roster::{DesiredState, NodeInfo, PlacementSettings, RosterEntry};
+pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
 use crate::{Member, MemberId, Membership};
 
 /// One version of the map.

@@ -19,14 +19,14 @@ pub struct RosterEntry {
     /// Who and where it is.
     pub info: NodeInfo,
     /// The state that the operator wants it to be in.
-    pub desired_state: DesiredState,
+    pub desired_state: DesiredNodeState,
     /// Whether it has been silent for longer than [`PlacementSettings::replace_after_seconds`].
     pub is_away: bool,
 }
 
 /// The state that the operator wants a node to be in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DesiredState {
+pub enum DesiredNodeState {
     /// It takes its share of the replicas.
     Serving,
     /// Its replicas are moved to other nodes.
@@ -54,11 +54,11 @@ impl Default for PlacementSettings {
 impl RosterEntry {
     /// A node that has just joined.
     pub fn new(info: NodeInfo) -> Self {
-        RosterEntry { info, desired_state: DesiredState::Serving, is_away: false }
+        RosterEntry { info, desired_state: DesiredNodeState::Serving, is_away: false }
     }
 
     /// Whether its replicas are treated as lost.
     pub fn is_gone(&self) -> bool {
-        self.is_away || self.desired_state == DesiredState::Removing
+        self.is_away || self.desired_state == DesiredNodeState::Removing
     }
 }

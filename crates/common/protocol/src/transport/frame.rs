@@ -46,18 +46,18 @@ pub struct Frame {
 }
 
 /// What this process has been sent by all its peers.
-pub static RECEIVED: ReceivedTotals =
-    ReceivedTotals { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
+pub static RECEIVED: ReceivedFrameTotals =
+    ReceivedFrameTotals { frames: AtomicU64::new(0), bytes: AtomicU64::new(0) };
 
 /// Running totals of frames, heartbeats included.
-pub struct ReceivedTotals {
+pub struct ReceivedFrameTotals {
     /// How many there were.
     pub frames: AtomicU64,
     /// Their size.
     pub bytes: AtomicU64,
 }
 
-impl ReceivedTotals {
+impl ReceivedFrameTotals {
     fn count(&self, frame: &Frame) {
         self.frames.fetch_add(1, Relaxed);
         self.bytes.fetch_add((PREFIX_BYTES + HEADER_BYTES + frame.body.len()) as u64, Relaxed);

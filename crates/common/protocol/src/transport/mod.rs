@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
-pub use frame::{RECEIVED, ReceivedTotals};
+pub use frame::{RECEIVED, ReceivedFrameTotals};
 pub use server::{BindError, Router, bind};
 
 /// The kind of traffic that a connection carries.

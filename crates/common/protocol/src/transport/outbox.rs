@@ -35,7 +35,7 @@ struct SendQueue {
 }
 
 /// When a connection ends, this stops direct writes to it, and discards any partly written frame.
-struct DrainGuard<'a>(&'a Outbox);
+struct CloseOutboxOnDrop<'a>(&'a Outbox);
 
 impl Outbox {
     /// Queues a frame, or returns false if too much is waiting.
@@ -86,7 +86,8 @@ impl Outbox {
 
     /// Writes what is queued, until that fails.
     pub async fn drain_into(&self, writer: OwnedWriteHalf) -> io::Result<Infallible> {
-        let (writer, _draining, mut writing) = (Arc::new(writer), DrainGuard(self), Vec::new());
+        let (writer, _draining, mut writing) =
+            (Arc::new(writer), CloseOutboxOnDrop(self), Vec::new());
         loop {
             {
                 let mut queue = self.queue.lock();
@@ -106,7 +107,7 @@ impl Outbox {
     }
 }
 
-impl Drop for DrainGuard<'_> {
+impl Drop for CloseOutboxOnDrop<'_> {
     fn drop(&mut self) {
         *self.0.queue.lock() = SendQueue::default();
     }

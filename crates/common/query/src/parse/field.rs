@@ -16,13 +16,13 @@ use crate::{Format, Scalar, ValuesSource};
 pub struct ParseContext<'a> {
     pub mapping: &'a Mapping,
     pub typed_keys: bool,
-    pub clauses: CountLimit,
-    pub aggregations: CountLimit,
+    pub clauses: RequestItemLimit,
+    pub aggregations: RequestItemLimit,
     now_micros: i64,
 }
 
 /// A limit on how many of something a whole request may have.
-pub struct CountLimit {
+pub struct RequestItemLimit {
     what: &'static str,
     limit: usize,
     used: Cell<usize>,
@@ -45,7 +45,7 @@ enum ParsedValue {
     Text(String),
 }
 
-impl CountLimit {
+impl RequestItemLimit {
     pub fn used(&self) -> usize {
         self.used.get()
     }
@@ -61,7 +61,7 @@ impl CountLimit {
 
 impl<'a> ParseContext<'a> {
     pub fn new(mapping: &'a Mapping, now_micros: i64, typed_keys: bool) -> Self {
-        let count_limit = |what, limit| CountLimit { what, limit, used: Cell::new(0) };
+        let count_limit = |what, limit| RequestItemLimit { what, limit, used: Cell::new(0) };
         ParseContext {
             mapping,
             typed_keys,

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use snapdex_schema::{FieldId, FieldType, KeyType, Result};
 
 use super::field::{ParseContext, ResolvedField};
-use super::matching::field_options;
+use super::full_text_queries::field_options;
 use crate::limits::{MAX_KEYS, MAX_SOURCE_NAMES};
 use crate::options::{
     JsonOptions, array, check_pattern, choice, descending, fits, list, object, text,

@@ -3,9 +3,9 @@
 mod aggregation;
 mod composite;
 mod field;
+mod full_text_queries;
 mod histogram;
 mod hits;
-mod matching;
 mod order;
 mod query;
 mod ranges;

@@ -4,12 +4,12 @@ use serde_json::Value;
 use snapdex_schema::{FieldType, Key, KeyType, Result};
 
 use super::field::{ParseContext, ResolvedField};
-use super::matching::{self, boosted, field_options, term};
+use super::full_text_queries::{self, boosted, field_options, term};
 use crate::limits::MAX_TERMS;
 use crate::options::{JsonOptions, array, flag, list, object, single, text};
 use crate::{Bool, Query, Range, Scalar};
 
-pub use super::matching::constant;
+pub use super::full_text_queries::constant;
 
 /// A query below boosts whose product is `boost`.
 pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query> {
@@ -20,8 +20,8 @@ pub fn parse(context: &ParseContext, query: &Value, boost: f32) -> Result<Query>
             Ok(constant(Query::All, boosted(JsonOptions::new(kind, body, "boost")?, boost)?))
         }
         "match_none" => JsonOptions::new(kind, body, "boost").map(|_| Query::None),
-        "match" | "match_phrase" => matching::in_one_field(context, kind, body, boost),
-        "multi_match" => matching::in_many_fields(context, body, boost),
+        "match" | "match_phrase" => full_text_queries::in_one_field(context, kind, body, boost),
+        "multi_match" => full_text_queries::in_many_fields(context, body, boost),
         "term" | "prefix" => term_or_prefix(context, kind, body, boost),
         "terms" => terms(context, body, boost),
         "range" => range(context, body, boost),
@@ -80,7 +80,7 @@ fn boolean(context: &ParseContext, body: &Value, boost: f32) -> Result<Query> {
         clauses.filter.push(Query::All);
         return Ok(Query::Bool(clauses));
     }
-    matching::with_minimum(clauses, options.read("minimum_should_match", text)?)
+    full_text_queries::with_minimum(clauses, options.read("minimum_should_match", text)?)
 }
 
 fn term_or_prefix(context: &ParseContext, kind: &str, body: &Value, boost: f32) -> Result<Query> {
@@ -142,7 +142,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     let mut instants = Vec::new();
     let mut should = Vec::new();
     for date in dates {
-        match matching::equal(field, date)? {
+        match full_text_queries::equal(field, date)? {
             Query::Terms { values, .. } => instants.extend(values),
             stretch => should.push(stretch),
         }
@@ -151,7 +151,7 @@ fn any_date(context: &ParseContext, field: &ResolvedField, dates: &[Value]) -> R
     if !instants.is_empty() {
         should.push(Query::Terms { field: field.id, values: sorted(instants) });
     }
-    matching::with_minimum(Bool { should, ..Bool::default() }, None)
+    full_text_queries::with_minimum(Bool { should, ..Bool::default() }, None)
 }
 
 fn ids(context: &ParseContext, values: &[Value]) -> Result<Query> {

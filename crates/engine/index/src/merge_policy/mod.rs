@@ -34,7 +34,7 @@ const VERSIONS_PER_SILENT_TICK: u64 = 100_000;
 
 /// The sizes at which a replica acts. They change speed and memory, never an answer.
 #[derive(Clone, Copy, Debug)]
-pub struct ReplicaLimits {
+pub struct ReplicaSizeThresholds {
     /// A tail of this size is due to be sealed.
     pub tail_bytes: usize,
     /// With this much in tails, sealed too slowly or not at all, the replica is backlogged.
@@ -53,17 +53,17 @@ pub struct ReplicaLimits {
     pub queued_outcomes: usize,
 }
 
-impl ReplicaLimits {
+impl ReplicaSizeThresholds {
     /// The same with tails of another size, of which as many may be unsealed.
     pub(crate) fn with_tail_bytes(self, tail_bytes: usize) -> Self {
         let tails = self.unsealed_bytes / self.tail_bytes.max(1);
-        ReplicaLimits { tail_bytes, unsealed_bytes: tail_bytes * tails, ..self }
+        ReplicaSizeThresholds { tail_bytes, unsealed_bytes: tail_bytes * tails, ..self }
     }
 }
 
-impl Default for ReplicaLimits {
+impl Default for ReplicaSizeThresholds {
     fn default() -> Self {
-        ReplicaLimits {
+        ReplicaSizeThresholds {
             tail_bytes: 32 << 20,
             unsealed_bytes: 160 << 20,
             segment_docs: 20_000_000,

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use snapdex_index::{CatchUpError, IndexError, Replica, ReplicaLimits, ReplicaState};
+use snapdex_index::{CatchUpError, IndexError, Replica, ReplicaSizeThresholds, ReplicaState};
 use snapdex_mvcc::{Generation, HighWaterMarks, Position, Serial, ShardId, Snapshot};
 use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
 
@@ -32,14 +32,14 @@ pub fn marks(mark: Option<Serial>) -> HighWaterMarks {
 }
 
 /// Limits so low that a few rows reach them.
-pub fn limits() -> ReplicaLimits {
-    ReplicaLimits {
+pub fn limits() -> ReplicaSizeThresholds {
+    ReplicaSizeThresholds {
         manifest_docs: 3,
         undone_versions: 4,
         cached_views: 4,
         cached_writers: 3,
         queued_outcomes: 16,
-        ..ReplicaLimits::default()
+        ..ReplicaSizeThresholds::default()
     }
 }
 

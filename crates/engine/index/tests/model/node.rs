@@ -4,7 +4,7 @@ use std::fs;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, Replica, ReplicaLimits};
+use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, Replica, ReplicaSizeThresholds};
 use snapdex_mvcc::{FeedBatch, Position};
 use tempfile::TempDir;
 
@@ -31,7 +31,7 @@ impl Node {
     pub fn new(start: Position) -> Self {
         let dir = TempDir::new().unwrap();
         // Until its first crash a few rows fill a tail, so a checkpoint seals several side by side.
-        let limits = ReplicaLimits { tail_bytes: 1000, ..limits() };
+        let limits = ReplicaSizeThresholds { tail_bytes: 1000, ..limits() };
         Node {
             replica: open(dir.path(), start).unwrap().with_limits(limits),
             dir,

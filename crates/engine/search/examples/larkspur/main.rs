@@ -22,8 +22,8 @@ use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_query::{Body, Request};
 use snapdex_schema::Mapping;
 use snapdex_search::{
-    CacheHandle, CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, SearchCaches,
-    SearchResult, query_key, search_locally,
+    CacheLimits, IndexCacheHandle, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome,
+    SearchCaches, SearchResult, query_key, search_locally,
 };
 use snapdex_segment::View;
 
@@ -123,7 +123,7 @@ struct SearchCost {
 struct SearchRunner<'a> {
     options: &'a BenchmarkOptions,
     mapping: &'a Mapping,
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     digest: DefaultHasher,
 }
 

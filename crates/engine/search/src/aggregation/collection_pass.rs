@@ -8,7 +8,7 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, DocBitmap};
 
 use super::collector::AggregationCollector;
-use super::part_scan::{AggregationContext, PartScan, ScanPurpose};
+use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose};
 use super::row_block::{BLOCK_ROWS, RowBlock};
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LeafDocs;
@@ -90,7 +90,7 @@ impl<'a> CollectionPass<'a> {
                 let part_rows = docs.len();
                 self.scans += 1;
                 rows_to_come -= part_rows;
-                let mut scan = PartScan {
+                let mut scan = PartScanInfo {
                     context: self.context,
                     view,
                     reader: &reader,

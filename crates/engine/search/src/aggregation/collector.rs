@@ -12,12 +12,12 @@ use snapdex_query::{Aggregation, Query};
 use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 use snapdex_segment::{Doc, look_up};
 
-use super::part_scan::{AggregationContext, FilterId, PartScan};
+use super::part_scan::{AggregationContext, FilterId, PartScanInfo};
 use super::row_block::{
     BLOCK_ROWS, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, RowBlock, RowSelection, count_rows,
     update,
 };
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::aggregation_shape::key_fields;
 use crate::cache::CacheKey;
 use crate::messages::{AggregationReply, AggregationRequest, inline_metrics, malformed};
@@ -33,10 +33,10 @@ pub(super) trait AggregationCollector<'a> {
     ) -> Result<()>;
 
     /// Adds rows, or removes them if the scan's `sign` is negative.
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()>;
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()>;
 
     /// Called after the last block of each part.
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()>;
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()>;
 
     /// Writes the replies. Nothing is collected after this.
     fn reply(&mut self, replies: &mut ReplyBuilder) -> Result<()>;
@@ -47,10 +47,10 @@ pub(super) trait AggregationCollector<'a> {
 
     /// Writes the state for the cache. Returns `None` if rows could not be subtracted from that
     /// state.
-    fn save(&self, state: &mut StateWriter) -> Option<()>;
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()>;
 
     /// Reads a state that was saved by a collector with the same cache key and requests.
-    fn load(&mut self, state: &mut StateReader) -> Result<()>;
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()>;
 }
 
 /// Makes the collector that answers one kind of request about an aggregation.
@@ -198,7 +198,7 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
         branch.collector.add_bucket(request, planner)
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         for branch in self.branches.iter_mut().filter(|_| !block.docs.is_empty()) {
             let mut rows = block;
             if let Some(parents) = block.buckets.filter(|_| branch.len < self.parents) {
@@ -240,7 +240,7 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
         Ok(())
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.branches.iter_mut().try_for_each(|branch| branch.collector.end_part(scan))
     }
 
@@ -253,11 +253,11 @@ impl<'a> AggregationCollector<'a> for AggregationNode<'a> {
         self.branches.iter().for_each(|branch| branch.collector.write_cache_key(key));
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         self.branches.iter().try_for_each(|branch| branch.collector.save(state))
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.branches.iter_mut().try_for_each(|branch| branch.collector.load(state))
     }
 }
@@ -304,7 +304,7 @@ impl<'a> PredefinedBuckets<'a> {
         self.add_subs(planner)
     }
 
-    pub fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    pub fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         if !self.counts.is_empty() {
             count_rows(&mut self.counts, block, scan.sign);
         }
@@ -317,7 +317,7 @@ impl<'a> PredefinedBuckets<'a> {
         &mut self,
         bucket: BucketOrdinal,
         docs: &[Doc],
-        scan: &mut PartScan,
+        scan: &mut PartScanInfo,
     ) -> Result<()> {
         self.counts[bucket as usize] += scan.sign * docs.len() as i64;
         scan.is_top = false;
@@ -329,7 +329,7 @@ impl<'a> PredefinedBuckets<'a> {
         Ok(())
     }
 
-    pub fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    pub fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.subs.iter_mut().try_for_each(|sub| sub.end_part(scan))
     }
 
@@ -344,12 +344,12 @@ impl<'a> PredefinedBuckets<'a> {
         self.subs.iter().for_each(|sub| sub.write_cache_key(key));
     }
 
-    pub fn save(&self, state: &mut StateWriter) -> Option<()> {
+    pub fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         state.put(&self.counts);
         self.subs.iter().try_for_each(|sub| sub.save(state))
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.counts = state.take()?;
         self.subs.iter_mut().try_for_each(|sub| sub.load(state))
     }

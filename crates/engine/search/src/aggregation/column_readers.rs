@@ -7,7 +7,7 @@ use bytemuck::cast_slice;
 use snapdex_schema::{FieldId, FieldType};
 use snapdex_segment::{Doc, NumericColumn, Ordinal, count_where, look_up, vectorised};
 
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection};
 
 /// What a column holds for −0.
@@ -15,7 +15,7 @@ const NEGATIVE_ZERO: i64 = -1;
 
 /// The numbers of a block.
 #[derive(Default)]
-pub(super) struct BlockNumbers {
+pub(super) struct BlockNumericValues {
     /// One number for each row. It is meaningless for the rows that are in `wide`.
     pub narrow: Vec<i64>,
     /// The rows whose numbers do not fit 64 bits, in order. Only decimals and `missing` values can
@@ -23,7 +23,7 @@ pub(super) struct BlockNumbers {
     pub wide: Vec<(usize, i128)>,
 }
 
-impl BlockNumbers {
+impl BlockNumericValues {
     /// Each row's number, the slow way.
     pub fn iter(&self) -> impl Iterator<Item = i128> {
         let mut wide = self.wide.iter().peekable();
@@ -46,7 +46,7 @@ pub(super) struct ZoneMapBounds {
 
 impl ZoneMapBounds {
     /// Reads the bounds and returns `true`, unless there are fewer docs than zones.
-    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScan) -> bool {
+    pub fn read(&mut self, field: FieldId, docs: &[Doc], scan: &PartScanInfo) -> bool {
         let &[first, .., last] = docs else { return false };
         let zones = first.0 / NumericColumn::ZONE_DOCS..last.0 / NumericColumn::ZONE_DOCS + 1;
         if zones.len() > docs.len() {
@@ -67,7 +67,7 @@ impl ZoneMapBounds {
 /// Reads any field that is not text.
 #[derive(Default)]
 pub(super) struct NumberColumnReader {
-    values: BlockNumbers,
+    values: BlockNumericValues,
     selection: RowSelection,
     present: Vec<u32>,
     highs: Vec<i64>,
@@ -79,7 +79,7 @@ impl NumberColumnReader {
         &'a mut self,
         field: FieldId,
         mut block: RowBlock<'a>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> RowBlock<'a> {
         let column = scan.reader.numbers(field);
         if !column.is_full() {
@@ -96,8 +96,8 @@ impl NumberColumnReader {
         field: FieldId,
         missing: Option<i128>,
         mut block: RowBlock<'a>,
-        scan: &PartScan,
-    ) -> (RowBlock<'a>, &'a mut BlockNumbers) {
+        scan: &PartScanInfo,
+    ) -> (RowBlock<'a>, &'a mut BlockNumericValues) {
         let NumberColumnReader { values, selection, present, highs } = self;
         let column = scan.reader.numbers(field);
         let mut stand_in = None;
@@ -157,7 +157,7 @@ impl KeywordColumnReader {
         &mut self,
         field: FieldId,
         block: RowBlock,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> &mut Vec<Ordinal> {
         let column = scan.reader.keywords(field);
         if column.is_array() {
@@ -174,7 +174,7 @@ impl KeywordColumnReader {
         field: FieldId,
         keeps_nulls: bool,
         block: RowBlock<'a>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> (RowBlock<'a>, &'a mut Vec<Ordinal>) {
         let KeywordColumnReader { ordinals, selection, owners, docs, buckets } = self;
         let column = scan.reader.keywords(field);
@@ -208,7 +208,7 @@ fn gather_single_values(
     field: FieldId,
     docs: &[Doc],
     ordinals: &mut Vec<Ordinal>,
-    scan: &PartScan,
+    scan: &PartScanInfo,
 ) {
     let column = scan.reader.keywords(field);
     // In the field that a segment is sorted by, a block's ends often show that it is one run.

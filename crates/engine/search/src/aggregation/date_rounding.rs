@@ -15,7 +15,7 @@ use snapdex_schema::FieldId;
 use snapdex_segment::{Doc, NumericColumn, bounds_of};
 
 use super::column_readers::ZoneMapBounds;
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use crate::histogram_steps::stretch_around;
 
 /// Finding a cell's boundary in a calendar costs about as much as rounding this many dates.
@@ -32,7 +32,7 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 pub(super) struct DateRounding<'a> {
     calendar: RoundingCalendar<'a>,
     /// A direct-mapped cache: a cell's place is given by the low bits of its number.
-    cells: Vec<CachedTimeCell>,
+    cells: Vec<DateRoundingCacheEntry>,
     /// How many cells have taken the place of another since the cache last grew.
     evictions: usize,
     zones: ZoneMapBounds,
@@ -48,7 +48,7 @@ struct RoundingCalendar<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct CachedTimeCell {
+struct DateRoundingCacheEntry {
     /// The cell's number: any of its dates, shifted right by `shift`.
     number: i64,
     boundary: i64,
@@ -61,7 +61,7 @@ impl<'a> DateRounding<'a> {
     pub fn new(steps: &'a DateBucketing) -> Self {
         DateRounding {
             calendar: RoundingCalendar::new(steps),
-            cells: vec![CachedTimeCell::EMPTY; INITIAL_CELLS],
+            cells: vec![DateRoundingCacheEntry::EMPTY; INITIAL_CELLS],
             evictions: 0,
             zones: ZoneMapBounds::default(),
             dates: Vec::new(),
@@ -70,7 +70,7 @@ impl<'a> DateRounding<'a> {
 
     /// Forgets the cached keys.
     pub fn clear(&mut self) {
-        self.cells = vec![CachedTimeCell::EMPTY; INITIAL_CELLS];
+        self.cells = vec![DateRoundingCacheEntry::EMPTY; INITIAL_CELLS];
     }
 
     /// Replaces `keys` with the keys of some docs, none of which is NULL in the field. If it
@@ -81,7 +81,7 @@ impl<'a> DateRounding<'a> {
         docs: &[Doc],
         keys: &mut Vec<i64>,
         mut key_of: impl FnMut(i64) -> i64,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Option<Vec<u32>> {
         let mut dates = std::mem::take(&mut self.dates);
         let stretches = self.stretches(field, docs, &mut key_of, scan);
@@ -127,7 +127,7 @@ impl<'a> DateRounding<'a> {
         field: FieldId,
         docs: &[Doc],
         key_of: &mut impl FnMut(i64) -> i64,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Vec<(Option<i64>, Range<usize>)> {
         let mut stretches = Vec::new();
         if !self.zones.read(field, docs, scan) {
@@ -199,8 +199,9 @@ impl<'a> DateRounding<'a> {
         let key = self.key_of(least, key_of);
         // Each cell must have that key at both ends. A date in the other cell is before or after
         // this one's boundary, as the cell's own end is.
-        let has_key =
-            |cells: &[CachedTimeCell], number, date| key_in_cells(cells, number, date) == key;
+        let has_key = |cells: &[DateRoundingCacheEntry], number, date| {
+            key_in_cells(cells, number, date) == key
+        };
         let is_only = has_key(&self.cells, first, most)
             && (first == last
                 || self.key_of(most, key_of) == key && has_key(&self.cells, last, least));
@@ -221,7 +222,7 @@ impl<'a> DateRounding<'a> {
         if cell.number != number {
             let is_at_home = (cell.number ^ number) as usize & last_place == 0;
             self.evictions += usize::from(is_at_home && cell.rows > 0);
-            *cell = CachedTimeCell { number, ..CachedTimeCell::EMPTY };
+            *cell = DateRoundingCacheEntry { number, ..DateRoundingCacheEntry::EMPTY };
         }
         cell.ask_calendar(date, &self.calendar, key_of)
     }
@@ -229,7 +230,12 @@ impl<'a> DateRounding<'a> {
 
 /// Gives each date its key or else [`UNKNOWN`], and returns whether all are known.
 #[inline(never)]
-fn round_in_cells(cells: &[CachedTimeCell], shift: u32, dates: &[i64], keys: &mut [i64]) -> bool {
+fn round_in_cells(
+    cells: &[DateRoundingCacheEntry],
+    shift: u32,
+    dates: &[i64],
+    keys: &mut [i64],
+) -> bool {
     let mut are_known = true;
     for (key, &date) in keys.iter_mut().zip(dates) {
         *key = key_in_cells(cells, date >> shift, date);
@@ -240,14 +246,14 @@ fn round_in_cells(cells: &[CachedTimeCell], shift: u32, dates: &[i64], keys: &mu
 
 /// The key of a date in the cell with this number. It is [`UNKNOWN`] unless that cell is resolved.
 #[inline(always)]
-fn key_in_cells(cells: &[CachedTimeCell], number: i64, date: i64) -> i64 {
+fn key_in_cells(cells: &[DateRoundingCacheEntry], number: i64, date: i64) -> i64 {
     let cell = &cells[number as usize & (cells.len() - 1)];
     if cell.number == number { cell.key_of(date) } else { UNKNOWN }
 }
 
-impl CachedTimeCell {
-    const EMPTY: CachedTimeCell =
-        CachedTimeCell { number: 0, boundary: 0, keys: [UNKNOWN; 2], rows: 0 };
+impl DateRoundingCacheEntry {
+    const EMPTY: DateRoundingCacheEntry =
+        DateRoundingCacheEntry { number: 0, boundary: 0, keys: [UNKNOWN; 2], rows: 0 };
 
     #[inline(always)]
     fn key_of(&self, date: i64) -> i64 {
@@ -356,7 +362,7 @@ mod tests {
             let calendar = RoundingCalendar::new(&steps);
             let mut resolved = 0;
             for date in minutes.iter().map(|minutes| CLOCKS_WENT_BACK + minutes * MINUTE) {
-                let mut cell = CachedTimeCell { rows: ROWS_BEFORE_RESOLVING - 1, ..CachedTimeCell::EMPTY };
+                let mut cell = DateRoundingCacheEntry { rows: ROWS_BEFORE_RESOLVING - 1, ..DateRoundingCacheEntry::EMPTY };
                 cell.ask_calendar(date, &calendar, &mut |start| start);
                 let key = cell.keys[usize::from(date >= cell.boundary)];
                 prop_assert!(key == UNKNOWN || key == steps.floor(date));

@@ -7,7 +7,7 @@
 use snapdex_schema::Result;
 use snapdex_segment::{bounds_of, count_where};
 
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{
     BucketOrdinal, RowBlock, RowSelection, count_buckets, each_nonzero, map_into, update,
 };
@@ -46,7 +46,7 @@ impl DenseCounts {
         keys: &[i64],
         counts: &[u32],
         parents: usize,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> bool {
         if self.is_disabled || self.cover(keys, 0, parents, scan) > 0 {
             return false;
@@ -65,7 +65,7 @@ impl DenseCounts {
         keys: &mut Vec<i64>,
         block: RowBlock<'b>,
         parents: usize,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> RowBlock<'b> {
         if self.is_disabled || keys.is_empty() {
             return block;
@@ -108,7 +108,13 @@ impl DenseCounts {
 
     /// Tries to grow the array to cover all the keys except at most `outliers`. Selects the keys
     /// that are still outside, and returns their number.
-    fn cover(&mut self, keys: &[i64], outliers: usize, parents: usize, scan: &PartScan) -> usize {
+    fn cover(
+        &mut self,
+        keys: &[i64],
+        outliers: usize,
+        parents: usize,
+        scan: &PartScanInfo,
+    ) -> usize {
         let is_outside = |&DenseCounts { first, span, .. }: &Self| {
             move |key: i64| key.wrapping_sub(first) as u64 >= span.into()
         };

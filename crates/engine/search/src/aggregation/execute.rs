@@ -23,11 +23,11 @@ use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
 use super::part_scan::AggregationContext;
 use super::range_buckets::RangeBucketsCollector;
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use super::selected_groups::SelectedGroupsCollector;
 use super::top_groups::TopGroupsCollector;
 use crate::cache::{
-    AggregationCache, CacheEntryLevel, CacheHandle, CacheKey, SavedAggregationState,
+    AggregationCache, CacheEntryLevel, CacheKey, IndexCacheHandle, SavedAggregationState,
 };
 use crate::lazy_doc_set::LeafDocs;
 use crate::messages::{AggregationReply, AggregationRequest, AggregationRequests, malformed};
@@ -81,7 +81,7 @@ impl<'a> MatchAggregator<'a> {
     pub fn reply_to(
         &mut self,
         requests: &AggregationRequests,
-        cache: CacheHandle<'a>,
+        cache: IndexCacheHandle<'a>,
         context: AggregationContext,
         views: &'a [View],
     ) -> Result<Vec<AggregationReply>> {
@@ -202,7 +202,7 @@ impl<'a> PendingAggregation<'a> {
         let requests = &requests[..requests.len() - planner.requests.len()];
         let mut key = CacheKey::default();
         if state_source != AggregationStateSource::CollectMatches {
-            let mut bytes = StateWriter::default();
+            let mut bytes = CollectorStateWriter::default();
             bytes.put(requests);
             key.write(&bytes.0);
             node.write_cache_key(&mut key);
@@ -219,7 +219,7 @@ impl<'a> PendingAggregation<'a> {
     }
 
     fn save(&self) -> Option<SavedAggregationState> {
-        let mut state = StateWriter::default();
+        let mut state = CollectorStateWriter::default();
         self.node.save(&mut state)?;
         Some(SavedAggregationState::Bytes(state.0.into()))
     }
@@ -240,7 +240,10 @@ fn collect_through<'a>(
             match cache.find(&task.key) {
                 Some((level, SavedAggregationState::Bytes(bytes))) => {
                     task.level = level;
-                    task.node.load(&mut StateReader { bytes, deadline: pass.context.deadline })?;
+                    task.node.load(&mut CollectorStateReader {
+                        bytes,
+                        deadline: pass.context.deadline,
+                    })?;
                 }
                 Some((_, SavedAggregationState::Uncacheable)) => {
                     task.state_source = AggregationStateSource::CollectMatches

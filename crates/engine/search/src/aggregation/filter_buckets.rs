@@ -4,9 +4,9 @@ use snapdex_query::{Aggregation, Query};
 use snapdex_schema::Result;
 
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
-use super::part_scan::{FilterId, PartScan};
+use super::part_scan::{FilterId, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, map_into};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::messages::AggregationRequest;
 
@@ -44,7 +44,7 @@ impl<'a> AggregationCollector<'a> for FilterBucketsCollector<'a> {
         self.queries.iter().try_for_each(|_| self.buckets.add_count_and_subs(planner))
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         let per_parent = self.filters.len() as BucketOrdinal;
         for (&filter, place) in self.filters.iter().zip(0..) {
             let rows = scan.matching(filter, block, &mut self.selection)?;
@@ -59,7 +59,7 @@ impl<'a> AggregationCollector<'a> for FilterBucketsCollector<'a> {
         Ok(())
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.buckets.end_part(scan)
     }
 
@@ -72,11 +72,11 @@ impl<'a> AggregationCollector<'a> for FilterBucketsCollector<'a> {
         self.buckets.write_cache_key(key);
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         self.buckets.save(state)
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.buckets.load(state)
     }
 }

@@ -16,10 +16,10 @@ use super::dense_counts::DenseCounts;
 use super::group_by::{GroupBy, GroupByLevel, KeyedRows};
 use super::group_table::GroupTable;
 use super::metric::MetricAccumulator;
-use super::page_window::PageWindows;
-use super::part_scan::{AggregationContext, PartScan};
+use super::page_key_range::PageKeyRanges;
+use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, count_buckets, count_rows};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use super::term_ordinal_table::TermOrdinalTable;
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
@@ -38,7 +38,7 @@ pub(super) struct GroupAccumulator<'a> {
     /// Rows of the current part that have not reached their groups yet, counted by the part's own
     /// term ordinals.
     term_counts: TermOrdinalTable,
-    /// The [`PartScan::id`] of the last block.
+    /// The [`PartScanInfo::id`] of the last block.
     last_scan: Option<usize>,
 }
 
@@ -62,8 +62,8 @@ impl<'a> GroupAccumulator<'a> {
     pub fn collect(
         &mut self,
         block: RowBlock,
-        windows: &mut PageWindows,
-        scan: &PartScan,
+        windows: &mut PageKeyRanges,
+        scan: &PartScanInfo,
     ) -> Result<()> {
         // The way of counting may change in the middle of a scan, after a flush or when metrics are
         // dropped.
@@ -109,12 +109,12 @@ impl<'a> GroupAccumulator<'a> {
         self.dense = (len == 0).then(DenseCounts::default);
     }
 
-    pub fn end_part(&mut self, scan: &PartScan) -> Result<()> {
+    pub fn end_part(&mut self, scan: &PartScanInfo) -> Result<()> {
         if scan.is_last_part { self.flush_counts(scan) } else { self.translate_counts(scan) }
     }
 
     /// Moves the counts by the part's own ordinals on, to the dense counts or else to their groups.
-    fn translate_counts(&mut self, scan: &PartScan) -> Result<()> {
+    fn translate_counts(&mut self, scan: &PartScanInfo) -> Result<()> {
         let Some(dense) = &mut self.dense else { return Ok(()) };
         let GroupByLevel { source, table, reader, .. } = &mut self.by.levels[0];
         let keys = &mut reader.keys;
@@ -134,7 +134,7 @@ impl<'a> GroupAccumulator<'a> {
     }
 
     /// Moves all pending counts to their groups.
-    pub fn flush_counts(&mut self, scan: &PartScan) -> Result<()> {
+    pub fn flush_counts(&mut self, scan: &PartScanInfo) -> Result<()> {
         self.translate_counts(scan)?;
         let Some(dense) = self.dense.as_mut().filter(|it| !it.is_empty()) else { return Ok(()) };
         let table = &mut self.by.levels[0].table;
@@ -239,7 +239,7 @@ impl<'a> GroupAccumulator<'a> {
     }
 
     /// Saves some of the groups, unless they are too many to be worth keeping.
-    pub fn save(&self, groups: &[BucketOrdinal], state: &mut StateWriter) -> Option<()> {
+    pub fn save(&self, groups: &[BucketOrdinal], state: &mut CollectorStateWriter) -> Option<()> {
         const MAX_SAVED_GROUPS: usize = 1 << 19;
         let (last, earlier) = self.by.levels.split_last()?;
         if groups.len() > MAX_SAVED_GROUPS {
@@ -256,7 +256,7 @@ impl<'a> GroupAccumulator<'a> {
         Some(())
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.by.load(state)?;
         self.counts = state.take()?;
         self.metrics.iter_mut().try_for_each(|metrics| metrics.load(state))
@@ -270,7 +270,7 @@ fn add_counts(
     parent: Option<BucketOrdinal>,
     keys: &[i64],
     counts: &[u32],
-    scan: &PartScan,
+    scan: &PartScanInfo,
 ) {
     let parents = parent.map(|parent| vec![parent; keys.len()]);
     let mut groups = Vec::new();

@@ -16,10 +16,10 @@ use snapdex_segment::{Doc, Ordinal, look_up};
 use super::column_readers::KeywordColumnReader;
 use super::group_table::GroupTable;
 use super::key_source::{FIRST_PLAIN_KEY, GroupKeySource, KeyEncoder, NumberKeyBuffers};
-use super::page_window::{KeyPrefix, PageWindow, PageWindowFilter, PageWindows};
-use super::part_scan::{AggregationContext, PartScan};
+use super::page_key_range::{KeyPrefix, PageKeyRange, PageKeyRangeFilter, PageKeyRanges};
+use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, expand_runs};
-use super::saved_state::StateReader;
+use super::saved_state::CollectorStateReader;
 use super::term_ordinal_table::TermOrdinalTable;
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
@@ -56,7 +56,7 @@ pub(super) struct GroupByLevel<'a> {
 pub(super) struct GroupKeyReader {
     pub keywords: KeywordColumnReader,
     numbers: NumberKeyBuffers,
-    filter: PageWindowFilter,
+    filter: PageKeyRangeFilter,
     pub keys: Vec<i64>,
     slots: TermOrdinalTable,
 }
@@ -127,8 +127,8 @@ impl<'a> GroupBy<'a> {
     pub fn assign<'b>(
         &'b mut self,
         mut block: RowBlock<'b>,
-        windows: &mut PageWindows,
-        scan: &PartScan,
+        windows: &mut PageKeyRanges,
+        scan: &PartScanInfo,
     ) -> Result<(RowBlock<'b>, usize)> {
         let last_depth = self.levels.len() - 1;
         let mut outer: Option<&[KeyPrefix]> = None;
@@ -229,12 +229,12 @@ impl<'a> GroupBy<'a> {
             level.table = GroupTable::default();
             level.prefixes = Vec::new();
             level.is_in_window = Vec::new();
-            level.reader.filter = PageWindowFilter::default();
+            level.reader.filter = PageKeyRangeFilter::default();
             level.reader.slots.clear();
         }
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         let last_depth = self.levels.len() - 1;
         let mut outer: Option<&[KeyPrefix]> = None;
         for (depth, GroupByLevel { source, table, prefixes, .. }) in
@@ -317,7 +317,7 @@ fn drop_prefixes_beyond_page(
     groups: &[BucketOrdinal],
     endings: usize,
     prefixes: &[KeyPrefix],
-    windows: &[PageWindow],
+    windows: &[PageKeyRange],
 ) {
     let prefixes = groups.iter().map(|&group| &prefixes[group as usize]);
     let Some(window) = prefixes.clone().next().and_then(|it| windows.get(it.parent as usize))
@@ -347,9 +347,9 @@ impl GroupKeyReader {
         source: &mut GroupKeySource,
         table: &mut GroupTable,
         block: RowBlock<'b>,
-        windows: &mut PageWindows,
+        windows: &mut PageKeyRanges,
         groups: &mut Vec<BucketOrdinal>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Result<&'b [Doc]> {
         let GroupKeyReader { keywords, filter, keys, slots, .. } = self;
         filter.prepare(source, None, windows, scan);
@@ -371,8 +371,8 @@ impl GroupKeyReader {
         source: &mut GroupKeySource,
         outer: Option<&[KeyPrefix]>,
         block: RowBlock<'b>,
-        windows: &mut PageWindows,
-        scan: &PartScan,
+        windows: &mut PageKeyRanges,
+        scan: &PartScanInfo,
     ) -> Result<KeyedRows<'b>> {
         let GroupKeyReader { keywords, numbers, filter, keys, .. } = self;
         let values = source.values;

@@ -2,7 +2,7 @@
 //!
 //! Groups are collected as for any other request. When there are many, they are *flushed*: the
 //! first few are merged into the page so far, and the rest are dropped. Once the page is full, its
-//! last key closes the [`PageWindow`], and most later rows are dropped before they reach a table.
+//! last key closes the [`PageKeyRange`], and most later rows are dropped before they reach a table.
 
 use foldhash::HashMap;
 use snapdex_query::limits::MAX_BUCKETS;
@@ -13,10 +13,10 @@ use super::collection_pass::CollectionPass;
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
 use super::group_accumulator::GroupAccumulator;
 use super::key_source::KeyEncoder;
-use super::page_window::{PageWindow, PageWindows};
-use super::part_scan::{AggregationContext, PartScan, ScanPurpose};
+use super::page_key_range::{PageKeyRange, PageKeyRanges};
+use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose};
 use super::row_block::{BucketOrdinal, RowBlock};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use super::visible_keywords::first_keywords;
 use crate::cache::CacheKey;
 use crate::lazy_doc_set::LeafDocs;
@@ -37,8 +37,8 @@ const FIRST_FLUSH_GROUPS: usize = 64;
 pub(super) struct GroupPageCollector<'a> {
     groups: GroupAccumulator<'a>,
     /// These two have an element for each parent bucket.
-    windows: PageWindows,
-    pages: Vec<PageInProgress>,
+    windows: PageKeyRanges,
+    pages: Vec<GroupPageInProgress>,
     /// How many groups all the pages can hold.
     capacity: usize,
     flushes: u32,
@@ -47,7 +47,7 @@ pub(super) struct GroupPageCollector<'a> {
 }
 
 /// The groups of one page that have been flushed so far, in ascending order.
-struct PageInProgress {
+struct GroupPageInProgress {
     slot: Option<ReplyIndex>,
     groups: Vec<GroupResult>,
     /// In place of the groups, if only distinct numbers are wanted.
@@ -58,7 +58,7 @@ impl<'a> GroupPageCollector<'a> {
     pub fn new(of: &'a Aggregation, context: AggregationContext) -> Result<Self> {
         Ok(GroupPageCollector {
             groups: GroupAccumulator::new(of, context)?,
-            windows: PageWindows::default(),
+            windows: PageKeyRanges::default(),
             pages: Vec::new(),
             capacity: 0,
             flushes: 0,
@@ -77,7 +77,7 @@ impl<'a> GroupPageCollector<'a> {
         collector.add_page(
             after,
             limit,
-            PageInProgress { slot: None, groups: Vec::new(), numbers: None },
+            GroupPageInProgress { slot: None, groups: Vec::new(), numbers: None },
         );
         Ok(collector)
     }
@@ -87,16 +87,16 @@ impl<'a> GroupPageCollector<'a> {
         Ok(self.pages.into_iter().flat_map(|page| page.groups).map(|it| it.ordered_key).collect())
     }
 
-    fn add_page(&mut self, after: Option<OrderedKey>, limit: usize, page: PageInProgress) {
+    fn add_page(&mut self, after: Option<OrderedKey>, limit: usize, page: GroupPageInProgress) {
         self.capacity = self.capacity.saturating_add(limit);
         self.groups.by.parents += 1;
-        self.windows.list.push(PageWindow { after, last: None, limit });
+        self.windows.list.push(PageKeyRange { after, last: None, limit });
         self.windows.totals.push(0);
         self.pages.push(page);
     }
 
     /// How many groups there may be before they are flushed.
-    fn max_groups(&self, scan: &PartScan) -> usize {
+    fn max_groups(&self, scan: &PartScanInfo) -> usize {
         let always_kept = scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP;
         let on_pages = self.capacity.saturating_mul(2);
         let early = on_pages.max(FIRST_FLUSH_GROUPS).saturating_mul(1 << self.flushes.min(20));
@@ -108,7 +108,7 @@ impl<'a> GroupPageCollector<'a> {
         }
     }
 
-    fn flush_if_full(&mut self, scan: &PartScan) -> Result<()> {
+    fn flush_if_full(&mut self, scan: &PartScanInfo) -> Result<()> {
         if self.groups.by.total_len() > self.max_groups(scan) {
             self.groups.flush_counts(scan)?;
             self.flush(scan.context)?;
@@ -156,7 +156,7 @@ impl<'a> GroupPageCollector<'a> {
 }
 
 /// Merges groups that are in order and inside the window into a page.
-fn add_groups(page: &mut Vec<GroupResult>, new: Vec<GroupResult>, window: &mut PageWindow) {
+fn add_groups(page: &mut Vec<GroupResult>, new: Vec<GroupResult>, window: &mut PageKeyRange) {
     if page.is_empty() {
         *page = new;
     } else {
@@ -169,7 +169,7 @@ fn add_groups(page: &mut Vec<GroupResult>, new: Vec<GroupResult>, window: &mut P
     }
 }
 
-fn add_numbers(page: &mut Vec<i64>, new: impl Iterator<Item = i64>, window: &mut PageWindow) {
+fn add_numbers(page: &mut Vec<i64>, new: impl Iterator<Item = i64>, window: &mut PageKeyRange) {
     let after = window.after.as_ref().and_then(OrderedKey::first_number);
     let last = window.last.as_ref().and_then(OrderedKey::first_number).unwrap_or(i128::MAX);
     let mut new: Vec<_> =
@@ -195,8 +195,11 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         request: &'a AggregationRequest,
         planner: &mut CollectorPlanner<'a, '_>,
     ) -> Result<()> {
-        let mut page =
-            PageInProgress { slot: Some(planner.next_reply()), groups: Vec::new(), numbers: None };
+        let mut page = GroupPageInProgress {
+            slot: Some(planner.next_reply()),
+            groups: Vec::new(),
+            numbers: None,
+        };
         if let AggregationRequest::Page { after, limit } = request {
             self.add_page(after.clone(), (*limit).clamp(1, planner.group_limit), page);
         } else if let (AggregationRequest::DistinctNumbers { after }, KeyEncoder::Numbers(_)) =
@@ -211,7 +214,7 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         Ok(())
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         let max_groups = self.max_groups(scan);
         if max_groups < MAX_BUCKETS / 2 && scan.purpose == ScanPurpose::Reply {
             self.groups.by.expect_rows(4 * max_groups as u64);
@@ -220,7 +223,7 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         self.flush_if_full(scan)
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.groups.end_part(scan)?;
         self.flush_if_full(scan)
     }
@@ -229,7 +232,9 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         let is_known = self.flush(replies.context)?;
         let windows = self.windows.list.iter_mut().zip(&self.windows.totals);
         for (page, (window, &total)) in self.pages.drain(..).zip(windows) {
-            let PageInProgress { slot: Some(slot), mut groups, numbers } = page else { continue };
+            let GroupPageInProgress { slot: Some(slot), mut groups, numbers } = page else {
+                continue;
+            };
             if let Some(visible) = &mut self.empty_bucket_keys {
                 let ordered_keys =
                     visible.first(window.after.as_ref(), window.limit + 1, replies.context)?;
@@ -261,7 +266,7 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         self.windows.list.iter().for_each(|window| key.add_len(window.limit));
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         if self.flushes > 0 {
             return None;
         }
@@ -269,7 +274,7 @@ impl<'a> AggregationCollector<'a> for GroupPageCollector<'a> {
         self.groups.save(&Vec::from_iter(0..self.groups.counts.len() as BucketOrdinal), state)
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         state.take_into(&mut self.windows.totals)?;
         self.groups.load(state)
     }

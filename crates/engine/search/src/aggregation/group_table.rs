@@ -20,9 +20,9 @@ use foldhash::quality::RandomState;
 use snapdex_schema::Result;
 use snapdex_segment::{bounds_of, count_where, look_up, prefetch_each, vectorised};
 
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{BLOCK_ROWS, BucketOrdinal, NO_BUCKET, RowSelection};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 
 /// Marks a row whose first slot holds another group.
 const COLLISION: BucketOrdinal = NO_BUCKET - 1;
@@ -131,7 +131,7 @@ impl GroupTable {
         keys: &[i64],
         parents: Option<&[BucketOrdinal]>,
         ordinals: &mut Vec<BucketOrdinal>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) {
         if keys.is_empty() {
             return ordinals.clear();
@@ -153,7 +153,7 @@ impl GroupTable {
         keys: &[i64],
         parents: Option<&[BucketOrdinal]>,
         ordinals: &mut Vec<BucketOrdinal>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> bool {
         const SAMPLE: usize = 32;
         let repeats = keys.windows(2).take(SAMPLE).filter(|pair| pair[0] == pair[1]).count();
@@ -293,12 +293,12 @@ impl GroupTable {
     }
 
     /// Saves some of the groups, which will have ordinals from 0 when they are loaded.
-    pub fn save(&self, groups: &[BucketOrdinal], state: &mut StateWriter) {
+    pub fn save(&self, groups: &[BucketOrdinal], state: &mut CollectorStateWriter) {
         state.put_selected(&self.keys, groups);
         state.put_selected(&self.parents, groups);
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.keys = state.take()?;
         self.parents = state.take()?;
         self.coding = None;

@@ -19,11 +19,11 @@ use snapdex_query::{AggregationKind, HistogramInterval, Nulls, Scalar, ValuesSou
 use snapdex_schema::{FieldType, Result};
 use snapdex_segment::{Doc, Ordinal, count_where, double_to_number, number_to_double};
 
-use super::column_readers::{BlockNumbers, NumberColumnReader};
+use super::column_readers::{BlockNumericValues, NumberColumnReader};
 use super::date_rounding::DateRounding;
-use super::part_scan::{AggregationContext, PartScan};
+use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, expand_runs, map_into};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::aggregation_shape::{GroupKeyField, key_fields};
 use crate::cache::{CacheKey, GlobalOrdinalsHandle, NULL_ORDINAL, first_batch};
 use crate::deadline::Deadline;
@@ -112,7 +112,7 @@ impl<'a> GroupKeySource<'a> {
     }
 
     /// How many keys a doc has.
-    pub fn value_count(&self, doc: Doc, scan: &PartScan) -> usize {
+    pub fn value_count(&self, doc: Doc, scan: &PartScanInfo) -> usize {
         let field = self.values.field;
         let without_value = usize::from(self.keeps_nulls());
         match &self.keys {
@@ -134,7 +134,7 @@ impl<'a> GroupKeySource<'a> {
         &mut self,
         ordinals: &[Ordinal],
         keys: &mut Vec<i64>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Result<()> {
         let KeyEncoder::Terms(TermKeyEncoder { ordinals: globals, missing, buffer }) =
             &mut self.keys
@@ -274,7 +274,7 @@ impl<'a> GroupKeySource<'a> {
     }
 
     /// Saves what the keys mean, unless no later search could use them.
-    pub fn save(&self, state: &mut StateWriter) -> Option<()> {
+    pub fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         match &self.keys {
             KeyEncoder::Terms(keys) if keys.ordinals.is_private() => return None,
             KeyEncoder::Terms(_) => {}
@@ -283,7 +283,7 @@ impl<'a> GroupKeySource<'a> {
         Some(())
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         if let KeyEncoder::Numbers(keys) = &mut self.keys {
             for number in state.take::<Vec<i128>>()? {
                 keys.dictionary.key_of(number);
@@ -344,7 +344,7 @@ impl NumberKeyEncoder<'_> {
         reader: &'b mut NumberKeyBuffers,
         block: RowBlock<'b>,
         keys: &mut Vec<i64>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> (RowBlock<'b>, Option<Vec<u32>>) {
         let NumberKeyBuffers { numbers, with_keys } = reader;
         if let (Some(dates), None) = (&mut self.dates, missing) {
@@ -369,11 +369,11 @@ impl NumberKeyEncoder<'_> {
     /// [`NO_KEY`].
     fn encode(
         &mut self,
-        values: &mut BlockNumbers,
+        values: &mut BlockNumericValues,
         has_null_group: bool,
         keys: &mut Vec<i64>,
     ) -> bool {
-        let BlockNumbers { narrow, wide } = values;
+        let BlockNumericValues { narrow, wide } = values;
         let mut are_usual = wide.is_empty();
         match (self.steps, &mut self.dates) {
             (_, Some(dates)) => dates.round(narrow, keys, |it| self.dictionary.key_of(it.into())),

@@ -7,11 +7,11 @@ use snapdex_schema::{FieldId, FieldType, Result};
 use snapdex_segment::{bounds_of, number_to_double, vectorised};
 
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
-use super::column_readers::{BlockNumbers, NumberColumnReader, ZoneMapBounds};
+use super::column_readers::{BlockNumericValues, NumberColumnReader, ZoneMapBounds};
 use super::min_max::MinMaxByBucket;
-use super::part_scan::{AggregationContext, PartScan};
+use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::exact_sum::{DIGIT_BITS, ExactSums, SplitSumDigits, limbs_of};
 use crate::messages::{AggregationReply, AggregationRequest};
@@ -67,7 +67,7 @@ impl MetricAccumulator {
     }
 
     /// Adds a block's rows, which are in the first `len` buckets.
-    pub fn collect(&mut self, block: RowBlock, len: usize, scan: &PartScan) -> Result<()> {
+    pub fn collect(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) -> Result<()> {
         scan.context.deadline.spend(block.docs.len())?;
         if let FieldType::Keyword { .. } = self.field_type {
             self.count_keywords(block, len, scan);
@@ -101,7 +101,7 @@ impl MetricAccumulator {
     }
 
     /// A keyword's length is its number of values, so an array's elements need not be read.
-    fn count_keywords(&mut self, block: RowBlock, len: usize, scan: &PartScan) {
+    fn count_keywords(&mut self, block: RowBlock, len: usize, scan: &PartScanInfo) {
         let Some(counts) = &mut self.counts else { return };
         counts.resize(len, 0);
         scan.reader.lengths(self.field).gather(block.docs, &mut self.lengths);
@@ -182,13 +182,13 @@ impl MetricAccumulator {
     }
 
     /// Saves some buckets, in ascending order, which will be numbered from 0 when they are loaded.
-    pub fn save(&self, buckets: &[BucketOrdinal], state: &mut StateWriter) {
+    pub fn save(&self, buckets: &[BucketOrdinal], state: &mut CollectorStateWriter) {
         self.counts.iter().for_each(|counts| state.put_selected(counts, buckets));
         self.sums.iter().for_each(|sums| state.put(&sums.selected(buckets)));
         self.least.iter().chain(&self.greatest).for_each(|it| it.save(buckets, state));
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.counts.iter_mut().try_for_each(|it| state.take_into(it))?;
         self.sums.iter_mut().try_for_each(|it| state.take_into(it))?;
         self.least.iter_mut().chain(&mut self.greatest).try_for_each(|it| it.load(state))
@@ -220,7 +220,7 @@ fn add_integers(
     sums: &mut ExactSums,
     len: usize,
     block: RowBlock,
-    values: &BlockNumbers,
+    values: &BlockNumericValues,
     digits: &mut SplitSumDigits,
     sign: i64,
 ) {
@@ -304,11 +304,11 @@ impl<'a> AggregationCollector<'a> for MetricCollector {
         Ok(())
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         self.metrics.collect(block, self.slots.len(), scan)
     }
 
-    fn end_part(&mut self, _: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, _: &mut PartScanInfo) -> Result<()> {
         Ok(())
     }
 
@@ -326,12 +326,12 @@ impl<'a> AggregationCollector<'a> for MetricCollector {
         self.metrics.write_cache_key(key);
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         self.metrics.save(&Vec::from_iter(0..self.slots.len() as BucketOrdinal), state);
         Some(())
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.metrics.load(state)
     }
 }

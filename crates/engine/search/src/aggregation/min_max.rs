@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use snapdex_schema::Result;
 use snapdex_segment::{NumericColumn, bounds_of, count_where, look_up, prefetch_each};
 
-use super::column_readers::{BlockNumbers, ZoneMapBounds};
-use super::part_scan::{PartScan, ScanPurpose};
+use super::column_readers::{BlockNumericValues, ZoneMapBounds};
+use super::part_scan::{PartScanInfo, ScanPurpose};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, map_into, update};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 
 /// A block's rows are compared with one threshold if they are in no more than this many buckets.
 const MAX_BUCKETS_PER_THRESHOLD: usize = 256;
@@ -23,9 +23,9 @@ pub(super) struct MinMaxByBucket {
     /// Numbers are XORed with this. It is all ones for a minimum, which turns the minimum into a
     /// maximum.
     flip: i64,
-    narrow: Vec<CountedExtreme<i64>>,
+    narrow: Vec<ExtremeWithRowCount<i64>>,
     /// The extremes of the numbers that do not fit 64 bits. This is nearly always empty.
-    wide: Vec<CountedExtreme<i128>>,
+    wide: Vec<ExtremeWithRowCount<i128>>,
     /// The [abbreviated](abbreviate) form of each of `narrow`, which is quicker to look up.
     floors: Vec<u32>,
     flags: Vec<u32>,
@@ -34,7 +34,7 @@ pub(super) struct MinMaxByBucket {
 
 /// The greatest of some numbers, and how many rows have it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct CountedExtreme<T> {
+struct ExtremeWithRowCount<T> {
     number: T,
     rows: i64,
 }
@@ -57,14 +57,14 @@ impl MinMaxByBucket {
 
     /// Makes room for `len` buckets.
     pub fn resize(&mut self, len: usize) {
-        self.narrow.resize(len, CountedExtreme { number: i64::MIN, rows: 0 });
+        self.narrow.resize(len, ExtremeWithRowCount { number: i64::MIN, rows: 0 });
         let new = self.narrow.iter().skip(self.floors.len());
         self.floors.extend(new.map(|extreme| abbreviate(extreme.number)));
     }
 
     /// The value that a flipped number must reach to affect any bucket from `first` to `last`. It
     /// is `None` if there are too many buckets to check, or if one of them is still empty.
-    pub fn threshold(&self, (first, last): (usize, usize), scan: &PartScan) -> Option<i64> {
+    pub fn threshold(&self, (first, last): (usize, usize), scan: &PartScanInfo) -> Option<i64> {
         let extremes =
             self.narrow.get(first..=last).filter(|it| it.len() <= MAX_BUCKETS_PER_THRESHOLD)?;
         let lowest = extremes.iter().map(|it| it.number).min().filter(|&it| it > i64::MIN)?;
@@ -98,11 +98,11 @@ impl MinMaxByBucket {
     }
 
     /// Offers each row's number to its bucket.
-    pub fn add(&mut self, block: RowBlock, values: &BlockNumbers, scan: &PartScan) {
+    pub fn add(&mut self, block: RowBlock, values: &BlockNumericValues, scan: &PartScanInfo) {
         let numbers = &values.narrow[..];
         let flip = self.flip;
         if !values.wide.is_empty() {
-            self.wide.resize(self.narrow.len(), CountedExtreme { number: i128::MIN, rows: 0 });
+            self.wide.resize(self.narrow.len(), ExtremeWithRowCount { number: i128::MIN, rows: 0 });
             for (row, number) in values.iter().enumerate() {
                 let bucket = block.bucket(row) as usize;
                 match i64::try_from(number) {
@@ -154,12 +154,12 @@ impl MinMaxByBucket {
     }
 
     /// Saves some buckets, in ascending order, which will be numbered from 0 when they are loaded.
-    pub fn save(&self, buckets: &[BucketOrdinal], state: &mut StateWriter) {
+    pub fn save(&self, buckets: &[BucketOrdinal], state: &mut CollectorStateWriter) {
         state.put_selected(&self.narrow, buckets);
         state.put_selected(&self.wide, buckets);
     }
 
-    pub fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    pub fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         state.take_into(&mut self.narrow)?;
         state.take_into(&mut self.wide)
     }
@@ -172,7 +172,7 @@ fn abbreviate(number: i64) -> u32 {
     if number < 0 { !bits } else { bits | 1 << 31 }
 }
 
-impl<T: Copy + Ord> CountedExtreme<T> {
+impl<T: Copy + Ord> ExtremeWithRowCount<T> {
     /// Adds `rows` rows with this number, or removes them if `rows` is negative. All additions must
     /// come before any removal.
     #[inline(always)]

@@ -46,7 +46,7 @@ mod group_table;
 mod key_source;
 mod metric;
 mod min_max;
-mod page_window;
+mod page_key_range;
 mod part_scan;
 mod partitioned_counts;
 mod range_buckets;

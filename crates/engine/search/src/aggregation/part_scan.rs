@@ -7,7 +7,7 @@ use snapdex_schema::{Mapping, Result};
 use snapdex_segment::{Doc, PartReader, View, look_up};
 
 use super::row_block::{RowBlock, RowSelection, map_into, update};
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 use crate::matching::{QueryCompiler, find_among};
@@ -20,7 +20,7 @@ pub(super) type FilterId = usize;
 pub(crate) struct AggregationContext<'a> {
     pub mapping: &'a Mapping,
     pub views: &'a [View],
-    pub cache: CacheHandle<'a>,
+    pub cache: IndexCacheHandle<'a>,
     pub deadline: &'a Deadline,
 }
 
@@ -36,7 +36,7 @@ pub(super) enum ScanPurpose {
 }
 
 /// What a collector is told about the part that a block is from.
-pub(super) struct PartScan<'a> {
+pub(super) struct PartScanInfo<'a> {
     pub context: AggregationContext<'a>,
     pub view: &'a View,
     pub reader: &'a PartReader<'a>,
@@ -74,7 +74,7 @@ pub(super) struct FilterBuffers {
     flags: Vec<u32>,
 }
 
-impl PartScan<'_> {
+impl PartScanInfo<'_> {
     /// The rows of a block that a filter matches. Each filter is compiled and run once for the
     /// part, however many aggregations and buckets use it.
     pub fn matching<'b>(

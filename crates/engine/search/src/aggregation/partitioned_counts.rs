@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use snapdex_schema::Result;
 
 use super::key_source::{GroupKeySource, KeyEncoder, NumberKeyBuffers};
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{BucketOrdinal, RowBlock};
 use crate::deadline::Deadline;
 
@@ -65,7 +65,7 @@ impl PartitionedCounts {
         &mut self,
         source: &mut GroupKeySource,
         block: RowBlock,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Result<()> {
         let missing = source.missing_number();
         let KeyEncoder::Numbers(encoder) = &mut source.keys else {

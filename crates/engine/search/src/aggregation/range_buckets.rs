@@ -13,10 +13,10 @@ use snapdex_segment::{count_where, look_up};
 use super::collector::{
     AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder, ReplyIndex,
 };
-use super::column_readers::{BlockNumbers, NumberColumnReader};
-use super::part_scan::PartScan;
+use super::column_readers::{BlockNumericValues, NumberColumnReader};
+use super::part_scan::PartScanInfo;
 use super::row_block::{BucketOrdinal, NO_BUCKET, RowBlock, RowSelection, count_buckets, update};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::column_encoding::numbers_in;
 use crate::messages::{AggregationReply, AggregationRequest};
@@ -114,7 +114,7 @@ impl<'a> AggregationCollector<'a> for RangeBucketsCollector<'a> {
         Ok(())
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         let RangeBucketsCollector { edges, counts, row_slices, row_buckets, selection, .. } = self;
         let missing = self.ranges.values.missing.as_ref().map(number_of);
         let (block, values) = self.numbers.read(self.ranges.values.field, missing, block, scan);
@@ -161,7 +161,7 @@ impl<'a> AggregationCollector<'a> for RangeBucketsCollector<'a> {
         Ok(())
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.buckets.iter_mut().try_for_each(|buckets| buckets.end_part(scan))
     }
 
@@ -184,12 +184,12 @@ impl<'a> AggregationCollector<'a> for RangeBucketsCollector<'a> {
         self.buckets.iter().for_each(|buckets| buckets.write_cache_key(key));
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         state.put(&self.counts);
         self.buckets.iter().try_for_each(|buckets| buckets.save(state))
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.counts = state.take()?;
         self.buckets.iter_mut().try_for_each(|buckets| buckets.load(state))
     }
@@ -213,7 +213,7 @@ impl RangeBoundaries {
     }
 
     /// Replaces `slices` with that of each row.
-    fn slices_of(&self, values: &BlockNumbers, slices: &mut Vec<u32>) {
+    fn slices_of(&self, values: &BlockNumericValues, slices: &mut Vec<u32>) {
         slices.clear();
         slices.resize(values.narrow.len(), self.before_narrow);
         if self.narrow.len() <= MAX_EDGES_FOR_PASSES {
@@ -272,7 +272,7 @@ mod tests {
 
             let expected: Vec<_> = numbers.iter().map(|number| slice_of(number) as u32).collect();
             let mut slices = Vec::new();
-            edges.slices_of(&BlockNumbers { narrow: numbers, ..Default::default() }, &mut slices);
+            edges.slices_of(&BlockNumericValues { narrow: numbers, ..Default::default() }, &mut slices);
             prop_assert_eq!(slices, expected);
         }
     }

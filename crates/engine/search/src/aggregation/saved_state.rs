@@ -10,9 +10,9 @@ use crate::messages::malformed;
 
 /// Most of a state's numbers are small, and take a byte or two.
 #[derive(Default)]
-pub(super) struct StateWriter(pub Vec<u8>);
+pub(super) struct CollectorStateWriter(pub Vec<u8>);
 
-impl StateWriter {
+impl CollectorStateWriter {
     pub fn put<T: Serialize + ?Sized>(&mut self, value: &T) {
         let bytes = std::mem::take(&mut self.0);
         self.0 = postcard::to_extend(value, bytes).expect("a vector takes any bytes");
@@ -24,13 +24,13 @@ impl StateWriter {
     }
 }
 
-pub(super) struct StateReader<'a> {
+pub(super) struct CollectorStateReader<'a> {
     /// What has not been read yet.
     pub bytes: &'a [u8],
     pub deadline: &'a Deadline,
 }
 
-impl StateReader<'_> {
+impl CollectorStateReader<'_> {
     pub fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
         let (value, rest) = postcard::take_from_bytes(self.bytes).map_err(|_| malformed())?;
         self.bytes = rest;

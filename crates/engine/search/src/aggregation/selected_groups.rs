@@ -6,10 +6,10 @@ use snapdex_schema::{FieldType, Result};
 
 use super::collector::{AggregationCollector, CollectorPlanner, PredefinedBuckets, ReplyBuilder};
 use super::group_by::GroupBy;
-use super::page_window::PageWindows;
-use super::part_scan::{AggregationContext, PartScan};
+use super::page_key_range::PageKeyRanges;
+use super::part_scan::{AggregationContext, PartScanInfo};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::doc_set::{DocSet, WINDOW_WORDS};
 use crate::messages::{AggregationRequest, malformed};
@@ -25,7 +25,7 @@ pub(super) struct SelectedGroupsCollector<'a> {
     has_groups: bool,
     buckets: PredefinedBuckets<'a>,
     /// The docs that have any of the ordered keys, if those are worth listing, and the
-    /// [`PartScan::id`] for that.
+    /// [`PartScanInfo::id`] for that.
     candidates: Option<(usize, Option<DocSet>)>,
     selection: RowSelection,
 }
@@ -46,7 +46,7 @@ impl<'a> SelectedGroupsCollector<'a> {
 
     /// The docs of the scan that have any of the keywords that are asked about, if their postings
     /// are quicker to read than the column is. This is a semi-join by the inverted index.
-    fn find_candidates(&self, scan: &PartScan) -> Result<Option<DocSet>> {
+    fn find_candidates(&self, scan: &PartScanInfo) -> Result<Option<DocSet>> {
         /// Finding a term costs about as much as grouping this many rows.
         const ROWS_PER_TERM: u64 = 256;
         let AggregationKind::Terms(Terms { values: ValuesSource { field, missing: None }, .. }) =
@@ -106,7 +106,7 @@ impl<'a> AggregationCollector<'a> for SelectedGroupsCollector<'a> {
         }
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         if !std::mem::replace(&mut self.has_groups, true) {
             let ordered_keys = self.ordered_keys.iter().zip(0 as BucketOrdinal..);
             let ordered_keys = ordered_keys
@@ -122,11 +122,11 @@ impl<'a> AggregationCollector<'a> for SelectedGroupsCollector<'a> {
             Some((_, Some(docs))) => scan.rows_among(docs, block, &mut self.selection),
             _ => block,
         };
-        let (block, _) = self.groups.assign(block, &mut PageWindows::default(), scan)?;
+        let (block, _) = self.groups.assign(block, &mut PageKeyRanges::default(), scan)?;
         self.buckets.collect(block, scan)
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.buckets.end_part(scan)
     }
 
@@ -139,11 +139,11 @@ impl<'a> AggregationCollector<'a> for SelectedGroupsCollector<'a> {
         self.buckets.write_cache_key(key);
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         self.buckets.save(state)
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.buckets.load(state)
     }
 }

@@ -8,7 +8,7 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, DocBitmap, Ordinal, look_up};
 
 use super::column_readers::KeywordColumnReader;
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{
     BLOCK_ROWS, BucketOrdinal, MAX_BLOCK_ELEMENTS, NO_BUCKET, RowBlock, RowSelection,
     count_buckets, each_nonzero, map_into, update,
@@ -25,7 +25,7 @@ const MAX_SLOTS_PER_ROW: u64 = 2;
 /// A slot for NULL and then for each term of the part that is being scanned, in each parent bucket.
 #[derive(Default)]
 pub(super) struct TermOrdinalTable {
-    /// The [`PartScan::id`] that they are for.
+    /// The [`PartScanInfo::id`] that they are for.
     scan: Option<usize>,
     /// The number of slots for each parent bucket. It is 0 if the table would be too large to use.
     stride: u32,
@@ -40,16 +40,22 @@ pub(super) struct TermOrdinalTable {
 impl TermOrdinalTable {
     /// Prepares to [`count`](Self::count) in this part, and returns whether the table is worth
     /// using.
-    pub fn prepare_counts(&mut self, field: FieldId, parents: usize, scan: &PartScan) -> bool {
+    pub fn prepare_counts(&mut self, field: FieldId, parents: usize, scan: &PartScanInfo) -> bool {
         self.prepare(field, parents, 0, scan)
     }
 
     /// Like [`prepare_counts`](Self::prepare_counts), for [`find_groups`](Self::find_groups).
-    pub fn prepare_groups(&mut self, field: FieldId, parents: usize, scan: &PartScan) -> bool {
+    pub fn prepare_groups(&mut self, field: FieldId, parents: usize, scan: &PartScanInfo) -> bool {
         self.prepare(field, parents, UNSEEN, scan)
     }
 
-    fn prepare(&mut self, field: FieldId, parents: usize, filler: u32, scan: &PartScan) -> bool {
+    fn prepare(
+        &mut self,
+        field: FieldId,
+        parents: usize,
+        filler: u32,
+        scan: &PartScanInfo,
+    ) -> bool {
         if self.scan.replace(scan.id) != Some(scan.id) {
             let max_len = (MAX_SLOTS_PER_ROW * scan.part_rows).min(scan.max_direct_slots);
             let stride =
@@ -85,7 +91,7 @@ impl TermOrdinalTable {
         reader: &mut KeywordColumnReader,
         block: RowBlock,
         gets_all_rows: bool,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Result<()> {
         if self.finished_scan == Some(scan.id) {
             return Ok(());
@@ -115,7 +121,7 @@ impl TermOrdinalTable {
         &mut self,
         field: FieldId,
         reader: &mut KeywordColumnReader,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> Result<()> {
         let deadline = scan.context.deadline;
         let column = scan.reader.keywords(field);

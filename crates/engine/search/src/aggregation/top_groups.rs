@@ -14,11 +14,11 @@ use snapdex_schema::Result;
 use super::collector::{AggregationCollector, CollectorPlanner, ReplyBuilder, ReplyIndex};
 use super::group_accumulator::GroupAccumulator;
 use super::group_pages::EmptyBucketKeys;
-use super::page_window::PageWindows;
-use super::part_scan::{AggregationContext, PartScan, ScanPurpose};
+use super::page_key_range::PageKeyRanges;
+use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose};
 use super::partitioned_counts::PartitionedCounts;
 use super::row_block::{BucketOrdinal, RowBlock};
-use super::saved_state::{StateReader, StateWriter};
+use super::saved_state::{CollectorStateReader, CollectorStateWriter};
 use crate::cache::CacheKey;
 use crate::deadline::Deadline;
 use crate::messages::{
@@ -40,7 +40,7 @@ pub(super) struct TopGroupsCollector<'a> {
     ranking_key: Option<BucketOrderKey>,
     requests: Vec<(&'a AggregationRequest, ReplyIndex)>,
     /// For each parent bucket, if the state came from the cache.
-    omitted: Vec<OmittedGroups>,
+    omitted: Vec<GroupsOmittedFromCache>,
     /// How many groups came from the cache.
     loaded_groups: usize,
     /// Where the rows go if only counts of numbers are wanted, and the groups are very many.
@@ -54,7 +54,7 @@ pub(super) struct TopGroupsCollector<'a> {
 
 /// The groups that the cache did not keep.
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
-struct OmittedGroups {
+struct GroupsOmittedFromCache {
     max_count: i64,
     total: i64,
 }
@@ -84,7 +84,7 @@ impl<'a> TopGroupsCollector<'a> {
     }
 
     /// Charges the groups to the leaf's budget, or gives them up if that is too small.
-    fn charge(&mut self, scan: &mut PartScan) {
+    fn charge(&mut self, scan: &mut PartScanInfo) {
         *scan.group_bytes -= self.charged_bytes.unwrap_or(0);
         let room_bytes = scan.context.cache.limits().group_bytes - *scan.group_bytes;
         let size_bytes = self.groups.size_bytes()
@@ -102,7 +102,7 @@ impl<'a> TopGroupsCollector<'a> {
 
     /// With very many groups, a second pass for the few that are chosen costs less than keeping
     /// every group's metrics. A state that is cached keeps them, since it will save both passes.
-    fn defer_metrics_if_large(&mut self, scan: &PartScan) {
+    fn defer_metrics_if_large(&mut self, scan: &PartScanInfo) {
         let groups = self.groups.counts.len();
         let max_groups =
             scan.context.cache.limits().group_bytes / BUDGET_BYTES_PER_GROUP_WITH_METRICS;
@@ -119,7 +119,7 @@ impl<'a> TopGroupsCollector<'a> {
     }
 
     /// Moves the groups to partitions, if that is possible and most rows are still to come.
-    fn partition_if_large(&mut self, scan: &PartScan) {
+    fn partition_if_large(&mut self, scan: &PartScanInfo) {
         let budget_bytes = scan.context.cache.limits().group_bytes;
         let (source, table) = self.groups.by.last();
         let max_groups = budget_bytes / BUDGET_BYTES_PER_CACHED_GROUP;
@@ -327,12 +327,12 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
         Ok(())
     }
 
-    fn collect(&mut self, block: RowBlock, scan: &mut PartScan) -> Result<()> {
+    fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()> {
         if let Some(partitioned) = &mut self.partitioned {
             self.groups.clear_groups();
             partitioned.collect(self.groups.by.first_source_mut(), block, scan)?;
         } else if self.charged_bytes.is_some() {
-            self.groups.collect(block, &mut PageWindows::default(), scan)?;
+            self.groups.collect(block, &mut PageKeyRanges::default(), scan)?;
             self.defer_metrics_if_large(scan);
             self.partition_if_large(scan);
         }
@@ -340,7 +340,7 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
         Ok(())
     }
 
-    fn end_part(&mut self, scan: &mut PartScan) -> Result<()> {
+    fn end_part(&mut self, scan: &mut PartScanInfo) -> Result<()> {
         self.groups.end_part(scan)?;
         if scan.is_last_part && scan.purpose != ScanPurpose::Correction {
             self.read_partitions(scan.context.deadline)?;
@@ -374,10 +374,10 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
         self.groups.write_cache_key(key);
     }
 
-    fn save(&self, state: &mut StateWriter) -> Option<()> {
+    fn save(&self, state: &mut CollectorStateWriter) -> Option<()> {
         self.charged_bytes?;
         let mut kept = Vec::new();
-        let mut omitted = vec![OmittedGroups::default(); self.requests.len()];
+        let mut omitted = vec![GroupsOmittedFromCache::default(); self.requests.len()];
         for (parent, groups) in self.groups.by_parent().iter().enumerate() {
             let &AggregationRequest::TopByCount { size, spare } = self.requests[parent].0 else {
                 kept.extend(groups);
@@ -389,7 +389,7 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
                 ranking.nth_largest(2 * sent + self.spare_groups + 1).max(ranking.bound);
             let large = ranking.known.iter().filter(|it| it.0 > max_count);
             let total = ranking.total - large.clone().map(|it| it.0).sum::<i64>();
-            omitted[parent] = OmittedGroups { max_count, total };
+            omitted[parent] = GroupsOmittedFromCache { max_count, total };
             kept.extend(large.map(|it| it.1));
         }
         kept.sort_unstable();
@@ -397,7 +397,7 @@ impl<'a> AggregationCollector<'a> for TopGroupsCollector<'a> {
         self.groups.save(&kept, state)
     }
 
-    fn load(&mut self, state: &mut StateReader) -> Result<()> {
+    fn load(&mut self, state: &mut CollectorStateReader) -> Result<()> {
         self.omitted = state.take()?;
         self.groups.load(state)?;
         self.loaded_groups = self.groups.counts.len();

@@ -33,9 +33,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use snapdex_query::Query;
 use snapdex_segment::View;
 
-use super::baseline::{BaselineDocs, DocCorrections};
+use super::baseline::{BaselineDocs, DocSetCorrections};
 use super::entry_table::CacheSlot;
-use super::{CacheHandle, CacheKey, key};
+use super::{CacheKey, IndexCacheHandle, key};
 use crate::lazy_doc_set::{LazyDocSet, LeafDocs};
 
 /// A full entry covers the largest segments, and leaves out at most one in this many matches.
@@ -63,7 +63,7 @@ struct AggregationCacheEntry {
 
 /// A query's full entries, the newest first.
 #[derive(Default)]
-struct FullCacheEntries(Vec<Arc<AggregationCacheEntry>>);
+struct FullAggregationCacheEntries(Vec<Arc<AggregationCacheEntry>>);
 
 /// The cached state of one aggregation over a baseline.
 pub(crate) enum SavedAggregationState {
@@ -82,22 +82,22 @@ pub(crate) enum CacheEntryLevel {
 
 /// One or both of a query's entries, and how one search's matches differ from them.
 pub(crate) struct AggregationCache<'a> {
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     views: &'a [View],
-    full_slot: CacheSlot<'a, FullCacheEntries>,
+    full_slot: CacheSlot<'a, FullAggregationCacheEntries>,
     recent_slot: CacheSlot<'a, AggregationCacheEntry>,
     /// By level. There is at least one.
     entries: [Option<Arc<AggregationCacheEntry>>; 2],
     has_changed: [bool; 2],
     /// From the [last](Self::last_level) entry to the matches.
-    pub corrections: DocCorrections<'a>,
+    pub corrections: DocSetCorrections<'a>,
 }
 
 impl<'a> AggregationCache<'a> {
     /// Finds or creates the entries. Returns `None` if caching is disabled, or not worthwhile for
     /// these matches.
     pub fn open(
-        cache: CacheHandle<'a>,
+        cache: IndexCacheHandle<'a>,
         query: &Query,
         matches: &LeafDocs<'a>,
         views: &'a [View],
@@ -136,7 +136,7 @@ impl<'a> AggregationCache<'a> {
             recent_slot: cache.slot((query_key, shards), recent_docs)?,
             entries: [None, None],
             has_changed: [false; 2],
-            corrections: DocCorrections::default(),
+            corrections: DocSetCorrections::default(),
         };
 
         // This is looked up even if the recent entry will do, so that it stays in the cache.
@@ -214,7 +214,7 @@ impl<'a> AggregationCache<'a> {
     }
 
     /// The corrections from the full entry's baseline to the recent entry's.
-    pub fn full_to_recent(&self) -> DocCorrections<'a> {
+    pub fn full_to_recent(&self) -> DocSetCorrections<'a> {
         let full = &self.entry(CacheEntryLevel::Full).baseline;
         let corrections =
             full.corrections(&self.baseline(CacheEntryLevel::Recent), self.views, usize::MAX);
@@ -281,7 +281,7 @@ impl<'a> AggregationCache<'a> {
         let entries: Vec<_> =
             new.into_iter().chain(others.cloned()).take(MAX_FULL_ENTRIES).collect();
         let size_bytes = entries.iter().map(|entry| entry.size_bytes()).sum();
-        self.full_slot.insert(FullCacheEntries(entries), size_bytes);
+        self.full_slot.insert(FullAggregationCacheEntries(entries), size_bytes);
     }
 }
 

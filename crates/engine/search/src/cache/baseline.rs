@@ -1,7 +1,7 @@
 //! The docs that cached aggregation states were computed over, and how other docs differ from them.
 //!
 //! A baseline holds a set of docs for each of several segments. If the set is the visible docs of a
-//! term, the baseline stores only the term's [`TermVisibility`], which is about fifty times
+//! term, the baseline stores only the term's [`TermHiddenDocs`], which is about fifty times
 //! smaller. Two such records for the same term can be compared without listing the docs of either.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use snapdex_segment::{PartId, View};
 
 use super::compressed_doc_set::{CompressedDocSet, DocSetDifference};
 use crate::doc_set::DocSet;
-use crate::lazy_doc_set::{LazyDocSet, LeafDocs, TermVisibility};
+use crate::lazy_doc_set::{LazyDocSet, LeafDocs, TermHiddenDocs};
 
 /// Some docs of some segments, which are in the order of a leaf's views.
 pub(super) struct BaselineDocs {
@@ -22,19 +22,19 @@ pub(super) struct BaselineDocs {
 /// docs.
 struct BaselinePartDocs {
     id: PartId,
-    visibility: Option<Arc<TermVisibility>>,
+    visibility: Option<Arc<TermHiddenDocs>>,
     others: CompressedDocSet,
 }
 
 /// The docs to add and to remove, to turn one set of docs into another.
 #[derive(Default)]
-pub(crate) struct DocCorrections<'a> {
+pub(crate) struct DocSetCorrections<'a> {
     pub added: LeafDocs<'a>,
     /// These may not be visible, but they can be read.
     pub removed: LeafDocs<'a>,
 }
 
-impl DocCorrections<'_> {
+impl DocSetCorrections<'_> {
     pub fn len(&self) -> u64 {
         self.added.len() + self.removed.len()
     }
@@ -107,8 +107,8 @@ impl BaselineDocs {
         rows: &LeafDocs<'a>,
         views: &'a [View],
         mut max_docs: usize,
-    ) -> Option<DocCorrections<'a>> {
-        let mut corrections = DocCorrections::default();
+    ) -> Option<DocSetCorrections<'a>> {
+        let mut corrections = DocSetCorrections::default();
         let mut before = self.parts.iter().peekable();
         let mut now = rows.parts().peekable();
         for view in views {

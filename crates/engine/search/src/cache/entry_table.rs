@@ -7,19 +7,19 @@ use std::any::{Any, TypeId};
 use std::hash::Hash;
 use std::sync::Arc;
 
-use super::{CacheHandle, key};
+use super::{IndexCacheHandle, key};
 
 /// The bytes that the table and the allocator use for each entry, beyond the entry itself.
 const OVERHEAD_BYTES: usize = 128;
 
 /// The slot of one cache entry of type `T`. It may be empty.
 pub(crate) struct CacheSlot<'a, T> {
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     key: u64,
     kind: std::marker::PhantomData<T>,
 }
 
-impl<'a> CacheHandle<'a> {
+impl<'a> IndexCacheHandle<'a> {
     /// Whether a result that takes `work` to compute, measured in docs, is worth caching.
     pub(crate) fn is_worth_caching(self, work: u64) -> bool {
         self.is_enabled && work >= self.caches.limits.min_matches

@@ -51,7 +51,7 @@ pub(crate) struct GlobalOrdinals {
 
 #[derive(Default)]
 struct GlobalOrdinalTables {
-    texts: TermTexts,
+    texts: GlobalOrdinalTexts,
     hasher: RandomState,
     globals: HashTable<u32>,
     /// For each part, the global ordinal of NULL and then of each ordinal, and last an [`UNKNOWN`].
@@ -60,7 +60,7 @@ struct GlobalOrdinalTables {
 }
 
 /// The text of each global ordinal.
-pub(crate) struct TermTexts {
+pub(crate) struct GlobalOrdinalTexts {
     /// A text's first eight bytes, which settle most comparisons, and where it ends.
     entries: Vec<(u64, usize)>,
     bytes: Vec<u8>,
@@ -170,7 +170,7 @@ impl GlobalOrdinals {
     }
 
     /// The texts. No new term can be counted while they are held.
-    pub fn texts(&self) -> impl std::ops::Deref<Target = TermTexts> {
+    pub fn texts(&self) -> impl std::ops::Deref<Target = GlobalOrdinalTexts> {
         RwLockReadGuard::map(self.contents.read(), |contents| &contents.texts)
     }
 
@@ -214,13 +214,13 @@ impl GlobalOrdinalTables {
     }
 }
 
-impl Default for TermTexts {
+impl Default for GlobalOrdinalTexts {
     fn default() -> Self {
-        TermTexts { entries: vec![(0, 0)], bytes: Vec::new() }
+        GlobalOrdinalTexts { entries: vec![(0, 0)], bytes: Vec::new() }
     }
 }
 
-impl TermTexts {
+impl GlobalOrdinalTexts {
     #[inline]
     pub fn get(&self, global: u32) -> &[u8] {
         let start = self.entries[global.saturating_sub(1) as usize].1;

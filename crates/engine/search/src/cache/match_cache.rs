@@ -5,7 +5,7 @@
 //!
 //! Only queries that have to test docs are cached. A term's postings are such a list already.
 //!
-//! The matches of a single term are not listed at all: its [`TermVisibility`] stands for them. A
+//! The matches of a single term are not listed at all: its [`TermHiddenDocs`] stands for them. A
 //! disjunction of terms is split into its commonest term and the matches without that term, and
 //! only the latter are listed.
 
@@ -17,8 +17,8 @@ use snapdex_schema::{FieldId, Mapping, Result};
 use snapdex_segment::{Part, PartId, View};
 
 use super::compressed_doc_set::CompressedDocSet;
-use super::{CacheHandle, CacheKey, key};
-use crate::lazy_doc_set::{LazyDocSet, TermVisibility};
+use super::{CacheKey, IndexCacheHandle, key};
+use crate::lazy_doc_set::{LazyDocSet, TermHiddenDocs};
 use crate::matching::{QueryCompiler, count, find, find_all, is_worth_counting};
 
 /// A disjunction with more clauses than this is not split, since no one of them is likely to
@@ -28,7 +28,7 @@ const MAX_CLAUSES_TO_SPLIT: usize = 8;
 /// Finds the matches of one query, part by part.
 pub(crate) struct CachingMatcher<'a> {
     query: Cow<'a, Query>,
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     /// A term whose docs all match.
     term: Option<(FieldId, &'a str)>,
     /// Finds the matches that lack the term, if there can be any.
@@ -50,7 +50,7 @@ impl<'a> CachingMatcher<'a> {
         query: &'a Query,
         mapping: &Mapping,
         views: &[View],
-        cache: CacheHandle<'a>,
+        cache: IndexCacheHandle<'a>,
     ) -> Self {
         let mut matcher = CachingMatcher::without_splitting(Cow::Borrowed(query), mapping, cache);
         if let Query::Word { field, word: term, .. } = query {
@@ -63,7 +63,11 @@ impl<'a> CachingMatcher<'a> {
         matcher
     }
 
-    fn without_splitting(query: Cow<'a, Query>, mapping: &Mapping, cache: CacheHandle<'a>) -> Self {
+    fn without_splitting(
+        query: Cow<'a, Query>,
+        mapping: &Mapping,
+        cache: IndexCacheHandle<'a>,
+    ) -> Self {
         let query_key =
             (cache.is_enabled && !key::has_postings_already(&query, mapping)).then(|| {
                 let mut query_key = CacheKey::default();
@@ -86,7 +90,7 @@ impl<'a> CachingMatcher<'a> {
         if let Some((field, term)) = self.term
             && let Some(postings) = part.postings(field, term)
             && let Some(visibility) =
-                TermVisibility::take(part, (field, term), &postings, view, self.cache)?
+                TermHiddenDocs::take(part, (field, term), &postings, view, self.cache)?
         {
             return Ok(match &self.others {
                 Some(others) => LazyDocSet::of_term_or(visibility, view, others.list(part, view)?),

@@ -103,7 +103,7 @@ pub struct CacheStatistics {
 
 /// A handle on the node's caches, for a search of one index.
 #[derive(Clone, Copy)]
-pub struct CacheHandle<'a> {
+pub struct IndexCacheHandle<'a> {
     caches: &'a SearchCaches,
     index: u64,
     /// Whether cache entries are read and written. Global ordinals are used either way.
@@ -128,8 +128,8 @@ impl SearchCaches {
 
     /// A handle for the index with this number. If two indexes had the same number, searches would
     /// be slower but still correct.
-    pub fn of_index(&self, index: u64, is_enabled: bool) -> CacheHandle<'_> {
-        CacheHandle { caches: self, index, is_enabled }
+    pub fn of_index(&self, index: u64, is_enabled: bool) -> IndexCacheHandle<'_> {
+        IndexCacheHandle { caches: self, index, is_enabled }
     }
 
     /// The current statistics.
@@ -143,10 +143,10 @@ impl SearchCaches {
     }
 }
 
-impl CacheHandle<'_> {
+impl IndexCacheHandle<'_> {
     /// This handle, disabled if the request forbids caching.
     pub(crate) fn for_request(self, request: &Request) -> Self {
-        CacheHandle { is_enabled: self.is_enabled && request.uses_cache, ..self }
+        IndexCacheHandle { is_enabled: self.is_enabled && request.uses_cache, ..self }
     }
 
     pub(crate) fn limits(&self) -> &CacheLimits {

@@ -6,8 +6,8 @@
 //! next search looks up only the docs that have changed. Its cost then follows the writes, and not
 //! the matches.
 //!
-//! A [`TermVisibility`] gives the term's document frequency. It also stands for the matches of a
-//! query for that term, which need be [listed](TermVisibility::list) only if something has to visit
+//! A [`TermHiddenDocs`] gives the term's document frequency. It also stands for the matches of a
+//! query for that term, which need be [listed](TermHiddenDocs::list) only if something has to visit
 //! them all.
 
 use std::sync::Arc;
@@ -15,9 +15,9 @@ use std::sync::Arc;
 use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Postings, View};
 
-use super::CacheHandle;
+use super::IndexCacheHandle;
 use super::compressed_doc_set::DocSetDifference;
-use crate::lazy_doc_set::TermVisibility;
+use crate::lazy_doc_set::TermHiddenDocs;
 use crate::matching::{PostingsCursor, QueryCompiler};
 
 /// Looking up a doc that has changed costs about as much as testing this many postings, if the
@@ -31,14 +31,14 @@ pub(crate) fn visible_docs(
     part: QueryCompiler,
     (field, term): (FieldId, &str),
     view: &View,
-    cache: CacheHandle,
+    cache: IndexCacheHandle,
 ) -> Result<u64> {
     let Some(postings) = part.postings(field, term) else { return Ok(0) };
     if view.count() == u64::from(part.reader.len()) {
         return Ok(postings.len().into());
     }
     if cache.is_worth_caching(u64::from(postings.len()) / MIN_POSTINGS_FACTOR)
-        && let Some(visibility) = TermVisibility::take(part, (field, term), &postings, view, cache)?
+        && let Some(visibility) = TermHiddenDocs::take(part, (field, term), &postings, view, cache)?
     {
         return Ok(visibility.visible());
     }
@@ -46,7 +46,7 @@ pub(crate) fn visible_docs(
     Ok(view.count_among(postings))
 }
 
-impl TermVisibility {
+impl TermHiddenDocs {
     /// The visibility of a term with these postings. It is `None` if a plain list of the visible
     /// docs would be as cheap.
     pub fn take(
@@ -54,8 +54,8 @@ impl TermVisibility {
         (field, term): (FieldId, &str),
         postings: &Postings,
         view: &View,
-        cache: CacheHandle,
-    ) -> Result<Option<Arc<TermVisibility>>> {
+        cache: IndexCacheHandle,
+    ) -> Result<Option<Arc<TermHiddenDocs>>> {
         // Where most docs are hidden, a list of them would be longer than one of the matches.
         let is_mostly_visible = 2 * view.count() >= u64::from(part.reader.len());
         let Some(view_id) = view.id().filter(|_| is_mostly_visible) else { return Ok(None) };
@@ -68,7 +68,7 @@ impl TermVisibility {
         let slot = cache.slot((view_id.tree(), field, term), u64::from(docs) / MIN_POSTINGS_FACTOR);
 
         let cached =
-            slot.as_ref().and_then(|it| it.find(|it: &TermVisibility| it.term() == (field, term)));
+            slot.as_ref().and_then(|it| it.find(|it: &TermHiddenDocs| it.term() == (field, term)));
         if cached.as_ref().is_some_and(|cached| cached.view_id == view_id) {
             return Ok(cached);
         }
@@ -82,7 +82,7 @@ impl TermVisibility {
         };
         let heap_bytes = term.len() + size_of_val(&*hidden);
         let visibility =
-            Arc::new(TermVisibility { field, term: term.into(), view_id, docs, hidden });
+            Arc::new(TermHiddenDocs { field, term: term.into(), view_id, docs, hidden });
         slot.inspect(|slot| slot.insert(visibility.clone(), heap_bytes));
         Ok(Some(visibility))
     }
@@ -116,7 +116,7 @@ impl TermVisibility {
 
     /// The docs that have become visible and the docs that have become hidden since an `earlier`
     /// record for the same segment. It is `None` if that record is for another term.
-    pub fn changes_since(&self, earlier: &TermVisibility) -> Option<DocSetDifference> {
+    pub fn changes_since(&self, earlier: &TermHiddenDocs) -> Option<DocSetDifference> {
         if self.term() != earlier.term() {
             return None;
         }

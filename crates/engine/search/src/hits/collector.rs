@@ -18,7 +18,7 @@ use super::sorted_docs_cache::SortedDocsCache;
 use super::source_json::write_sources;
 use super::top_k::{SortBoundary, TopK};
 use super::wanted;
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
@@ -43,7 +43,7 @@ const MIN_MATCHES_PER_MATCH_WITH_TERMS: u64 = 4;
 pub(crate) struct TopHitsCollector<'a> {
     request: &'a Request,
     weights: &'a QueryWeights<'a>,
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     /// The query that gives the scores.
     scored: &'a Query,
     sort: &'a [SortKey],
@@ -70,7 +70,7 @@ impl<'a> TopHitsCollector<'a> {
     pub fn new(
         request: &'a Request,
         weights: &'a QueryWeights<'a>,
-        cache: CacheHandle<'a>,
+        cache: IndexCacheHandle<'a>,
         k: usize,
     ) -> Self {
         let scored = if needs_scores(request) { &request.query } else { &Query::All };

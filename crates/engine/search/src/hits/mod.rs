@@ -17,7 +17,7 @@
 //! - [`reducer`] runs on the root, and combines the leaves' hits into the page.
 
 mod collector;
-mod provisional;
+mod local_scoring;
 mod pruning;
 mod reducer;
 mod sort_column;
@@ -28,7 +28,7 @@ mod top_k;
 use snapdex_query::Request;
 
 pub(crate) use self::collector::TopHitsCollector;
-pub(crate) use self::provisional::ProvisionalCollector;
+pub(crate) use self::local_scoring::LocalScoreCollector;
 pub(crate) use self::pruning::PartMatches;
 pub(crate) use self::reducer::HitReducer;
 

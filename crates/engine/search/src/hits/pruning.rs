@@ -10,7 +10,7 @@ use snapdex_segment::{Doc, NumericColumn, View, ZoneMap};
 
 use super::sort_column::{LazyScores, TopKGranularity};
 use super::top_k::{ScoreCollector, TopK};
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, QueryCompiler};
@@ -265,7 +265,7 @@ pub(super) fn offer_by_score(
     matches: PartMatches,
     request: &Request,
     (query, weights): (&Query, &QueryWeights),
-    cache: CacheHandle,
+    cache: IndexCacheHandle,
 ) -> Result<()> {
     let PartMatches { view, part, count, .. } = matches;
     let is_first_page = request.search_after.is_none();

@@ -12,7 +12,7 @@
 use snapdex_query::Request;
 use snapdex_schema::Result;
 
-use super::{provisional, wanted};
+use super::{local_scoring, wanted};
 use crate::messages::{
     Hit, HitsRequest, RoundResponse, StatisticsSource, TermStatistics, TopHits, malformed,
 };
@@ -50,7 +50,7 @@ impl<'a> HitReducer<'a> {
         let hits = likely_hits(wanted(request), 1.0 / leaves as f64);
         let phase = if leaves == 1 || terms.is_empty() {
             HitsPhase::Ranking(hits)
-        } else if provisional::is_possible(request, &terms) {
+        } else if local_scoring::is_possible(request, &terms) {
             HitsPhase::Counting { provisional_hits: hits }
         } else {
             HitsPhase::Counting { provisional_hits: 0 }

@@ -13,7 +13,7 @@ use snapdex_schema::Result;
 use snapdex_segment::{Doc, PartId};
 
 use super::pruning::PartMatches;
-use crate::cache::{CacheHandle, CacheKey};
+use crate::cache::{CacheKey, IndexCacheHandle};
 use crate::doc_set::DocSet;
 use crate::lazy_doc_set::LazyDocSet;
 use crate::matching::{Filter, LazyMatches, find_all};
@@ -30,7 +30,7 @@ const MATCHES_PER_WORK: u64 = 16;
 /// Finds the cached first docs of one request, part by part.
 pub(super) struct SortedDocsCache<'a> {
     request: &'a Request,
-    cache: CacheHandle<'a>,
+    cache: IndexCacheHandle<'a>,
     hits: usize,
     key: CacheKey,
 }
@@ -47,7 +47,7 @@ struct SortedDocsCacheEntry {
 
 impl<'a> SortedDocsCache<'a> {
     /// All the matches of the request must have the same score.
-    pub fn new(request: &'a Request, cache: CacheHandle<'a>, hits: usize) -> Option<Self> {
+    pub fn new(request: &'a Request, cache: IndexCacheHandle<'a>, hits: usize) -> Option<Self> {
         if !(1..=MAX_HITS).contains(&hits) || request.search_after.is_some() {
             return None;
         }

@@ -12,7 +12,7 @@ use crate::histogram_steps::{key_of, key_type};
 use crate::json_writer::{JsonWriter, metric_value_text, number_text};
 use crate::metric_state::MetricValue;
 use crate::ordered_key::DecodedValue;
-use crate::reduce::{Bucket, ReduceState};
+use crate::reduce::{AggregationReduceState, Bucket};
 
 /// The keys of histograms' steps, as a number and in its format. A histogram inside a thousand
 /// buckets has the same ones in all of them.
@@ -21,7 +21,7 @@ type HistogramKeyCache = RefCell<HashMap<(*const Histogram, i128), (String, Opti
 /// Writes a member for each aggregation.
 pub(super) fn write_all(
     json: &mut JsonWriter,
-    states: &[ReduceState],
+    states: &[AggregationReduceState],
     aggregations: &[Aggregation],
     mapping: &Mapping,
 ) {
@@ -30,7 +30,7 @@ pub(super) fn write_all(
 
 fn write_level(
     json: &mut JsonWriter,
-    states: &[ReduceState],
+    states: &[AggregationReduceState],
     of: &[Aggregation],
     mapping: &Mapping,
     keys: &HistogramKeyCache,
@@ -61,7 +61,7 @@ fn write_value(
 /// One aggregation, in one bucket.
 #[derive(Clone, Copy)]
 struct AggregationWriter<'a> {
-    state: &'a ReduceState,
+    state: &'a AggregationReduceState,
     aggregation: &'a Aggregation,
     mapping: &'a Mapping,
     keys: &'a HistogramKeyCache,
@@ -122,8 +122,11 @@ impl AggregationWriter<'_> {
 
     fn terms(self, json: &mut JsonWriter, terms: &Terms) {
         let field = self.mapping.field(terms.values.field).kind;
-        let others =
-            if let ReduceState::Selected { others, .. } = self.state { *others } else { 0 };
+        let others = if let AggregationReduceState::Selected { others, .. } = self.state {
+            *others
+        } else {
+            0
+        };
         json.name("doc_count_error_upper_bound").text("0");
         json.name("sum_other_doc_count").integer(others);
         let mut buffer = Vec::new();

@@ -10,13 +10,13 @@ use super::aggregations::write_all;
 use crate::json_writer::{JsonWriter, number_text, score_text};
 use crate::messages::{Hit, TopHits};
 use crate::ordered_key::DecodedValue;
-use crate::reduce::ReduceState;
+use crate::reduce::AggregationReduceState;
 
 /// The whole result of a search.
 #[derive(Debug)]
 pub struct SearchResult {
     pub(crate) hits: TopHits,
-    pub(crate) states: Vec<ReduceState>,
+    pub(crate) states: Vec<AggregationReduceState>,
 }
 
 /// What a response says that does not come from the rows.

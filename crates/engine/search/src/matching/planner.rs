@@ -57,7 +57,7 @@ pub(crate) fn find_among(
     }
     let reach = docs.reach();
     let reach = reach.start.min(Doc(part_docs))..reach.end.min(Doc(part_docs));
-    let search = PartSearch { view: None, part_docs, reach, deadline };
+    let search = DocRangeSearch { view: None, part_docs, reach, deadline };
     let mut filter = search.use_indexes(filter, len)?;
     match docs {
         DocSet::Bits(bits) => search.scan(filter, bits.clone()),
@@ -76,7 +76,7 @@ fn find_in(
     if reach.is_empty() || filter.cost() == 0 {
         return Ok(DocSet::new(part_docs));
     }
-    let search = PartSearch { view, part_docs, reach, deadline };
+    let search = DocRangeSearch { view, part_docs, reach, deadline };
     let filter = search.use_indexes(filter, search.reach_docs())?;
     let is_sparse = filter.cost() <= u64::from(part_docs) / MIN_SPARSENESS_TO_LEAD;
     let is_whole_part = search.reach_docs() == u64::from(part_docs);
@@ -111,14 +111,14 @@ fn narrow<'a>(filter: Filter<'a>, reach: &mut Range<Doc>) -> Filter<'a> {
 }
 
 /// A search of a range of docs.
-struct PartSearch<'a> {
+struct DocRangeSearch<'a> {
     view: Option<&'a View>,
     part_docs: u32,
     reach: Range<Doc>,
     deadline: &'a Deadline,
 }
 
-impl PartSearch<'_> {
+impl DocRangeSearch<'_> {
     fn reach_docs(&self) -> u64 {
         (self.reach.end.0 - self.reach.start.0).into()
     }
@@ -126,7 +126,7 @@ impl PartSearch<'_> {
     /// Replaces clauses with their sets of docs, where finding those in the index is cheaper than
     /// testing about `asked` docs on the column. Such a set is right only within the reach.
     fn use_indexes<'a>(&self, filter: Filter<'a>, asked: u64) -> Result<Filter<'a>> {
-        let PartSearch { part_docs, deadline, .. } = *self;
+        let DocRangeSearch { part_docs, deadline, .. } = *self;
         // Values that lie close together share their cache lines.
         let column_cost = (asked * COST_TO_READ_VALUE).min(asked + self.reach_docs());
         let reach = &self.reach;

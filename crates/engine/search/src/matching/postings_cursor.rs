@@ -24,7 +24,7 @@ pub(crate) struct PostingsCursor<'a> {
     /// The places of the docs that were last [located](Self::locate).
     places: Vec<u8>,
     positions: Vec<u32>,
-    /// Room for the table of a [`DocLocator`].
+    /// Room for the table of a [`PostingsBlockDocLocator`].
     table: Option<Box<[u8; TABLE_DOCS]>>,
 }
 
@@ -146,7 +146,7 @@ impl<'a> PostingsCursor<'a> {
         while docs.get(at).is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
             let end = at + count_through(&docs[at..], block[block.len() - 1]);
-            let locator = DocLocator::new(block, end - at, &mut self.table);
+            let locator = PostingsBlockDocLocator::new(block, end - at, &mut self.table);
             for at in at..end {
                 docs[kept] = docs[at];
                 kept += usize::from(locator.find(docs[at]).1);
@@ -198,7 +198,7 @@ impl<'a> PostingsCursor<'a> {
         } else if docs.first().is_some_and(|&doc| self.postings.reach(doc)) {
             let block = self.postings.docs();
             let within = &docs[..count_through(docs, block[block.len() - 1])];
-            let locator = DocLocator::new(block, within.len(), &mut self.table);
+            let locator = PostingsBlockDocLocator::new(block, within.len(), &mut self.table);
             self.places.extend(within.iter().map(|&doc| {
                 let (place, is_there) = locator.find(doc);
                 select_unpredictable(is_there, place as u8, Postings::ABSENT)
@@ -306,24 +306,24 @@ impl<'a> PostingsCursor<'a> {
 }
 
 /// Finds the places of docs in a block of postings.
-struct DocLocator<'b> {
+struct PostingsBlockDocLocator<'b> {
     block: &'b [Doc],
     /// The place of each doc of the block, indexed by its low bits. Other entries are left over
     /// from earlier blocks, so a place must be checked.
     table: Option<&'b [u8; TABLE_DOCS]>,
 }
 
-impl<'b> DocLocator<'b> {
+impl<'b> PostingsBlockDocLocator<'b> {
     /// It fills the table if there are enough `lookups` to pay for that, and no two docs collide.
     #[inline]
     fn new(block: &'b [Doc], lookups: usize, table: &'b mut Option<Box<[u8; TABLE_DOCS]>>) -> Self {
         let span = block[block.len() - 1].index() - block[0].index();
         if lookups < MIN_LOOKUPS_FOR_TABLE || span >= TABLE_DOCS {
-            return DocLocator { block, table: None };
+            return PostingsBlockDocLocator { block, table: None };
         }
         let table = table.get_or_insert_with(|| Box::new([0; TABLE_DOCS]));
         block.iter().zip(0..).for_each(|(doc, place)| table[doc.index() % TABLE_DOCS] = place);
-        DocLocator { block, table: Some(table) }
+        PostingsBlockDocLocator { block, table: Some(table) }
     }
 
     /// An index in the block, and whether the doc is at that index. If it is not, the block does
@@ -359,7 +359,7 @@ mod tests {
             let mut table = None;
             for block in blocks {
                 let block = Vec::from_iter(block.into_iter().map(|number| Doc(64 * number)));
-                let locator = DocLocator::new(&block, lookups, &mut table);
+                let locator = PostingsBlockDocLocator::new(&block, lookups, &mut table);
                 for doc in (0..400).map(|number| Doc(64 * number)) {
                     let (place, is_there) = locator.find(doc);
                     prop_assert_eq!(is_there.then_some(place), block.binary_search(&doc).ok());

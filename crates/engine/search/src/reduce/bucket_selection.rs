@@ -11,7 +11,7 @@ use crate::messages::{GroupResult, ranking_key};
 use crate::ordered_key::OrderedKey;
 
 /// The first `size` groups, in some order, of those with at least `min_count` rows.
-pub(super) struct SelectionCriteria {
+pub(super) struct BucketSelectionCriteria {
     pub size: usize,
     pub min_count: u64,
     /// Whether groups are selected by count or by a metric, and not only by their keys.
@@ -20,10 +20,10 @@ pub(super) struct SelectionCriteria {
     pub values: usize,
 }
 
-impl SelectionCriteria {
+impl BucketSelectionCriteria {
     pub fn of(aggregation: &Aggregation) -> Self {
         let rules = GroupingRules::of(&aggregation.kind);
-        SelectionCriteria {
+        BucketSelectionCriteria {
             // One bucket more than the limit is enough to detect that the limit is exceeded.
             size: rules.size.min(MAX_BUCKETS + 1),
             min_count: rules.min_count,

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use snapdex_query::Histogram;
 use snapdex_schema::Result;
 
-use super::state::{Bucket, ResponseBudget};
+use super::state::{Bucket, ResponseSizeBudget};
 use crate::histogram_steps::{next_step, step_of_bound};
 use crate::ordered_key::OrderedKey;
 
@@ -19,7 +19,7 @@ impl EmptyBucketFiller {
         &mut self,
         buckets: &mut Vec<Bucket>,
         of: &Histogram,
-        budget: &mut ResponseBudget,
+        budget: &mut ResponseSizeBudget,
     ) -> Result<()> {
         if buckets.is_empty() && of.extended_bounds.len() < 2 {
             return Ok(());

@@ -21,4 +21,4 @@ mod top_by_count;
 mod top_by_metric;
 
 pub(crate) use reducer::AggregationReducer;
-pub(crate) use state::{Bucket, ReduceState};
+pub(crate) use state::{AggregationReduceState, Bucket};

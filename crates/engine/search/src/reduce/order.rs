@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use snapdex_query::{Aggregation, MetricKind, Order, OrderBy};
 use snapdex_schema::Mapping;
 
-use super::state::{Bucket, ReduceState};
+use super::state::{AggregationReduceState, Bucket};
 use crate::aggregation_shape::GroupingRules;
 use crate::metric_state::MetricValue;
 
@@ -61,12 +61,14 @@ fn sort_by_count(buckets: &mut Vec<Bucket>) {
 
 /// Sorts the selected buckets at every level of some complete states.
 pub(super) fn sort_all(
-    states: &mut [ReduceState],
+    states: &mut [AggregationReduceState],
     aggregations: &[Aggregation],
     mapping: &Mapping,
 ) {
     for (state, aggregation) in states.iter_mut().zip(aggregations) {
-        if let ReduceState::Fixed { buckets, .. } | ReduceState::Selected { buckets, .. } = state {
+        if let AggregationReduceState::Fixed { buckets, .. }
+        | AggregationReduceState::Selected { buckets, .. } = state
+        {
             let rules = GroupingRules::of(&aggregation.kind);
             // Buckets with sub-aggregations were kept in the order of their keys until now.
             let is_sorted_last =

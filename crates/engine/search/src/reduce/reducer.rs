@@ -9,15 +9,17 @@ use std::mem;
 use snapdex_query::{Aggregation, AggregationKind, MetricKind};
 use snapdex_schema::{Mapping, Result};
 
-use super::bucket_selection::SelectionCriteria;
+use super::bucket_selection::BucketSelectionCriteria;
 use super::empty_buckets::EmptyBucketFiller;
 use super::order;
 use super::paging::PageCursor;
 use super::replies::LeafReplies;
-use super::state::{Bucket, BucketSelection, ReduceState, ResponseBudget, SelectionPhase};
+use super::state::{
+    AggregationReduceState, Bucket, BucketSelection, ResponseSizeBudget, SelectionPhase,
+};
 use super::top_by_count::{TopGroupsProof, prove_top_groups};
 use super::top_by_metric::beats_omitted_groups;
-use crate::aggregation_shape::AggregationShape;
+use crate::aggregation_shape::BucketingKind;
 use crate::messages::{
     AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, TopGroups,
     add_up_groups, are_plain_numbers, inline_metrics, malformed,
@@ -39,14 +41,14 @@ const SPARE_CANDIDATES: usize = 100;
 /// The aggregations of one search.
 pub(crate) struct AggregationReducer<'a> {
     aggregations: &'a [Aggregation],
-    states: Vec<ReduceState>,
-    context: ReduceContext<'a>,
+    states: Vec<AggregationReduceState>,
+    context: RoundRequestPlanner<'a>,
 }
 
-struct ReduceContext<'a> {
+struct RoundRequestPlanner<'a> {
     mapping: &'a Mapping,
     leaves: usize,
-    budget: ResponseBudget,
+    budget: ResponseSizeBudget,
     empty_buckets: EmptyBucketFiller,
 }
 
@@ -64,10 +66,10 @@ impl<'a> AggregationReducer<'a> {
         mapping: &'a Mapping,
         leaves: usize,
     ) -> Result<Self> {
-        let mut context = ReduceContext {
+        let mut context = RoundRequestPlanner {
             mapping,
             leaves,
-            budget: ResponseBudget::default(),
+            budget: ResponseSizeBudget::default(),
             empty_buckets: EmptyBucketFiller::default(),
         };
         Ok(AggregationReducer { aggregations, states: context.open_all(aggregations)?, context })
@@ -89,33 +91,33 @@ impl<'a> AggregationReducer<'a> {
 
     /// Whether there is no more to ask.
     pub fn is_complete(&self) -> bool {
-        self.states.iter().all(ReduceState::is_complete)
+        self.states.iter().all(AggregationReduceState::is_complete)
     }
 
     /// The final states. They must be complete.
-    pub fn take(&mut self) -> Vec<ReduceState> {
+    pub fn take(&mut self) -> Vec<AggregationReduceState> {
         debug_assert!(self.is_complete(), "an aggregation still needs a reply");
         order::sort_all(&mut self.states, self.aggregations, self.context.mapping);
         mem::take(&mut self.states)
     }
 }
 
-impl ReduceContext<'_> {
-    fn open_all(&mut self, aggregations: &[Aggregation]) -> Result<Vec<ReduceState>> {
+impl RoundRequestPlanner<'_> {
+    fn open_all(&mut self, aggregations: &[Aggregation]) -> Result<Vec<AggregationReduceState>> {
         self.budget.add_results(aggregations.len())?;
         aggregations.iter().map(|aggregation| self.open(aggregation)).collect()
     }
 
-    fn open(&mut self, aggregation: &Aggregation) -> Result<ReduceState> {
-        let count = match AggregationShape::of(&aggregation.kind) {
-            AggregationShape::Metric(kind) => return Ok(self.open_metric(kind)),
-            AggregationShape::SingleBucket => {
+    fn open(&mut self, aggregation: &Aggregation) -> Result<AggregationReduceState> {
+        let count = match BucketingKind::of(&aggregation.kind) {
+            BucketingKind::Metric(kind) => return Ok(self.open_metric(kind)),
+            BucketingKind::SingleBucket => {
                 return Ok(fixed(vec![self.open_all(&aggregation.subs)?]));
             }
-            AggregationShape::FixedBuckets(count) => count,
-            AggregationShape::Groups(_) => {
+            BucketingKind::FixedBuckets(count) => count,
+            BucketingKind::Groups(_) => {
                 let selection = BucketSelection::new(aggregation, self.leaves);
-                return Ok(ReduceState::Selecting(Box::new(selection)));
+                return Ok(AggregationReduceState::Selecting(Box::new(selection)));
             }
         };
         self.budget.add_buckets(count)?;
@@ -124,7 +126,7 @@ impl ReduceContext<'_> {
 
     fn request_all(
         &self,
-        states: &[ReduceState],
+        states: &[AggregationReduceState],
         aggregations: &[Aggregation],
         builder: &mut RequestListBuilder,
     ) {
@@ -135,33 +137,35 @@ impl ReduceContext<'_> {
 
     fn request(
         &self,
-        state: &ReduceState,
+        state: &AggregationReduceState,
         aggregation: &Aggregation,
         builder: &mut RequestListBuilder,
     ) {
         match state {
             _ if state.is_complete() => builder.list.push(AggregationRequest::Skip),
-            ReduceState::Skipped | ReduceState::Metric(_) => {
+            AggregationReduceState::Skipped | AggregationReduceState::Metric(_) => {
                 builder.list.push(AggregationRequest::Metric)
             }
-            ReduceState::SingleLeafDistinct => builder.list.push(AggregationRequest::Distinct),
-            ReduceState::Distinct(cursor, _) if self.is_of_numbers(aggregation) => {
+            AggregationReduceState::SingleLeafDistinct => {
+                builder.list.push(AggregationRequest::Distinct)
+            }
+            AggregationReduceState::Distinct(cursor, _) if self.is_of_numbers(aggregation) => {
                 builder.portions += 1;
                 builder
                     .list
                     .push(AggregationRequest::DistinctNumbers { after: cursor.last_number() });
             }
-            ReduceState::Distinct(cursor, _) => builder.page(cursor, usize::MAX, 1),
-            ReduceState::Fixed { buckets, .. } => {
+            AggregationReduceState::Distinct(cursor, _) => builder.page(cursor, usize::MAX, 1),
+            AggregationReduceState::Fixed { buckets, .. } => {
                 builder.list.push(AggregationRequest::FixedBuckets);
                 buckets
                     .iter()
                     .for_each(|it| self.request_all(&it.subs, &aggregation.subs, builder));
             }
-            ReduceState::Selecting(selection) => {
+            AggregationReduceState::Selecting(selection) => {
                 self.request_selection(&selection.phase, aggregation, builder)
             }
-            ReduceState::Selected { buckets, .. } => {
+            AggregationReduceState::Selected { buckets, .. } => {
                 self.request_subs(buckets, aggregation, builder)
             }
         }
@@ -177,7 +181,7 @@ impl ReduceContext<'_> {
         aggregation: &Aggregation,
         builder: &mut RequestListBuilder,
     ) {
-        let criteria = SelectionCriteria::of(aggregation);
+        let criteria = BucketSelectionCriteria::of(aggregation);
         match phase {
             SelectionPhase::TopByCount { is_long: true } => {
                 builder.portions += 1;
@@ -236,7 +240,7 @@ impl ReduceContext<'_> {
 
     fn absorb_all(
         &mut self,
-        states: &mut [ReduceState],
+        states: &mut [AggregationReduceState],
         aggregations: &[Aggregation],
         replies: &mut LeafReplies,
     ) -> Result<()> {
@@ -246,39 +250,43 @@ impl ReduceContext<'_> {
 
     fn absorb(
         &mut self,
-        state: &mut ReduceState,
+        state: &mut AggregationReduceState,
         of: &Aggregation,
         replies: &mut LeafReplies,
     ) -> Result<()> {
         match state {
-            ReduceState::Skipped => {}
-            ReduceState::Metric(metric_state) => *metric_state = Some(replies.metric_state()?),
-            ReduceState::SingleLeafDistinct => {
+            AggregationReduceState::Skipped => {}
+            AggregationReduceState::Metric(metric_state) => {
+                *metric_state = Some(replies.metric_state()?)
+            }
+            AggregationReduceState::SingleLeafDistinct => {
                 *state = match replies.single_leaf_distinct()? {
-                    Some(count) => ReduceState::Distinct(PageCursor::Finished, count),
-                    None => ReduceState::Distinct(PageCursor::After(None), 0),
+                    Some(count) => AggregationReduceState::Distinct(PageCursor::Finished, count),
+                    None => AggregationReduceState::Distinct(PageCursor::After(None), 0),
                 };
             }
-            ReduceState::Distinct(cursor, count) if self.is_of_numbers(of) => {
+            AggregationReduceState::Distinct(cursor, count) if self.is_of_numbers(of) => {
                 *count += cursor.absorb_numbers(replies.number_pages()?)?;
             }
-            ReduceState::Distinct(cursor, count) => {
+            AggregationReduceState::Distinct(cursor, count) => {
                 *count += cursor.absorb(replies.pages()?)?.len() as u64
             }
-            ReduceState::Fixed { buckets, counted } => {
+            AggregationReduceState::Fixed { buckets, counted } => {
                 *counted = true;
                 for bucket in buckets {
                     bucket.count = replies.count()?;
                     self.absorb_all(&mut bucket.subs, &of.subs, replies)?;
                 }
             }
-            ReduceState::Selecting(selection) => {
+            AggregationReduceState::Selecting(selection) => {
                 match self.advance_selection(selection, of, replies)? {
                     Some(phase) => selection.phase = phase,
                     None => *state = self.finish_selection(selection, of)?,
                 }
             }
-            ReduceState::Selected { buckets, .. } => self.absorb_subs(buckets, of, replies)?,
+            AggregationReduceState::Selected { buckets, .. } => {
+                self.absorb_subs(buckets, of, replies)?
+            }
         }
         Ok(())
     }
@@ -300,7 +308,7 @@ impl ReduceContext<'_> {
         replies: &mut LeafReplies,
     ) -> Result<Option<SelectionPhase>> {
         const READ_ALL: SelectionPhase = SelectionPhase::Page(PageCursor::After(None));
-        let criteria = SelectionCriteria::of(of);
+        let criteria = BucketSelectionCriteria::of(of);
         let (cursor, found) = match mem::replace(&mut selection.phase, READ_ALL) {
             SelectionPhase::TopByCount { is_long } => {
                 let Some(tops) = replies.tops()?.map(with_common_metrics) else {
@@ -398,7 +406,7 @@ impl ReduceContext<'_> {
         found: Vec<Bucket>,
         of: &Aggregation,
     ) -> Result<()> {
-        let criteria = SelectionCriteria::of(of);
+        let criteria = BucketSelectionCriteria::of(of);
         let before = best.len();
         if best.is_empty() {
             *best = found
@@ -420,9 +428,9 @@ impl ReduceContext<'_> {
         &mut self,
         selection: &mut BucketSelection,
         of: &Aggregation,
-    ) -> Result<ReduceState> {
+    ) -> Result<AggregationReduceState> {
         let mut buckets = mem::take(&mut selection.best);
-        let values = SelectionCriteria::of(of).values;
+        let values = BucketSelectionCriteria::of(of).values;
         if !buckets.iter().all(|bucket| bucket.ordered_key.has_values(values)) {
             return Err(malformed());
         }
@@ -439,19 +447,19 @@ impl ReduceContext<'_> {
         }
         let others =
             buckets.iter().map(|bucket| bucket.count).fold(selection.total, u64::saturating_sub);
-        Ok(ReduceState::Selected { buckets, others })
+        Ok(AggregationReduceState::Selected { buckets, others })
     }
 
     /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known
     /// already.
     fn open_subs(&mut self, bucket: &mut Bucket, of: &Aggregation) -> Result<()> {
         self.budget.add_results(of.subs.len())?;
-        bucket.subs.resize_with(of.subs.len(), || ReduceState::Skipped);
+        bucket.subs.resize_with(of.subs.len(), || AggregationReduceState::Skipped);
         for (state, sub) in bucket.subs.iter_mut().zip(&of.subs) {
-            if !matches!(state, ReduceState::Metric(Some(_))) {
+            if !matches!(state, AggregationReduceState::Metric(Some(_))) {
                 *state = self.open(sub)?;
             }
-            if let (ReduceState::Metric(metric_state), 0) = (state, bucket.count) {
+            if let (AggregationReduceState::Metric(metric_state), 0) = (state, bucket.count) {
                 metric_state.get_or_insert_default();
             }
         }
@@ -463,29 +471,33 @@ impl ReduceContext<'_> {
         &self,
         paths: &[&[usize]],
         aggregations: &[Aggregation],
-        states: &mut [ReduceState],
+        states: &mut [AggregationReduceState],
     ) {
         for (place, (aggregation, state)) in aggregations.iter().zip(states).enumerate() {
             let omitted_bounds = paths.iter().filter_map(|path| path.strip_prefix(&[place]));
-            if omitted_bounds.clone().next().is_none() || !matches!(state, ReduceState::Skipped) {
+            if omitted_bounds.clone().next().is_none()
+                || !matches!(state, AggregationReduceState::Skipped)
+            {
                 continue;
             }
             *state = if let AggregationKind::Metric(metric) = &aggregation.kind {
                 self.open_metric(metric.kind)
             } else {
                 let mut subs: Vec<_> =
-                    aggregation.subs.iter().map(|_| ReduceState::Skipped).collect();
+                    aggregation.subs.iter().map(|_| AggregationReduceState::Skipped).collect();
                 self.open_along(&Vec::from_iter(omitted_bounds), &aggregation.subs, &mut subs);
                 fixed(vec![subs])
             };
         }
     }
 
-    fn open_metric(&self, kind: MetricKind) -> ReduceState {
+    fn open_metric(&self, kind: MetricKind) -> AggregationReduceState {
         match (kind, self.leaves) {
-            (MetricKind::Cardinality, 1) => ReduceState::SingleLeafDistinct,
-            (MetricKind::Cardinality, _) => ReduceState::Distinct(PageCursor::After(None), 0),
-            _ => ReduceState::Metric(None),
+            (MetricKind::Cardinality, 1) => AggregationReduceState::SingleLeafDistinct,
+            (MetricKind::Cardinality, _) => {
+                AggregationReduceState::Distinct(PageCursor::After(None), 0)
+            }
+            _ => AggregationReduceState::Metric(None),
         }
     }
 }
@@ -512,8 +524,8 @@ fn count_all(aggregations: &[Aggregation]) -> usize {
     aggregations.iter().map(|aggregation| 1 + count_all(&aggregation.subs)).sum()
 }
 
-fn fixed(subs: Vec<Vec<ReduceState>>) -> ReduceState {
+fn fixed(subs: Vec<Vec<AggregationReduceState>>) -> AggregationReduceState {
     let buckets =
         subs.into_iter().map(|subs| Bucket { ordered_key: OrderedKey::default(), count: 0, subs });
-    ReduceState::Fixed { buckets: buckets.collect(), counted: false }
+    AggregationReduceState::Fixed { buckets: buckets.collect(), counted: false }
 }

@@ -12,7 +12,7 @@ use crate::ordered_key::OrderedKey;
 
 /// One aggregation in one bucket.
 #[derive(Debug)]
-pub(crate) enum ReduceState {
+pub(crate) enum AggregationReduceState {
     /// Not requested, because it is not needed to order the groups.
     Skipped,
     /// A metric, before and after the leaves have replied.
@@ -33,7 +33,7 @@ pub(crate) enum ReduceState {
 pub(crate) struct Bucket {
     pub ordered_key: OrderedKey,
     pub count: u64,
-    pub subs: Vec<ReduceState>,
+    pub subs: Vec<AggregationReduceState>,
 }
 
 /// The progress of selecting the buckets of a `terms`, a histogram or a `composite`.
@@ -64,31 +64,34 @@ pub(crate) enum SelectionPhase {
     ComputeOrder(PageCursor, Vec<Bucket>),
 }
 
-impl ReduceState {
+impl AggregationReduceState {
     /// Whether there is nothing more to ask, here or below.
     pub(super) fn is_complete(&self) -> bool {
         match self {
-            ReduceState::Skipped
-            | ReduceState::Metric(Some(_))
-            | ReduceState::Distinct(PageCursor::Finished, _) => true,
-            ReduceState::Fixed { buckets, counted: true }
-            | ReduceState::Selected { buckets, .. } => buckets.iter().all(Bucket::is_complete),
-            ReduceState::Metric(None)
-            | ReduceState::SingleLeafDistinct
-            | ReduceState::Distinct(PageCursor::After(_), _)
-            | ReduceState::Fixed { counted: false, .. }
-            | ReduceState::Selecting(_) => false,
+            AggregationReduceState::Skipped
+            | AggregationReduceState::Metric(Some(_))
+            | AggregationReduceState::Distinct(PageCursor::Finished, _) => true,
+            AggregationReduceState::Fixed { buckets, counted: true }
+            | AggregationReduceState::Selected { buckets, .. } => {
+                buckets.iter().all(Bucket::is_complete)
+            }
+            AggregationReduceState::Metric(None)
+            | AggregationReduceState::SingleLeafDistinct
+            | AggregationReduceState::Distinct(PageCursor::After(_), _)
+            | AggregationReduceState::Fixed { counted: false, .. }
+            | AggregationReduceState::Selecting(_) => false,
         }
     }
 
     pub fn buckets(&self) -> &[Bucket] {
         match self {
-            ReduceState::Fixed { buckets, .. } | ReduceState::Selected { buckets, .. } => buckets,
-            ReduceState::Skipped
-            | ReduceState::Metric(_)
-            | ReduceState::SingleLeafDistinct
-            | ReduceState::Distinct(..)
-            | ReduceState::Selecting(_) => &[],
+            AggregationReduceState::Fixed { buckets, .. }
+            | AggregationReduceState::Selected { buckets, .. } => buckets,
+            AggregationReduceState::Skipped
+            | AggregationReduceState::Metric(_)
+            | AggregationReduceState::SingleLeafDistinct
+            | AggregationReduceState::Distinct(..)
+            | AggregationReduceState::Selecting(_) => &[],
         }
     }
 
@@ -100,10 +103,11 @@ impl ReduceState {
         mapping: &Mapping,
     ) -> Option<MetricValue> {
         match (self, &of.kind) {
-            (ReduceState::Metric(Some(metric_state)), AggregationKind::Metric(metric)) => {
-                metric_state.get(metric_value, mapping.field(metric.values.field).kind)
-            }
-            (&ReduceState::Distinct(_, count), _) => Some(MetricValue::Count(count)),
+            (
+                AggregationReduceState::Metric(Some(metric_state)),
+                AggregationKind::Metric(metric),
+            ) => metric_state.get(metric_value, mapping.field(metric.values.field).kind),
+            (&AggregationReduceState::Distinct(_, count), _) => Some(MetricValue::Count(count)),
             _ => None,
         }
     }
@@ -119,26 +123,26 @@ impl Bucket {
         if of.subs.is_empty() {
             return Bucket { ordered_key, count, subs: Vec::new() };
         }
-        let mut subs: Vec<_> = of.subs.iter().map(|_| ReduceState::Skipped).collect();
+        let mut subs: Vec<_> = of.subs.iter().map(|_| AggregationReduceState::Skipped).collect();
         for ((place, _), metric_state) in inline_metrics(of).zip(metrics) {
-            subs[place] = ReduceState::Metric(Some(metric_state));
+            subs[place] = AggregationReduceState::Metric(Some(metric_state));
         }
         Bucket { ordered_key, count, subs }
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.subs.iter().all(ReduceState::is_complete)
+        self.subs.iter().all(AggregationReduceState::is_complete)
     }
 }
 
 /// How many buckets and aggregation results the response is already certain to have.
 #[derive(Default)]
-pub(super) struct ResponseBudget {
+pub(super) struct ResponseSizeBudget {
     buckets: usize,
     results: usize,
 }
 
-impl ResponseBudget {
+impl ResponseSizeBudget {
     pub fn add_buckets(&mut self, count: usize) -> Result<()> {
         self.buckets += count;
         self.check()

@@ -20,7 +20,7 @@ use snapdex_schema::{FieldId, Result};
 use snapdex_segment::{Doc, Part, PartId, View};
 
 use super::bm25::{Bm25, SCORE_ROUNDINGS, UNIT_ROUNDOFF};
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::matching::QueryCompiler;
 
 /// Docs that score at least this fraction of the n-th best score are cached too.
@@ -94,7 +94,7 @@ impl SingleTermWeight<'_> {
         self,
         (part, view): (QueryCompiler, &View),
         (hits, matches): (usize, u64),
-        cache: CacheHandle,
+        cache: IndexCacheHandle,
     ) -> Result<Option<(Vec<Doc>, Vec<f32>)>> {
         let is_fit = matches!(view.part(), Part::Segment(_))
             && hits <= MAX_HITS
@@ -110,7 +110,7 @@ impl SingleTermWeight<'_> {
         part: QueryCompiler,
         view: &View,
         (hits, matches): (usize, u64),
-        cache: CacheHandle,
+        cache: IndexCacheHandle,
     ) -> Result<Option<Arc<ChampionCacheEntry>>> {
         let SingleTermWeight { field, term, bm25 } = self;
         let address = view.part().address();

@@ -2,7 +2,7 @@
 //!
 //! A doc's score depends on the statistics of the whole index, and on a few numbers of its own: the
 //! frequency of each term or phrase, the length of that field, and which optional filters it
-//! passes. A leaf reads those [`ScoreInputs`], and the root can then work out the true score
+//! passes. A leaf reads those [`DocScoreInputs`], and the root can then work out the true score
 //! without the doc.
 //!
 //! [`read_inputs`] and [`rescore`] walk the query in the same order. [`rescore`] must round exactly
@@ -18,7 +18,7 @@ use super::score_kind::ScoreKind;
 use super::statistics::QueryWeights;
 use crate::doc_set::BLOCK_DOCS;
 use crate::matching::QueryCompiler;
-use crate::messages::{ScoreInputs, TermStatistics};
+use crate::messages::{DocScoreInputs, TermStatistics};
 
 /// The most that rounding moves a score, as a fraction of the query's [`top_score`]. The terms'
 /// scores have the error that [`super::bm25`] computes. Their weights, mean lengths and the bound
@@ -32,8 +32,8 @@ pub(crate) fn read_inputs(
     query: &Query,
     part: QueryCompiler,
     docs: &[Doc],
-) -> Result<Vec<ScoreInputs>> {
-    let mut inputs = vec![ScoreInputs::default(); docs.len()];
+) -> Result<Vec<DocScoreInputs>> {
+    let mut inputs = vec![DocScoreInputs::default(); docs.len()];
     for (docs, inputs) in docs.chunks(BLOCK_DOCS).zip(inputs.chunks_mut(BLOCK_DOCS)) {
         read_clause(query, false, part, docs, inputs)?;
     }
@@ -45,7 +45,7 @@ fn read_clause(
     is_optional: bool,
     part: QueryCompiler,
     docs: &[Doc],
-    inputs: &mut [ScoreInputs],
+    inputs: &mut [DocScoreInputs],
 ) -> Result<()> {
     part.deadline.spend(docs.len())?;
     let kind = ScoreKind::of(query);
@@ -84,7 +84,7 @@ fn push_frequencies(
     field: FieldId,
     docs: &[Doc],
     frequencies: &[u32],
-    inputs: &mut [ScoreInputs],
+    inputs: &mut [DocScoreInputs],
 ) {
     let mut lengths = Vec::new();
     part.reader.lengths(field).gather(docs, &mut lengths);
@@ -94,7 +94,11 @@ fn push_frequencies(
 }
 
 /// The score of a doc with these inputs, or `None` if they are not of this query.
-pub(crate) fn rescore(query: &Query, weights: &QueryWeights, inputs: &ScoreInputs) -> Option<f32> {
+pub(crate) fn rescore(
+    query: &Query,
+    weights: &QueryWeights,
+    inputs: &DocScoreInputs,
+) -> Option<f32> {
     let mut inputs = inputs.0.iter().copied();
     let score = score_clause(query, false, weights, &mut inputs)?;
     inputs.next().is_none().then_some(score)

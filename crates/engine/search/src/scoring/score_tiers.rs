@@ -24,7 +24,7 @@ const MAX_SPLITS: usize = 32;
 pub(crate) struct ScoreTiers<'a> {
     query: &'a Query,
     part: QueryCompiler<'a>,
-    sets: Vec<PendingTier<'a>>,
+    sets: Vec<PendingScoreTier<'a>>,
     splits: usize,
 }
 
@@ -64,7 +64,7 @@ impl<'a> TopScoreTier<'a> {
 }
 
 /// Some matches that agree on the optional clauses that have been tried.
-struct PendingTier<'a> {
+struct PendingScoreTier<'a> {
     docs: Cow<'a, DocSet>,
     count: u64,
     untried: Vec<&'a Query>,
@@ -83,7 +83,7 @@ impl<'a> ScoreTiers<'a> {
         let max_score = max_score(query, &failed).expect("no clause with words is left");
         let mut untried = Vec::new();
         add_optional_clauses(query, &mut untried);
-        let all = PendingTier {
+        let all = PendingScoreTier {
             docs: Cow::Borrowed(docs),
             count: docs.len(),
             untried,
@@ -98,7 +98,7 @@ impl<'a> ScoreTiers<'a> {
         loop {
             self.sets.sort_by(|a, b| a.max_score.total_cmp(&b.max_score));
             let is_competitive =
-                |set: &mut PendingTier| threshold.is_none_or(|it| set.max_score >= it);
+                |set: &mut PendingScoreTier| threshold.is_none_or(|it| set.max_score >= it);
             let Some(mut set) = self.sets.pop_if(is_competitive) else { return Ok(None) };
             set.untried.retain(|&it| !set.failed.iter().any(|&failed| std::ptr::eq(it, failed)));
             let score = set.untried.is_empty().then_some(set.max_score);
@@ -113,14 +113,14 @@ impl<'a> ScoreTiers<'a> {
     }
 
     /// Replaces a set with its docs that fail a clause, and those that match it.
-    fn split(&mut self, mut set: PendingTier<'a>, clause: &'a Query) -> Result<()> {
+    fn split(&mut self, mut set: PendingScoreTier<'a>, clause: &'a Query) -> Result<()> {
         self.splits += 1;
         let QueryCompiler { reader, deadline, .. } = self.part;
         let matching = find_among(self.part.filter(clause)?, &set.docs, reader.len(), deadline)?;
         let count = matching.len();
         if count < set.count {
             let failed = [&set.failed[..], &[clause]].concat();
-            self.sets.push(PendingTier {
+            self.sets.push(PendingScoreTier {
                 docs: Cow::Owned(set.docs.without(&matching)),
                 count: set.count - count,
                 untried: set.untried.clone(),
@@ -130,7 +130,7 @@ impl<'a> ScoreTiers<'a> {
         }
         if count > 0 {
             add_optional_clauses(clause, &mut set.untried);
-            self.sets.push(PendingTier { docs: Cow::Owned(matching), count, ..set });
+            self.sets.push(PendingScoreTier { docs: Cow::Owned(matching), count, ..set });
         }
         Ok(())
     }

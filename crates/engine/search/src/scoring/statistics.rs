@@ -10,7 +10,7 @@ use snapdex_segment::View;
 use super::bm25::Bm25;
 use super::champion_list::SingleTermWeight;
 use super::score_kind::ScoreKind;
-use crate::cache::{CacheHandle, visible_docs};
+use crate::cache::{IndexCacheHandle, visible_docs};
 use crate::matching::{QueryCompiler, TermOrdinals, TermStates};
 use crate::messages::{TermStatistics, malformed};
 
@@ -81,7 +81,7 @@ impl<'a> ScoredTerms<'a> {
         part: QueryCompiler,
         view: &View,
         known: Option<u64>,
-        cache: CacheHandle,
+        cache: IndexCacheHandle,
         statistics: &mut [TermStatistics],
     ) -> Result<()> {
         for (&(field, term), sum) in self.0.iter().zip(statistics) {

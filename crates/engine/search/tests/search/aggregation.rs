@@ -255,9 +255,9 @@ proptest! {
 }
 
 /// A search checks its deadline once for each fixed amount of work.
-struct CheckCounter(Rc<Cell<usize>>);
+struct DeadlineCheckCounter(Rc<Cell<usize>>);
 
-impl YieldCheck for CheckCounter {
+impl YieldCheck for DeadlineCheckCounter {
     fn check(&self) -> Result<()> {
         self.0.set(self.0.get() + 1);
         Ok(())
@@ -268,7 +268,7 @@ fn work(layout: &mut TestIndex, aggregations: &Json) -> usize {
     layout.caches = SearchCaches::new(NO_CACHES);
     let request = layout.request(&json!({"size": 0, "aggs": aggregations}).to_string()).unwrap();
     let checks = Rc::new(Cell::new(0));
-    layout.answer_by(&request, CheckCounter(checks.clone())).unwrap();
+    layout.answer_by(&request, DeadlineCheckCounter(checks.clone())).unwrap();
     checks.get()
 }
 

@@ -26,12 +26,12 @@ static ALLOCATOR: Allocator = Allocator;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs a function whenever the search checks its deadline, and tells it which check this is.
-struct CallbackOnCheck<F> {
+struct DeadlineCheckCallback<F> {
     checks: Rc<Cell<usize>>,
     action: F,
 }
 
-impl<F: Fn(usize) -> Result<()> + 'static> YieldCheck for CallbackOnCheck<F> {
+impl<F: Fn(usize) -> Result<()> + 'static> YieldCheck for DeadlineCheckCallback<F> {
     fn check(&self) -> Result<()> {
         (self.action)(self.checks.replace(self.checks.get() + 1))
     }
@@ -45,7 +45,8 @@ fn search(
 ) -> (Result<Json>, usize) {
     let request = layout.request(&body.to_string()).unwrap();
     let checks = Rc::new(Cell::new(0));
-    let response = layout.answer_by(&request, CallbackOnCheck { checks: checks.clone(), action });
+    let response =
+        layout.answer_by(&request, DeadlineCheckCallback { checks: checks.clone(), action });
     (response.map(|json| serde_json::from_str(&json).unwrap()), checks.get())
 }
 
@@ -144,7 +145,7 @@ proptest! {
                     outlier.inspect(|row| append_unseen(&tail, row));
                     Ok(())
                 };
-                layout.answer_by(&request, CallbackOnCheck { checks: Rc::default(), action })
+                layout.answer_by(&request, DeadlineCheckCallback { checks: Rc::default(), action })
             });
             let scanned = snapdex_oracle::scan(&request, &mapping, "things", &rows);
             for answer in [during, layout.answer(&request)] {
@@ -387,7 +388,7 @@ fn many_filters_over_a_common_word_keep_to_the_memory_for_groups() {
             Ok(())
         };
         let response =
-            layout.answer_by(&request, CallbackOnCheck { checks: Rc::default(), action });
+            layout.answer_by(&request, DeadlineCheckCallback { checks: Rc::default(), action });
         let response: Json = response.unwrap().parse().unwrap();
         assert_eq!(response["aggregations"]["a"]["buckets"][999]["doc_count"], 64_000);
     }

@@ -1,13 +1,13 @@
 //! One snapshot has one answer, however its rows are laid out.
 
 mod aggregation;
-mod agreement;
 mod cache;
 mod cached_hits;
 mod edge_cases;
 mod hit_pruning;
+mod layout_equivalence;
 mod limits;
-mod provisional;
+mod local_scoring;
 mod request_generator;
 mod rounds;
 mod row_generator;

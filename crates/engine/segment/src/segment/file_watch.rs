@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 static INOTIFY: LazyLock<Option<InotifyQueue>> = LazyLock::new(InotifyQueue::open);
 
 /// Detects that a file has been modified. Once it has, it reports so forever.
-pub(crate) struct FileWatch {
+pub(crate) struct FileModificationWatch {
     modified: Arc<AtomicBool>,
     method: WatchMethod,
 }
@@ -36,7 +36,7 @@ enum WatchMethod {
 
 /// Proof that all the inotify events up to some instant have been processed.
 #[derive(Clone, Copy)]
-pub(crate) struct EventsDrained(());
+pub(crate) struct InotifyDrainedProof(());
 
 struct InotifyQueue {
     queue: Inotify,
@@ -46,19 +46,24 @@ struct InotifyQueue {
     is_draining: AtomicBool,
 }
 
-impl FileWatch {
+impl FileModificationWatch {
     /// Starts watching `file`, which is at `path`.
-    pub fn set(path: &Path, file: File) -> io::Result<FileWatch> {
+    pub fn set(path: &Path, file: File) -> io::Result<FileModificationWatch> {
         let modified = Arc::new(AtomicBool::new(false));
         match INOTIFY.as_ref().and_then(|reports| reports.watch(path, &modified)) {
-            Some(watch) => Ok(FileWatch { modified, method: WatchMethod::Watch(watch) }),
-            None => FileWatch::unwatched(file),
+            Some(watch) => {
+                Ok(FileModificationWatch { modified, method: WatchMethod::Watch(watch) })
+            }
+            None => FileModificationWatch::unwatched(file),
         }
     }
 
-    fn unwatched(file: File) -> io::Result<FileWatch> {
+    fn unwatched(file: File) -> io::Result<FileModificationWatch> {
         let first = stamp(&file)?;
-        Ok(FileWatch { modified: Arc::default(), method: WatchMethod::Stamp(file, first) })
+        Ok(FileModificationWatch {
+            modified: Arc::default(),
+            method: WatchMethod::Stamp(file, first),
+        })
     }
 
     pub fn mark_modified(&self) {
@@ -66,7 +71,7 @@ impl FileWatch {
     }
 
     /// Whether the file was unmodified when the events were drained.
-    pub fn is_unmodified(&self, _: EventsDrained) -> bool {
+    pub fn is_unmodified(&self, _: InotifyDrainedProof) -> bool {
         if let WatchMethod::Stamp(file, first) = &self.method
             && stamp(file).ok() != Some(*first)
         {
@@ -76,7 +81,7 @@ impl FileWatch {
     }
 }
 
-impl Drop for FileWatch {
+impl Drop for FileModificationWatch {
     fn drop(&mut self) {
         if let (WatchMethod::Watch(watch), Some(reports)) = (&self.method, &*INOTIFY) {
             reports.unwatch(*watch, &self.modified);
@@ -84,10 +89,10 @@ impl Drop for FileWatch {
     }
 }
 
-impl EventsDrained {
-    pub fn now() -> EventsDrained {
+impl InotifyDrainedProof {
+    pub fn now() -> InotifyDrainedProof {
         INOTIFY.iter().for_each(InotifyQueue::drain);
-        EventsDrained(())
+        InotifyDrainedProof(())
     }
 }
 
@@ -159,14 +164,17 @@ mod tests {
             std::fs::write(&path, "sound").unwrap();
             let open = || File::open(&path).unwrap();
             open().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-            let flags = [FileWatch::set(&path, open()), FileWatch::unwatched(open())];
+            let flags = [
+                FileModificationWatch::set(&path, open()),
+                FileModificationWatch::unwatched(open()),
+            ];
             let flags = flags.map(Result::unwrap);
-            drop(FileWatch::set(&path, open()));
+            drop(FileModificationWatch::set(&path, open()));
 
             std::fs::rename(&path, &moved).unwrap();
-            assert!(flags.iter().all(|flag| flag.is_unmodified(EventsDrained::now())));
+            assert!(flags.iter().all(|flag| flag.is_unmodified(InotifyDrainedProof::now())));
             harm(File::options().write(true).open(moved).unwrap()).unwrap();
-            assert!(flags.iter().all(|flag| !flag.is_unmodified(EventsDrained::now())));
+            assert!(flags.iter().all(|flag| !flag.is_unmodified(InotifyDrainedProof::now())));
         }
     }
 }

@@ -17,14 +17,14 @@ const DOCS_PER_BUCKET: usize = 4;
 const MAX_PASSES: usize = 3;
 const MIN_BUCKETS_PER_PASS: usize = if cfg!(test) { 8 } else { 1 << 18 };
 
-pub(super) struct KeyTable<'a> {
+pub(super) struct PrimaryKeyHashTable<'a> {
     pub buckets: u32,
     /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
     pub heads: PackedInts<'a>,
     pub docs: PackedInts<'a>,
 }
 
-impl KeyTable<'_> {
+impl PrimaryKeyHashTable<'_> {
     /// Prefetches the head of the key's bucket.
     pub fn prefetch(&self, key: KeyRef<'_>) {
         black_box(self.heads.get(locate(hash(key), self.buckets).0));

@@ -16,7 +16,7 @@ pub(crate) struct SegmentLayout {
     pub docs: u32,
     pub int_arrays: Vec<PackedIntsLayout>,
     pub keys: KeysLayout,
-    pub key_table: KeyTableLayout,
+    pub key_table: PrimaryKeyHashTableLayout,
     pub fields: Vec<FieldLayout>,
 }
 
@@ -61,7 +61,7 @@ pub(crate) enum KeysLayout {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct KeyTableLayout {
+pub(crate) struct PrimaryKeyHashTableLayout {
     pub buckets: u32,
     pub heads: PackedIntsId,
     pub docs: PackedIntsId,
@@ -79,7 +79,7 @@ pub(crate) enum FieldLayout {
     },
     Text {
         terms: TermsLayout,
-        stored: Option<StoredLayout>,
+        stored: Option<StoredTextLayout>,
     },
     Keyword {
         terms: TermsLayout,
@@ -129,7 +129,7 @@ pub(crate) struct DictionaryLayout {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredLayout {
+pub(crate) struct StoredTextLayout {
     pub texts: StringArrayLayout,
     pub symbols: Vec<FsstSymbol>,
 }

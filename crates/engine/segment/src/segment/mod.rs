@@ -23,8 +23,8 @@ use std::sync::{Arc, OnceLock};
 use memmap2::Mmap;
 use snapdex_schema::{FieldId, Key, Mapping};
 
-use self::file_watch::{EventsDrained, FileWatch};
-use self::key_table::KeyTable;
+use self::file_watch::{FileModificationWatch, InotifyDrainedProof};
+use self::key_table::PrimaryKeyHashTable;
 use self::layout::{
     DictionaryLayout, FORMAT, FieldLayout, KeysLayout, MAGIC, OffsetTableLayout, PackedIntsId,
     SegmentLayout, StringArrayLayout, TermsLayout, ZoneMapLayout,
@@ -36,7 +36,7 @@ use crate::column::{
 use crate::error::SegmentError;
 use crate::ids::Doc;
 use crate::paging::{self, ResidentBytes};
-use crate::terms::{ColumnSketch, RangePostings, TermDictionary, TermTable};
+use crate::terms::{ColumnSketch, RangePostings, TermDictionary, TermHashTable};
 
 /// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
@@ -45,9 +45,9 @@ pub struct Segment {
     layout: SegmentLayout,
     mapping: Arc<Mapping>,
     path: PathBuf,
-    file_watch: FileWatch,
+    file_watch: FileModificationWatch,
     /// For each field.
-    tables: OnceLock<Vec<Option<TermTable>>>,
+    tables: OnceLock<Vec<Option<TermHashTable>>>,
 }
 
 impl Segment {
@@ -65,7 +65,7 @@ impl Segment {
         let _ = scanned.advise(memmap2::Advice::HugePage);
         // This tells the kernel not to take the reading as a sign that the pages are needed.
         let _ = scanned.advise(memmap2::Advice::Sequential);
-        let file_watch = FileWatch::set(path, file).map_err(SegmentError::io(path))?;
+        let file_watch = FileModificationWatch::set(path, file).map_err(SegmentError::io(path))?;
         let layout = read_layout(path, &scanned)?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
@@ -89,12 +89,12 @@ impl Segment {
     }
 
     /// Keywords that are nearly unique get no table, since it would grow as the docs do.
-    fn table(&self, field: FieldId) -> Option<TermTable> {
+    fn table(&self, field: FieldId) -> Option<TermHashTable> {
         const FEW_TERMS: u32 = 1 << 14;
         let DictionaryLayout { len, texts, .. } = self.terms_layout(field)?.dictionary;
         let is_text = matches!(self.field(field), FieldLayout::Text { .. });
         let is_worthwhile = is_text || len <= FEW_TERMS.max(self.len() / 4);
-        is_worthwhile.then(|| TermTable::of(self.strings(texts), len))
+        is_worthwhile.then(|| TermHashTable::of(self.strings(texts), len))
     }
 
     /// Verifies the checksum again, unless the segment is already known to be damaged.
@@ -149,11 +149,11 @@ impl Segment {
         self.key_table().find(key, |doc| self.keys().get(doc) == key, each);
     }
 
-    fn key_table(&self) -> KeyTable<'_> {
+    fn key_table(&self) -> PrimaryKeyHashTable<'_> {
         let layout = &self.layout.key_table;
         let heads = self.ints(layout.heads);
         let docs = self.ints(layout.docs);
-        KeyTable { buckets: layout.buckets, heads, docs }
+        PrimaryKeyHashTable { buckets: layout.buckets, heads, docs }
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> NumericColumn<'_> {
@@ -278,7 +278,7 @@ impl Segment {
 /// Whether none of the segments has been modified or marked as damaged, so that what has been read
 /// from them so far may be used. It costs about one system call.
 pub fn are_intact<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
-    let drained = EventsDrained::now();
+    let drained = InotifyDrainedProof::now();
     segments.into_iter().all(|segment| segment.file_watch.is_unmodified(drained))
 }
 

@@ -1,14 +1,14 @@
 //! What the tail keeps for each field.
 //!
 //! The arrays of a [`GrowingField`] are shared by all states of the tail. Whatever a later row
-//! could change, such as the column's width or its bounds, is in a [`FieldState`], of which each
+//! could change, such as the column's width or its bounds, is in a [`TailFieldSummary`], of which each
 //! has its own.
 
 use snapdex_schema::{FieldStorage, FieldType, Value, analysis};
 
 use super::append_vec::{Appender, ReclamationEpoch};
 use super::columns::{GrowingInts, GrowingStringArray};
-use super::terms::{GrowingTerms, TailTerms, TermPrefetch, TermsState};
+use super::terms::{GrowingTerms, TailTerms, TailTermsState, TermPrefetch};
 use crate::column::{
     ArrayElement, KeywordColumn, LengthColumn, MinMax, NumericColumn, OffsetTable, PackedInts,
     StoredText, number_of, split,
@@ -36,19 +36,19 @@ pub(super) struct GrowingField {
 
 /// What is true of one field in one state of the tail.
 #[derive(Clone, Default)]
-pub(super) struct FieldState {
+pub(super) struct TailFieldSummary {
     has_nulls: bool,
     is_wide: bool,
     extremes: MinMax,
     /// The bounds of the zone that is not yet full.
     open_zone: MinMax,
-    terms: TermsState,
+    terms: TailTermsState,
 }
 
 /// One field, as one state of the tail has it.
 pub(crate) struct TailField<'a> {
     arrays: &'a GrowingField,
-    state: &'a FieldState,
+    state: &'a TailFieldSummary,
     docs: usize,
     epoch: &'a ReclamationEpoch,
 }
@@ -73,7 +73,7 @@ impl GrowingField {
     #[inline]
     pub fn at<'a>(
         &'a self,
-        state: &'a FieldState,
+        state: &'a TailFieldSummary,
         docs: u32,
         epoch: &'a ReclamationEpoch,
     ) -> TailField<'a> {
@@ -81,7 +81,13 @@ impl GrowingField {
     }
 
     /// A value of the wrong type counts as NULL.
-    pub fn push(&self, state: &mut FieldState, doc: Doc, value: &Value, appender: &mut Appender) {
+    pub fn push(
+        &self,
+        state: &mut TailFieldSummary,
+        doc: Doc,
+        value: &Value,
+        appender: &mut Appender,
+    ) {
         let text = if let Value::Text(text) = value { Some(text.as_str()) } else { None };
         let texts = if let Value::Texts(texts) = value { Some(texts.as_slice()) } else { None };
         let terms = &mut state.terms;
@@ -99,7 +105,7 @@ impl GrowingField {
 
     fn push_text(
         &self,
-        terms: &mut TermsState,
+        terms: &mut TailTermsState,
         doc: Doc,
         text: Option<&str>,
         appender: &mut Appender,
@@ -118,7 +124,7 @@ impl GrowingField {
 
     fn push_keyword(
         &self,
-        terms: &mut TermsState,
+        terms: &mut TailTermsState,
         doc: Doc,
         keyword: Option<&str>,
         appender: &mut Appender,
@@ -130,7 +136,7 @@ impl GrowingField {
 
     fn push_array(
         &self,
-        terms: &mut TermsState,
+        terms: &mut TailTermsState,
         doc: Doc,
         keywords: Option<&[Option<String>]>,
         appender: &mut Appender,
@@ -148,7 +154,7 @@ impl GrowingField {
 
     fn element(
         &self,
-        terms: &mut TermsState,
+        terms: &mut TailTermsState,
         doc: Doc,
         keyword: Option<&str>,
         appender: &mut Appender,
@@ -162,7 +168,7 @@ impl GrowingField {
 
     fn push_number(
         &self,
-        state: &mut FieldState,
+        state: &mut TailFieldSummary,
         doc: Doc,
         number: Option<i128>,
         appender: &mut Appender,
@@ -186,7 +192,7 @@ impl GrowingField {
     }
 }
 
-impl FieldState {
+impl TailFieldSummary {
     /// The memory that it has besides the field's arrays.
     pub fn size_bytes(&self) -> usize {
         self.terms.size_bytes()

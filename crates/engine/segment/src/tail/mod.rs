@@ -34,7 +34,7 @@ use smallvec::SmallVec;
 use snapdex_schema::{FieldId, Mapping, Row, Value};
 
 use self::append_vec::{Appender, ReclamationEpoch};
-use self::fields::{FieldState, GrowingField, TailField};
+use self::fields::{GrowingField, TailField, TailFieldSummary};
 use self::hash_table::AtomicHashTable;
 use self::keys::GrowingKeys;
 pub(crate) use self::terms::TailTerms;
@@ -69,14 +69,14 @@ struct TailContents {
     docs: u32,
     /// Each key's newest doc.
     keys: AtomicHashTable,
-    fields: Vec<FieldState>,
+    fields: Vec<TailFieldSummary>,
     array_bytes: usize,
 }
 
 impl Tail {
     /// An empty tail.
     pub fn new(mapping: Arc<Mapping>) -> Tail {
-        let fields = vec![FieldState::default(); mapping.fields.len()];
+        let fields = vec![TailFieldSummary::default(); mapping.fields.len()];
         let contents =
             TailContents { docs: 0, keys: AtomicHashTable::default(), fields, array_bytes: 0 };
         let epoch = Arc::<ReclamationEpoch>::default();
@@ -141,7 +141,9 @@ impl Tail {
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         let TailContents { keys, fields, array_bytes, .. } = &self.contents;
-        array_bytes + keys.size_bytes() + fields.iter().map(FieldState::size_bytes).sum::<usize>()
+        array_bytes
+            + keys.size_bytes()
+            + fields.iter().map(TailFieldSummary::size_bytes).sum::<usize>()
     }
 
     /// What identifies the tail, whichever state this is.

@@ -37,7 +37,7 @@ pub(super) struct GrowingTerms {
 
 /// What one state of the tail has of those terms.
 #[derive(Clone, Default)]
-pub(super) struct TermsState {
+pub(super) struct TailTermsState {
     table: AtomicHashTable,
     len: u32,
 }
@@ -46,7 +46,7 @@ pub(super) struct TermsState {
 #[derive(Clone, Copy)]
 pub(crate) struct TailTerms<'a> {
     terms: &'a GrowingTerms,
-    state: &'a TermsState,
+    state: &'a TailTermsState,
     /// The first doc that the state does not have.
     end: Doc,
     epoch: &'a ReclamationEpoch,
@@ -78,7 +78,7 @@ impl GrowingTerms {
     #[inline]
     pub fn at<'a>(
         &'a self,
-        state: &'a TermsState,
+        state: &'a TailTermsState,
         end: Doc,
         epoch: &'a ReclamationEpoch,
     ) -> TailTerms<'a> {
@@ -89,7 +89,7 @@ impl GrowingTerms {
     #[inline]
     pub fn add_word(
         &self,
-        state: &mut TermsState,
+        state: &mut TailTermsState,
         word: &str,
         at: Occurrence,
         appender: &mut Appender,
@@ -101,7 +101,7 @@ impl GrowingTerms {
     /// Records a keyword of the newest doc, and tells whether it is new to that doc.
     pub fn add_keyword(
         &self,
-        state: &mut TermsState,
+        state: &mut TailTermsState,
         keyword: &str,
         doc: Doc,
         appender: &mut Appender,
@@ -116,7 +116,7 @@ impl GrowingTerms {
     }
 
     #[inline]
-    fn intern(&self, state: &mut TermsState, term: &[u8], appender: &mut Appender) -> Ordinal {
+    fn intern(&self, state: &mut TailTermsState, term: &[u8], appender: &mut Appender) -> Ordinal {
         let label = InlineTermKey::of(term, &self.hasher);
         self.find(state, label, term, appender.epoch()).unwrap_or_else(|| {
             let ordinal = Ordinal(state.len);
@@ -137,7 +137,7 @@ impl GrowingTerms {
     #[inline]
     fn find(
         &self,
-        state: &TermsState,
+        state: &TailTermsState,
         label: InlineTermKey,
         term: &[u8],
         epoch: &ReclamationEpoch,
@@ -158,7 +158,7 @@ impl GrowingTerms {
     }
 }
 
-impl TermsState {
+impl TailTermsState {
     pub fn size_bytes(&self) -> usize {
         self.table.size_bytes()
     }
@@ -305,7 +305,7 @@ mod tests {
             texts.extend((0..len).map(|at| "\0".repeat(at) + "a" + &"\0".repeat(len - at - 1)));
         }
         let terms = GrowingTerms::default();
-        let mut state = TermsState::default();
+        let mut state = TailTermsState::default();
         let mut epoch = Arc::default();
         let appender = &mut Appender::new(&mut epoch);
         for (text, number) in texts.iter().zip(0..) {

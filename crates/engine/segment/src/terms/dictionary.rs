@@ -3,7 +3,7 @@
 //! A segment stores its terms sorted and without prefix compression, so an ordinal's text is a
 //! slice of the file. Facets and `_source` look up text by ordinal far more often than the reverse.
 //!
-//! A term is found through a [`TermTable`]. For a range of terms, or if there is no table, a binary
+//! A term is found through a [`TermHashTable`]. For a range of terms, or if there is no table, a binary
 //! search starts in a sparse index. That holds the first eight bytes of every 16th term, and is
 //! small enough to stay in the cache.
 
@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::hint::black_box;
 use std::ops::{Bound, Range, RangeBounds};
 
-use super::hash_table::TermTable;
+use super::hash_table::TermHashTable;
 use super::postings::{Postings, PostingsChunk};
 use super::postings_format::{OccurrenceReader, PostingsReader};
 use crate::column::{PackedInts, StringArray, partition_point, text_of};
@@ -31,7 +31,11 @@ pub struct TermDictionary<'a> {
 #[derive(Clone, Copy)]
 enum TermIndex<'a> {
     Growing(TailTerms<'a>),
-    Sealed { sparse_index: PackedInts<'a>, lists: StringArray<'a>, table: Option<&'a TermTable> },
+    Sealed {
+        sparse_index: PackedInts<'a>,
+        lists: StringArray<'a>,
+        table: Option<&'a TermHashTable>,
+    },
 }
 
 impl<'a> TermDictionary<'a> {
@@ -57,7 +61,7 @@ impl<'a> TermDictionary<'a> {
         texts: StringArray<'a>,
         sparse_index: PackedInts<'a>,
         lists: StringArray<'a>,
-        table: Option<&'a TermTable>,
+        table: Option<&'a TermHashTable>,
     ) -> Self {
         TermDictionary { len, texts, index: TermIndex::Sealed { sparse_index, lists, table } }
     }

@@ -14,12 +14,12 @@ use crate::column::StringArray;
 use crate::ids::Ordinal;
 
 /// The ordinals of some terms, by the hash of their text.
-pub(crate) struct TermTable {
+pub(crate) struct TermHashTable {
     ordinals: HashTable<Ordinal>,
     hasher: RandomState,
 }
 
-impl TermTable {
+impl TermHashTable {
     /// A table of the first `len` texts, which are distinct.
     pub fn of(texts: StringArray<'_>, len: u32) -> Self {
         let mut ordinals = HashTable::with_capacity(len as usize);
@@ -28,7 +28,7 @@ impl TermTable {
         for ordinal in (0..len).map(Ordinal) {
             ordinals.insert_unique(hash(&ordinal), ordinal, hash);
         }
-        TermTable { ordinals, hasher }
+        TermHashTable { ordinals, hasher }
     }
 
     #[inline]

@@ -12,7 +12,7 @@ mod range_postings;
 
 pub use column_sketch::ColumnSketch;
 pub use dictionary::TermDictionary;
-pub(crate) use hash_table::TermTable;
+pub(crate) use hash_table::TermHashTable;
 pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
 pub use positions::Positions;

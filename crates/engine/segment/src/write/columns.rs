@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use snapdex_schema::{FieldId, KeyType};
 
-use super::MergeContext;
+use super::SegmentMergeInputs;
 use super::delta_varint_list::DeltaVarintList;
 use super::dictionary::OrdinalMap;
 use super::doc_window::DocWindow;
@@ -18,10 +18,11 @@ use crate::ids::Ordinal;
 use crate::reader::PartReader;
 use crate::segment::key_table;
 use crate::segment::layout::{
-    FieldLayout, KeyTableLayout, KeysLayout, OffsetTableLayout, PackedIntsId, ZoneMapLayout,
+    FieldLayout, KeysLayout, OffsetTableLayout, PackedIntsId, PrimaryKeyHashTableLayout,
+    ZoneMapLayout,
 };
 
-impl<'a> MergeContext<'a> {
+impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn keys(self, out: &mut SegmentFileWriter<'a>) -> io::Result<KeysLayout> {
         let keys = self.each(PartReader::keys);
         if self.mapping.key_type == KeyType::Int {
@@ -57,13 +58,16 @@ impl<'a> MergeContext<'a> {
         Ok(KeysLayout::Text { keys, shared_prefix: prefix.into(), zones })
     }
 
-    pub(super) fn key_table(self, out: &mut SegmentFileWriter<'a>) -> io::Result<KeyTableLayout> {
+    pub(super) fn key_table(
+        self,
+        out: &mut SegmentFileWriter<'a>,
+    ) -> io::Result<PrimaryKeyHashTableLayout> {
         let (keys, hash) =
             (self.each(PartReader::keys), |keys: &KeyColumn, doc| key_table::hash(keys.get(doc)));
         let hashes = self.order.windows().map(|window| window.read(0, &keys, hash));
         let heads = key_table::heads(self.order.docs, hashes.clone());
         let encoding = IntEncoding::packed(width_of(self.order.docs.saturating_sub(1) as u64));
-        Ok(KeyTableLayout {
+        Ok(PrimaryKeyHashTableLayout {
             buckets: heads.len() as u32 - 1,
             heads: out.ints(heads.iter().map(|&head| head as i64))?,
             docs: out.coded(encoding, key_table::docs(&heads, hashes).map(|doc| doc.0.into()))?,

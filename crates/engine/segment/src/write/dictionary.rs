@@ -8,7 +8,7 @@ use std::io;
 
 use snapdex_schema::{FieldId, FieldStorage, FieldType};
 
-use super::MergeContext;
+use super::SegmentMergeInputs;
 use super::file_writer::SegmentFileWriter;
 use super::term_merger::{InputTerm, TermMerger};
 use crate::ids::{Doc, Ordinal};
@@ -28,14 +28,14 @@ pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
 
 /// Merges the postings of one term at a time. The buffers are reused, since most lists are tiny.
 struct PostingsMerger<'a> {
-    plan: MergeContext<'a>,
+    plan: SegmentMergeInputs<'a>,
     sources: Vec<(usize, OccurrenceReader<'a>)>,
     decoder: DecodeBuffers,
     batch: Vec<Occurrence>,
     writer: PostingsWriter,
 }
 
-impl<'a> MergeContext<'a> {
+impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn terms(
         self,
         out: &mut SegmentFileWriter<'a>,

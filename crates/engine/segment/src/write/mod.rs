@@ -46,7 +46,7 @@ pub struct SegmentWriter {
 
 /// The inputs of the segment that is being written, and the new order of their docs.
 #[derive(Clone, Copy)]
-struct MergeContext<'a> {
+struct SegmentMergeInputs<'a> {
     mapping: &'a Mapping,
     codecs: &'a FsstCompressors,
     inputs: &'a [PartReader<'a>],
@@ -91,7 +91,7 @@ impl SegmentWriter {
         let order = DocOrder::new(mapping, &inputs, keep);
         // Unlink an older file, because truncating it would break any mapping of it.
         let _ = fs::remove_file(path);
-        let segment = (MergeContext { mapping, codecs, inputs: &inputs, order: &order }
+        let segment = (SegmentMergeInputs { mapping, codecs, inputs: &inputs, order: &order }
             .write(path))
         .map_err(SegmentError::io(path))
         .and_then(|()| verify_inputs())
@@ -101,7 +101,7 @@ impl SegmentWriter {
     }
 }
 
-impl<'a> MergeContext<'a> {
+impl<'a> SegmentMergeInputs<'a> {
     fn write(self, path: &Path) -> io::Result<()> {
         let mut out = SegmentFileWriter::new(File::create_new(path)?, self.order);
         let fields = self.mapping.iter().map(|(field, _)| self.field(&mut out, field));

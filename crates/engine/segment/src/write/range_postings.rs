@@ -8,7 +8,7 @@ use std::io;
 
 use snapdex_schema::{FieldId, FieldType};
 
-use super::MergeContext;
+use super::SegmentMergeInputs;
 use super::delta_varint_list::DeltaVarintList;
 use super::doc_window::WINDOW_DOCS;
 use super::file_writer::SegmentFileWriter;
@@ -43,7 +43,7 @@ struct ValueRangeDocs {
     most: i64,
 }
 
-impl<'a> MergeContext<'a> {
+impl<'a> SegmentMergeInputs<'a> {
     /// Writes the field's bands, if it needs any: to look up an integer, or to find a range in a
     /// column whose zone map is of no use.
     pub(super) fn bands(

@@ -12,11 +12,11 @@ use fsst::Compressor;
 use parking_lot::Mutex;
 use snapdex_schema::FieldId;
 
-use super::MergeContext;
+use super::SegmentMergeInputs;
 use super::file_writer::SegmentFileWriter;
 use crate::column::{FsstSymbol, StoredText};
 use crate::ids::Doc;
-use crate::segment::layout::StoredLayout;
+use crate::segment::layout::StoredTextLayout;
 
 /// A table is trained on the beginnings of half of this many texts, and tested on the other half.
 const SAMPLE_DOCS: usize = 4096;
@@ -35,12 +35,12 @@ const MIN_SAVING_DIVISOR: usize = 64;
 #[derive(Default)]
 pub(super) struct FsstCompressors(Mutex<HashMap<FieldId, Arc<Compressor>>>);
 
-impl<'a> MergeContext<'a> {
+impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn stored(
         self,
         out: &mut SegmentFileWriter<'a>,
         field: FieldId,
-    ) -> io::Result<StoredLayout> {
+    ) -> io::Result<StoredTextLayout> {
         let columns = self.each(|part| part.stored(field));
         let compressor = self.compressor(field, &columns);
         let symbols = compressor.as_deref().map(FsstSymbol::table_of).unwrap_or_default();
@@ -55,7 +55,7 @@ impl<'a> MergeContext<'a> {
                 None => texts.push(&[stored.get(doc, &mut buffer)]),
             }?;
         }
-        Ok(StoredLayout { texts: texts.finish()?, symbols })
+        Ok(StoredTextLayout { texts: texts.finish()?, symbols })
     }
 
     /// A compressor for the texts, unless there are too few to learn from or it is of no use.

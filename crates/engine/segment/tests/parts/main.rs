@@ -1,9 +1,9 @@
 //! Tails, sealed segments and merged ones must all say what a plain list of rows says.
 
-mod agreement;
 mod files;
 mod model;
 mod ranges;
 mod rows;
+mod seal_and_merge_equivalence;
 mod tails;
 mod views;

@@ -37,14 +37,14 @@ pub fn mapping() -> impl Strategy<Value = Arc<Mapping>> {
 
 /// How varied one batch of rows is. Only the plain batches reach the narrow and NULL-free paths.
 #[derive(Clone, Copy, Debug)]
-struct RowVariety {
+struct RandomRowVariety {
     nulls: bool,
     extremes: bool,
 }
 
 pub fn rows(key_type: KeyType, most: usize) -> impl Strategy<Value = Vec<Row>> {
     any::<(bool, bool)>().prop_flat_map(move |(nulls, extremes)| {
-        let variety = RowVariety { nulls, extremes };
+        let variety = RandomRowVariety { nulls, extremes };
         let key = match key_type {
             KeyType::Int => integer(variety).prop_map(Key::Int).boxed(),
             KeyType::Text => keyword().prop_map(Key::Text).boxed(),
@@ -55,7 +55,7 @@ pub fn rows(key_type: KeyType, most: usize) -> impl Strategy<Value = Vec<Row>> {
     })
 }
 
-fn value(kind: FieldType, variety: RowVariety) -> BoxedStrategy<Value> {
+fn value(kind: FieldType, variety: RandomRowVariety) -> BoxedStrategy<Value> {
     let value = match kind {
         FieldType::Text => text().prop_map(Value::Text).boxed(),
         FieldType::Keyword { array: false } => keyword().prop_map(Value::Text).boxed(),
@@ -72,7 +72,7 @@ fn value(kind: FieldType, variety: RowVariety) -> BoxedStrategy<Value> {
     if variety.nulls { prop_oneof![1 => Just(Value::Null), 3 => value].boxed() } else { value }
 }
 
-fn integer(variety: RowVariety) -> BoxedStrategy<i64> {
+fn integer(variety: RandomRowVariety) -> BoxedStrategy<i64> {
     if !variety.extremes {
         return (-20..60i64).boxed();
     }
@@ -85,7 +85,7 @@ pub fn edges() -> Vec<i128> {
     near.chain([i128::MIN, i128::MAX, 0, 1 << 64]).collect()
 }
 
-fn decimal(variety: RowVariety) -> BoxedStrategy<i128> {
+fn decimal(variety: RandomRowVariety) -> BoxedStrategy<i128> {
     if !variety.extremes {
         return (-500..500i128).boxed();
     }

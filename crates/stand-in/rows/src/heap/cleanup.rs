@@ -23,7 +23,7 @@ use snapdex_schema::Key;
 use super::{Heap, NewestVersion};
 use crate::Position;
 use crate::row::RowSlot;
-use crate::snapshot::RetainedPositions;
+use crate::snapshot::RetainedSnapshotPositions;
 
 /// The work that cleanup has yet to do in one table. A version is identified by the position at
 /// which it ended and by its slot.
@@ -52,7 +52,7 @@ pub struct VersionCounts {
 
 impl Heap {
     /// Like [`Heap::prefetch`], for the next `limit` ended versions.
-    pub fn prefetch_for_cleanup(&self, retained: &RetainedPositions, limit: usize) {
+    pub fn prefetch_for_cleanup(&self, retained: &RetainedSnapshotPositions, limit: usize) {
         let due =
             self.cleanup_queue.ended.iter().take_while(|(until, _)| *until <= retained.present);
         for &(until, slot) in due.take(limit) {
@@ -62,7 +62,12 @@ impl Heap {
     }
 
     /// Handles up to `limit` items of the cleanup queue, and returns whether there may be more.
-    pub fn clean(&mut self, retained: &RetainedPositions, key_column: usize, limit: usize) -> bool {
+    pub fn clean(
+        &mut self,
+        retained: &RetainedSnapshotPositions,
+        key_column: usize,
+        limit: usize,
+    ) -> bool {
         let mut versions = self.cleanup_queue.take_released(retained, limit);
         while versions.len() < limit
             && let Some(version) = pop_through(&mut self.cleanup_queue.ended, retained.present)
@@ -92,7 +97,7 @@ impl Heap {
     }
 
     /// Adds this table's versions to the counts.
-    pub fn count(&self, retained: &RetainedPositions, version_counts: &mut VersionCounts) {
+    pub fn count(&self, retained: &RetainedSnapshotPositions, version_counts: &mut VersionCounts) {
         let held = self.cleanup_queue.held.iter().filter(|(holder, _)| retained.includes(**holder));
         let pinned: usize = held.map(|(_, versions)| versions.len()).sum();
         version_counts.live += self.live();
@@ -105,7 +110,7 @@ impl Heap {
         &mut self,
         slot: RowSlot,
         until: Position,
-        retained: &RetainedPositions,
+        retained: &RetainedSnapshotPositions,
         key_column: usize,
     ) {
         assert!(until <= retained.present, "a future snapshot may still see this version");
@@ -139,7 +144,7 @@ impl CleanupQueue {
     /// Takes up to `limit` versions that were retained for a snapshot that has now closed.
     fn take_released(
         &mut self,
-        retained: &RetainedPositions,
+        retained: &RetainedSnapshotPositions,
         limit: usize,
     ) -> Vec<(Position, RowSlot)> {
         let closed = self.held.iter_mut().find(|(holder, _)| !retained.includes(**holder));
@@ -151,7 +156,7 @@ impl CleanupQueue {
         taken
     }
 
-    fn all_holders_are_in(&self, retained: &RetainedPositions) -> bool {
+    fn all_holders_are_in(&self, retained: &RetainedSnapshotPositions) -> bool {
         self.held.keys().all(|holder| retained.includes(*holder))
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 
 pub use self::writes::{InsertOutcome, OnConflict, RowLockOutcome};
 use crate::catalogue::CatalogueChange;
-use crate::commit_record::{CommitRecordBuilder, RecordOperation};
+use crate::commit_record::{CommitRecordBuilder, CommitRecordOperation};
 use crate::locks::{HeldLocks, LockOwner};
 use crate::snapshot::SnapshotScope;
 use crate::write_set::WriteSet;
@@ -226,7 +226,7 @@ impl Transaction {
     pub fn record(&self) -> CommitRecord {
         let mut builder = CommitRecordBuilder::default();
         for (_, name, definition) in &self.definitions {
-            builder.push(&RecordOperation::Define(name, Box::new(definition.clone())));
+            builder.push(&CommitRecordOperation::Define(name, Box::new(definition.clone())));
         }
         for (id, (table, own)) in &self.writes {
             if self.table(&table.schema().name).is_some_and(|current| current.id() == *id) {

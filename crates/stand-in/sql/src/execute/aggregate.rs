@@ -8,7 +8,7 @@ use snapdex_rows::BigDecimal;
 use crate::error::Result;
 use crate::expr::{AggregateFunction, EvalContext, extreme};
 use crate::function::ArithmeticOperator;
-use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::{AggregateCall, Grouping};
 use crate::value::{Type, Value};
 
@@ -21,7 +21,7 @@ pub(super) struct HashAggregator {
 
 /// The groups, after all input rows have been added.
 pub(super) struct FinishedGroups(
-    ChargedIterator<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>,
+    MemoryChargedIterator<indexmap::map::IntoIter<Vec<Value>, Vec<Accumulator>>>,
 );
 
 #[derive(Clone, Default)]

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 
 use super::StatementExecutor;
 use super::copy_lines::{LineSplitter, bad_format, take_field};
-use super::write::{WriteProgress, new_row};
+use super::write::{StatementWriteProgress, new_row};
 use crate::error::{Result, SqlState};
 use crate::expr::EvalContext;
 use crate::plan::{ConflictAction, CopyIn};
@@ -31,7 +31,7 @@ pub(crate) struct CopyLoader {
     has_met_end_marker: bool,
     batch: LineBatch,
     ahead: VecDeque<JoinHandle<Vec<Result<Row>>>>,
-    progress: WriteProgress,
+    progress: StatementWriteProgress,
 }
 
 /// Parses lines into rows.
@@ -58,7 +58,7 @@ impl CopyLoader {
             has_met_end_marker: false,
             batch: LineBatch::default(),
             ahead: VecDeque::new(),
-            progress: WriteProgress::default(),
+            progress: StatementWriteProgress::default(),
         }
     }
 

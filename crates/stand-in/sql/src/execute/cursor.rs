@@ -24,7 +24,7 @@ use super::sort::{SortedRows, Sorter};
 use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
 use crate::expr::{EvalContext, Expr, ExprKind, eval_all};
-use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::{Query, QuerySource};
 use crate::value::Value;
 
@@ -49,7 +49,7 @@ enum CursorInput {
         last: i64,
         step: i64,
     },
-    Items(ChargedIterator<IntoIter<Value>>),
+    Items(MemoryChargedIterator<IntoIter<Value>>),
     Query(Box<Cursor>),
 }
 

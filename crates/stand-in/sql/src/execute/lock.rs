@@ -16,7 +16,7 @@ use super::sort::Sorter;
 use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
 use crate::expr::{EvalContext, Expr, eval_all};
-use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::{LockWaitPolicy, Query};
 use crate::value::Value;
 
@@ -93,7 +93,7 @@ impl StatementExecutor<'_> {
         wait_policy: LockWaitPolicy,
         table: &Table,
         env: &EvalContext,
-    ) -> Result<ChargedIterator<std::vec::IntoIter<Vec<Value>>>> {
+    ) -> Result<MemoryChargedIterator<std::vec::IntoIter<Vec<Value>>>> {
         let (scan, needs_sort) = cursor::scan(query, table, &self.session_txn.transaction, env)?;
         let mut search = FilteredScan { table, scan, filter: query.filter.as_ref(), env };
         let mut sorted = None;

@@ -27,7 +27,7 @@ use crate::backends::Backend;
 use crate::error::{Result, SqlState};
 use crate::expr::EvalContext;
 use crate::function::FunctionContext;
-use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::{Plan, PlanAction, Query, QuerySource};
 use crate::session_transaction::SessionTransaction;
 use crate::settings::SettingValues;
@@ -54,7 +54,7 @@ pub(crate) enum StatementOutcome {
 
 pub(crate) enum ResultRows {
     Streamed(Arc<Plan>, Box<(Cursor, EvalContext, MemoryCharge)>),
-    Held(ChargedIterator<std::vec::IntoIter<Vec<Value>>>),
+    Held(MemoryChargedIterator<std::vec::IntoIter<Vec<Value>>>),
 }
 
 impl ResultRows {

@@ -18,13 +18,13 @@ pub(super) struct TableScan {
     /// The keys or values that remain to be looked up, in reverse order.
     access: AccessPath,
     /// The rows with the current key or value, or in the range.
-    rows: CandidateRows,
+    rows: ScanCandidateRows,
     filtered: ColumnSet,
     used: ColumnSet,
     yield_check: YieldCheck,
 }
 
-enum CandidateRows {
+enum ScanCandidateRows {
     Keyed(Vec<Version>),
     /// With the column, and the value that was looked up.
     Valued(Box<RowIterator>, usize, Value),
@@ -67,12 +67,12 @@ impl TableScan {
         filter: Option<&Expr>,
         used: ColumnSet,
     ) -> TableScan {
-        let mut rows = CandidateRows::Keyed(Vec::new());
+        let mut rows = ScanCandidateRows::Keyed(Vec::new());
         match &mut access {
             AccessPath::Keys(keys) => keys.reverse(),
             AccessPath::Values(_, values) => values.reverse(),
             AccessPath::Range(selection) => {
-                rows = CandidateRows::Ranged(Box::new(view.rows(selection.clone())))
+                rows = ScanCandidateRows::Ranged(Box::new(view.rows(selection.clone())))
             }
         }
         let filtered = ColumnSet::of(filter);
@@ -122,10 +122,10 @@ impl TableScan {
         Ok(passes.then(|| self.used.unpack(row)))
     }
 
-    fn look_up(&mut self) -> Option<CandidateRows> {
+    fn look_up(&mut self) -> Option<ScanCandidateRows> {
         match &mut self.access {
             AccessPath::Keys(keys) => {
-                Some(CandidateRows::Keyed(self.view.get(&keys.pop()?).collect()))
+                Some(ScanCandidateRows::Keyed(self.view.get(&keys.pop()?).collect()))
             }
             AccessPath::Values(column, values) => {
                 let column = *column;
@@ -133,25 +133,27 @@ impl TableScan {
                 let end = Some(value.clone().into_datum(self.table.schema().columns[column].kind));
                 let rows =
                     self.view.rows(RowSelection::Values { column, low: end.clone(), high: end });
-                Some(CandidateRows::Valued(Box::new(rows), column, value))
+                Some(ScanCandidateRows::Valued(Box::new(rows), column, value))
             }
             AccessPath::Range(_) => None,
         }
     }
 }
 
-impl CandidateRows {
+impl ScanCandidateRows {
     fn next(&mut self) -> Option<Version> {
         match self {
-            CandidateRows::Keyed(versions) => (!versions.is_empty()).then(|| versions.remove(0)),
-            CandidateRows::Valued(rows, ..) | CandidateRows::Ranged(rows) => rows.next(),
+            ScanCandidateRows::Keyed(versions) => {
+                (!versions.is_empty()).then(|| versions.remove(0))
+            }
+            ScanCandidateRows::Valued(rows, ..) | ScanCandidateRows::Ranged(rows) => rows.next(),
         }
     }
 
     /// Whether an index lookup returned a row with a different value. Such a row must be skipped,
     /// because the lookup of its own value would return it again.
     fn is_false_match(&self, version: &Version) -> bool {
-        let CandidateRows::Valued(_, column, value) = self else { return false };
+        let ScanCandidateRows::Valued(_, column, value) = self else { return false };
         Value::from(version.row.get(*column)) != *value
     }
 }

@@ -4,14 +4,14 @@
 use std::cmp::Ordering;
 
 use crate::error::{Result, SqlState};
-use crate::memory_accounting::{ChargedIterator, MemoryCharge};
+use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::SortKey;
 use crate::value::Value;
 
 /// Sorting more rows than this inline would delay the other sessions on the thread.
 const INLINE_ROWS: usize = 4096;
 
-pub(super) type SortedRows<T> = ChargedIterator<std::vec::IntoIter<(Vec<Value>, T)>>;
+pub(super) type SortedRows<T> = MemoryChargedIterator<std::vec::IntoIter<(Vec<Value>, T)>>;
 
 /// A stable sort of rows, each with a payload of type `T`.
 pub(super) struct Sorter<T> {

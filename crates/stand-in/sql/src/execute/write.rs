@@ -18,7 +18,7 @@ use crate::value::Value;
 
 /// What a statement has written so far.
 #[derive(Default)]
-pub(super) struct WriteProgress {
+pub(super) struct StatementWriteProgress {
     pub count: u64,
     returned: Vec<Vec<Value>>,
     memory: MemoryCharge,
@@ -34,7 +34,7 @@ impl StatementExecutor<'_> {
     ) -> Result<StatementOutcome> {
         let table = &tables[write.table];
         let returning = &write.returning[..];
-        let mut progress = WriteProgress::default();
+        let mut progress = StatementWriteProgress::default();
         match &write.change {
             WriteKind::Insert { query, row, conflict } => {
                 let mut cursor = Cursor::open(query, tables, &self.session_txn.transaction, env)?;
@@ -100,7 +100,7 @@ impl StatementExecutor<'_> {
         update: Option<&Update>,
         returning: &[Expr],
         env: &EvalContext,
-        progress: &mut WriteProgress,
+        progress: &mut StatementWriteProgress,
     ) -> Result<()> {
         let assigned = update.into_iter().flat_map(|update| &update.assignments);
         let used = ColumnSet::of(assigned.map(|(_, value)| value));
@@ -131,7 +131,7 @@ impl StatementExecutor<'_> {
     /// Counts a written row. After each batch of rows, it lets the host forward the changes.
     pub(super) async fn count(
         &mut self,
-        progress: &mut WriteProgress,
+        progress: &mut StatementWriteProgress,
         row: &Row,
         returning: &[Expr],
         env: &EvalContext,

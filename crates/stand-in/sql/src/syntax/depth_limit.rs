@@ -75,7 +75,7 @@ fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
 
 /// The depth estimate for the tokens between one pair of brackets.
 #[derive(Default)]
-struct BracketLevel {
+struct BracketDepthEstimate {
     /// The greatest depth of the items before the last comma.
     earlier_items: usize,
     /// The number of tokens in the current item. Each could add a level.
@@ -86,7 +86,7 @@ struct BracketLevel {
     set_operators: usize,
 }
 
-impl BracketLevel {
+impl BracketDepthEstimate {
     fn end_item(&mut self) {
         self.earlier_items = self.earlier_items.max(self.tokens + self.brackets);
         (self.tokens, self.brackets) = (0, 0);
@@ -99,7 +99,7 @@ impl BracketLevel {
 
 /// An upper bound on the depth of the tree for these tokens, or `None` if it exceeds the limits.
 fn greatest_depth(tokens: &[TokenWithSpan]) -> Option<usize> {
-    let mut level = BracketLevel::default();
+    let mut level = BracketDepthEstimate::default();
     let mut outer = Vec::new();
     for token in tokens {
         level.tokens += 1;
@@ -120,6 +120,6 @@ fn greatest_depth(tokens: &[TokenWithSpan]) -> Option<usize> {
             _ => {}
         }
     }
-    let depth = level.depth() + outer.iter().map(BracketLevel::depth).sum::<usize>();
+    let depth = level.depth() + outer.iter().map(BracketDepthEstimate::depth).sum::<usize>();
     (depth <= MAX_DEPTH).then_some(depth)
 }

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use snapdex_runtime::memory::MemoryBudget;
-use snapdex_sql::ServerResources;
+use snapdex_sql::SharedServerResources;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -143,9 +143,9 @@ async fn one_row_cannot_keep_a_thread_for_long() {
 #[tokio::test]
 async fn all_sessions_share_one_budget_which_spares_small_statements() {
     let memory = MemoryBudget::new(64 << 20);
-    let server = Server::start_with(ServerResources {
+    let server = Server::start_with(SharedServerResources {
         memory: memory.clone(),
-        ..ServerResources::default()
+        ..SharedServerResources::default()
     })
     .await;
     let session = server.session().await;

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_rows::{Database, Error, Result, Savepoint, Snapshot, SqlState, Transaction};
 use snapdex_sql::{
-    Host, Leadership, NoticeSender, ServerResources, SnapdexFunctionCall, SnapshotPurpose,
+    Host, Leadership, NoticeSender, SharedServerResources, SnapdexFunctionCall, SnapshotPurpose,
     TransactionHooks, serve,
 };
 use tokio::net::TcpListener;
@@ -41,10 +41,10 @@ pub struct Session(pub Client, pub JoinHandle<()>);
 impl Server {
     /// Starts with a table `t` of the keys 1 and 2.
     pub async fn start() -> Server {
-        Server::start_with(ServerResources::default()).await
+        Server::start_with(SharedServerResources::default()).await
     }
 
-    pub async fn start_with(resources: ServerResources) -> Server {
+    pub async fn start_with(resources: SharedServerResources) -> Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Server {
             address: listener.local_addr().unwrap(),

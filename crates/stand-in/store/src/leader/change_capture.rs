@@ -29,7 +29,7 @@ pub struct ChangeCapture {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CaptureOwner {
+pub enum ChangeCaptureOwner {
     /// The open transaction that is building it.
     Builder,
     /// The committed table that it is attached to, if any.
@@ -38,7 +38,7 @@ pub enum CaptureOwner {
 
 #[derive(Default)]
 pub struct ChangeCaptureRegistry {
-    all: RwLock<Vec<(Arc<ChangeCapture>, CaptureOwner)>>,
+    all: RwLock<Vec<(Arc<ChangeCapture>, ChangeCaptureOwner)>>,
     /// The number of captures that have ever started. It changes only under the write lock.
     starts: AtomicU64,
 }
@@ -50,7 +50,7 @@ impl ChangeCapture {
 }
 
 impl ChangeCaptureRegistry {
-    pub fn start(&self, capture: Arc<ChangeCapture>, owner: CaptureOwner) {
+    pub fn start(&self, capture: Arc<ChangeCapture>, owner: ChangeCaptureOwner) {
         let mut all = self.all.write();
         all.push((capture, owner));
         self.starts.fetch_add(1, SeqCst);
@@ -85,9 +85,9 @@ impl ChangeCaptureRegistry {
         captures.retain_mut(|(capture, owner)| {
             let generation = capture.generation();
             if finished == Some(generation) {
-                *owner = CaptureOwner::Table;
+                *owner = ChangeCaptureOwner::Table;
             }
-            let is_kept = *owner == CaptureOwner::Builder
+            let is_kept = *owner == ChangeCaptureOwner::Builder
                 || attached.iter().any(|entry| entry.generation == generation);
             if !is_kept {
                 link.drop_generation(generation);

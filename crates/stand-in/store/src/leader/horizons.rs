@@ -16,7 +16,7 @@ use snapdex_mvcc::{Horizon, Position, Snapshot};
 use snapdex_protocol::Network;
 use snapdex_protocol::status::{CleanupStatus, OpenSnapshot};
 use snapdex_protocol::to_database::{HorizonLease, LeaseReply};
-use snapdex_rows::{self as rows, RetainedPositions};
+use snapdex_rows::{self as rows, RetainedSnapshotPositions};
 use tokio::time::sleep;
 
 use super::proposal_queue::{LeadershipLost, ProposalQueue};
@@ -125,7 +125,11 @@ pub fn describe(snapshot: rows::OpenSnapshot) -> OpenSnapshot {
 /// Computes the horizon that follows `last`. It never retains a snapshot that `last` gave up,
 /// although two things may ask for that: an expired lease that is renewed late, and a checkpoint
 /// that began while this store was a follower, which the old leader did not know about.
-fn next(last: &CleanupState, retained: &RetainedPositions, leased: Option<Position>) -> Horizon {
+fn next(
+    last: &CleanupState,
+    retained: &RetainedSnapshotPositions,
+    leased: Option<Position>,
+) -> Horizon {
     let present = Position(retained.present.0).min(last.last_change);
     let position = leased.map_or(present, |leased| leased.min(present));
     let open = retained.open.iter().map(|open| Position(open.0));

@@ -27,11 +27,11 @@ use snapdex_mvcc::{
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
-use snapdex_protocol::to_database::{CatalogueEntry, DatabaseError, SearchSnapshot};
+use snapdex_protocol::to_database::{DatabaseError, IndexCatalogueEntry, SearchSnapshot};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
-pub use self::change_capture::{CaptureOwner, ChangeCapture, ChangeCaptureRegistry};
+pub use self::change_capture::{ChangeCapture, ChangeCaptureOwner, ChangeCaptureRegistry};
 pub use self::horizons::describe;
 use self::horizons::{HorizonHolders, HorizonManager};
 use self::pins::PinManager;
@@ -63,7 +63,7 @@ pub struct ExportedSnapshot {
     pub snapshot: Snapshot,
     pub own: Option<OwnChanges>,
     /// The indexes that the transaction has created, which other transactions do not see yet.
-    pub own_indexes: Vec<CatalogueEntry>,
+    pub own_indexes: Vec<IndexCatalogueEntry>,
     /// The indexes that it has dropped, which other transactions still see.
     pub own_drops: Vec<Generation>,
 }
@@ -109,7 +109,7 @@ impl Leader {
             let projection = Projection::new(table.schema(), &definition);
             let projection = projection.expect("it was checked when the index was created");
             let capture = ChangeCapture { table: table.id(), index, projection };
-            leader.captures.start(Arc::new(capture), CaptureOwner::Table);
+            leader.captures.start(Arc::new(capture), ChangeCaptureOwner::Table);
         }
         tracing::info!("leading, as incarnation {incarnation}");
         Ok(leader)
@@ -246,7 +246,7 @@ impl Leader {
     }
 
     /// The committed indexes.
-    pub fn indexes(&self) -> impl Iterator<Item = CatalogueEntry> {
+    pub fn indexes(&self) -> impl Iterator<Item = IndexCatalogueEntry> {
         self.database.tables().into_iter().filter_map(|table| catalogue_entry(&table))
     }
 }

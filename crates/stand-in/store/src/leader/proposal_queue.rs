@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use snapdex_link::{BatchGuard, Batcher};
+use snapdex_link::{BatchInFlightGuard, Batcher};
 use snapdex_protocol::latency::CommitStage;
 use tokio::sync::oneshot;
 
@@ -51,7 +51,11 @@ impl ProposalQueue {
     }
 
     /// Queues `operation`. The caller waits on the receiver of `notifier`.
-    pub fn push_with(&self, operation: LogOperation, notifier: ApplyNotifier) -> BatchGuard {
+    pub fn push_with(
+        &self,
+        operation: LogOperation,
+        notifier: ApplyNotifier,
+    ) -> BatchInFlightGuard {
         self.0.push((operation, notifier))
     }
 

@@ -50,14 +50,14 @@ pub struct CheckpointManager {
 }
 
 /// A complete checkpoint file that has not replaced the current one yet.
-pub struct CheckpointDraft {
+pub struct UninstalledCheckpointFile {
     path: PathBuf,
     log_index: u64,
 }
 
 /// The result of an attempt to write a checkpoint.
 pub enum CheckpointOutcome {
-    Complete(CheckpointDraft),
+    Complete(UninstalledCheckpointFile),
     /// The disk was too full. The fields restore the counters that the attempt had reset.
     NoSpace {
         logged_bytes: u64,
@@ -86,7 +86,7 @@ impl CheckpointManager {
             postponed_until: None,
         };
         let _ = fs::remove_file(dir.join(DRAFT));
-        let found = checkpoints.path().try_exists()?.then(|| CheckpointDraft::read(dir));
+        let found = checkpoints.path().try_exists()?.then(|| UninstalledCheckpointFile::read(dir));
         if let Some(Err(damage)) = &found {
             if !has_peers {
                 bail!("{damage:#}. There is no other copy: restore this folder from a backup");
@@ -101,7 +101,7 @@ impl CheckpointManager {
                     return Err(io::Error::from(nix::Error::ENOSPC).into());
                 };
                 checkpoints.adopt(draft)?;
-                CheckpointDraft::read(dir)?
+                UninstalledCheckpointFile::read(dir)?
             }
         };
         checkpoints.adopt(current)?;
@@ -153,7 +153,8 @@ impl CheckpointManager {
     ) -> impl FnOnce() -> Result<CheckpointOutcome> + use<> {
         let logged_bytes = std::mem::take(&mut self.logged_since_bytes);
         let items = std::mem::replace(&mut self.items, items);
-        let draft = CheckpointDraft { path: self.dir.join(DRAFT), log_index: input.log_index() };
+        let draft =
+            UninstalledCheckpointFile { path: self.dir.join(DRAFT), log_index: input.log_index() };
         let disk = self.disk.clone();
         let expected_bytes = self.size_bytes;
         let applied = input.applied();
@@ -191,7 +192,7 @@ impl CheckpointManager {
     }
 
     /// Makes `draft` the checkpoint, unless a later one has come from a peer meanwhile.
-    pub fn adopt(&mut self, draft: CheckpointDraft) -> Result<()> {
+    pub fn adopt(&mut self, draft: UninstalledCheckpointFile) -> Result<()> {
         if draft.log_index < self.log_index {
             return Ok(fs::remove_file(draft.path)?);
         }
@@ -211,12 +212,12 @@ impl CheckpointManager {
     }
 }
 
-impl CheckpointDraft {
+impl UninstalledCheckpointFile {
     /// Reads, and so verifies, the checkpoint in `dir`.
-    pub fn read(dir: &Path) -> Result<(CheckpointDraft, LoadedCheckpoint)> {
+    pub fn read(dir: &Path) -> Result<(UninstalledCheckpointFile, LoadedCheckpoint)> {
         let path = dir.join(FILE);
         let read = || LoadedCheckpoint::read(&mut BufReader::new(File::open(&path)?));
         let loaded = read().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok((CheckpointDraft { path, log_index: loaded.log_index() }, loaded))
+        Ok((UninstalledCheckpointFile { path, log_index: loaded.log_index() }, loaded))
     }
 }

@@ -22,14 +22,14 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_millis(1);
 
 /// Runs the cleanups of one store, one at a time.
-pub struct RowCleaner {
+pub struct RowVersionCleaner {
     state: Arc<ReplicatedState>,
     running: Arc<Mutex<()>>,
 }
 
-impl RowCleaner {
-    pub fn new(state: Arc<ReplicatedState>) -> RowCleaner {
-        RowCleaner { state, running: Arc::default() }
+impl RowVersionCleaner {
+    pub fn new(state: Arc<ReplicatedState>) -> RowVersionCleaner {
+        RowVersionCleaner { state, running: Arc::default() }
     }
 
     /// Cleans periodically, unless cleanup is off. It never returns.

@@ -27,8 +27,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place, yield_now};
 use tokio::time::sleep;
 
-use self::checkpoints::{CheckpointDraft, CheckpointManager, CheckpointOutcome};
-pub use self::cleaner::RowCleaner;
+use self::checkpoints::{CheckpointManager, CheckpointOutcome, UninstalledCheckpointFile};
+pub use self::cleaner::RowVersionCleaner;
 pub use self::state::{CleanupState, LogOperation, PinnedSnapshot, ReplicatedState};
 
 const GROUP: GroupId = GroupId(0);
@@ -216,7 +216,7 @@ impl LogApplier {
 
     fn install(&mut self, import: CheckpointImport) -> Result<()> {
         if import.index > self.replica.state.log_index() {
-            let read = CheckpointDraft::read(&import.dir);
+            let read = UninstalledCheckpointFile::read(&import.dir);
             let read = read.inspect_err(|error| tracing::warn!("a peer's checkpoint: {error:#}"));
             let Ok((draft, loaded)) = read else { return Ok(()) };
             self.checkpoints.adopt(draft).context("cannot replace the checkpoint")?;

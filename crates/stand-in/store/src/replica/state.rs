@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use snapdex_link::{Feed, FeedImage, FeedTrim, Token};
+use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim, Token};
 use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationNonce, IncarnationStart,
     Position,
@@ -79,7 +79,7 @@ pub enum LogOperation {
 }
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
-enum ApplyAction {
+enum TableApplyAction {
     Perform(LogOperation),
     Commit { writer: u64, last_piece: Bytes },
     BeginLargeCommit { writer: u64, last_piece: Bytes, position: Position },
@@ -120,7 +120,7 @@ pub struct CleanupState {
 pub struct ReplicatedState {
     /// Replaced whole when a peer's checkpoint is installed.
     database: RwLock<Database>,
-    pub feed: Feed,
+    pub feed: CommitFeed,
     pub pins: Mutex<BTreeMap<Token, PinnedSnapshot>>,
     last_pin: Mutex<u64>,
     cleanup: Mutex<CleanupState>,
@@ -157,7 +157,7 @@ pub struct LoadedCheckpoint {
 struct CheckpointMetadata {
     log_index: u64,
     incarnation_start: IncarnationStart,
-    feed: FeedImage,
+    feed: CommitFeedImage,
     pins: Vec<(Token, rows::Position, PinDetails)>,
     last_pin: u64,
     cleanup: CleanupState,
@@ -229,11 +229,11 @@ impl ReplicatedState {
         // Consecutive commits are written together. They must be published before any other action.
         let mut commits: Option<PendingCommit> = None;
         for action in actions {
-            if !matches!(action, ApplyAction::Commit { .. }) {
+            if !matches!(action, TableApplyAction::Commit { .. }) {
                 commits.take().map(PendingCommit::publish).transpose()?;
             }
             match action {
-                ApplyAction::Commit { writer, last_piece } => {
+                TableApplyAction::Commit { writer, last_piece } => {
                     let mut pieces = self.staged.lock().remove(&writer).unwrap_or_default();
                     pieces.push(last_piece);
                     let record = CommitRecord { pieces };
@@ -244,8 +244,8 @@ impl ReplicatedState {
                         commits = Some(PendingCommit::begin(&database, record, next));
                     }
                 }
-                ApplyAction::Perform(operation) => self.perform(&database, operation)?,
-                ApplyAction::BeginLargeCommit { writer, last_piece, position } => {
+                TableApplyAction::Perform(operation) => self.perform(&database, operation)?,
+                TableApplyAction::BeginLargeCommit { writer, last_piece, position } => {
                     let mut staged = self.staged.lock();
                     let pieces = staged.entry(writer).or_default();
                     pieces.push(last_piece);
@@ -254,7 +254,7 @@ impl ReplicatedState {
                         PendingCommit::begin(&database, record, rows::Position(position.0));
                     self.pending.lock().push_back(commit);
                 }
-                ApplyAction::PublishLargeCommit { writer } => {
+                TableApplyAction::PublishLargeCommit { writer } => {
                     let commit = self.pending.lock().pop_front();
                     commit.expect("each reservation has its commit").publish()?;
                     self.staged.lock().remove(&writer);
@@ -301,7 +301,7 @@ impl ReplicatedState {
     }
 
     /// Assigns positions to an entry's operations, and adds their records to the feed.
-    fn extend_feed(&self, operations: Vec<LogOperation>) -> Vec<ApplyAction> {
+    fn extend_feed(&self, operations: Vec<LogOperation>) -> Vec<TableApplyAction> {
         let mut reservations = self.reservations.lock();
         let mut head = self.feed.head();
         let mut records = Vec::with_capacity(operations.len());
@@ -317,7 +317,7 @@ impl ReplicatedState {
                 head = reserved.position;
                 let event = reserved.for_feed.map(FeedEvent::Commit);
                 records.extend(event.map(|event| FeedRecord { position: head, event }));
-                actions.push(ApplyAction::PublishLargeCommit { writer: reserved.writer });
+                actions.push(TableApplyAction::PublishLargeCommit { writer: reserved.writer });
             }
 
             let next = Position(head.0 + 1);
@@ -328,25 +328,25 @@ impl ReplicatedState {
             actions.push(match operation {
                 LogOperation::Commit { writer, last_piece, for_feed } => {
                     take_position(for_feed.map(FeedEvent::Commit));
-                    ApplyAction::Commit { writer, last_piece }
+                    TableApplyAction::Commit { writer, last_piece }
                 }
                 LogOperation::Incarnation { random } => {
                     let incarnation_start =
                         self.start_incarnation(IncarnationNonce { since: next, random });
                     take_position(Some(FeedEvent::Incarnation(incarnation_start)));
-                    ApplyAction::Perform(operation)
+                    TableApplyAction::Perform(operation)
                 }
                 LogOperation::Horizon(ref horizon) => {
                     self.cleanup.lock().horizon = horizon.clone();
                     take_position(Some(FeedEvent::Horizon(Horizon::clone(horizon))));
-                    ApplyAction::Perform(operation)
+                    TableApplyAction::Perform(operation)
                 }
                 LogOperation::CommitLater { writer, last_piece, for_feed, gap } => {
                     let position = reservations.reserve(head, gap, writer, for_feed);
-                    ApplyAction::BeginLargeCommit { writer, last_piece, position }
+                    TableApplyAction::BeginLargeCommit { writer, last_piece, position }
                 }
                 LogOperation::Publish(_) => continue,
-                _ => ApplyAction::Perform(operation),
+                _ => TableApplyAction::Perform(operation),
             });
         }
         if let Some(last) =

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use snapdex_link::BatchGuard;
+use snapdex_link::BatchInFlightGuard;
 use snapdex_mvcc::Commit;
 use snapdex_protocol::latency::CommitStage;
 use snapdex_rows::{Result, SqlState, Transaction};
@@ -48,12 +48,12 @@ const CHECK_AFTER: Duration = Duration::from_millis(100);
 /// commit: the link's thread queues it, and the session retries or aborts it.
 #[derive(Default)]
 struct CommitHandoff {
-    unqueued: Option<UnqueuedCommit>,
-    queued: Option<(BatchGuard, Instant)>,
+    unqueued: Option<CommitAwaitingDurability>,
+    queued: Option<(BatchInFlightGuard, Instant)>,
 }
 
 /// A commit that will be queued as soon as its changes are durable on the shards.
-struct UnqueuedCommit {
+struct CommitAwaitingDurability {
     forwarder: ChangeForwarder,
     notifier: ApplyNotifier,
     last_piece: Bytes,
@@ -120,7 +120,7 @@ async fn prepare_and_log(
         let preparation = forwarder.preparation();
         let (notifier, mut applied) = oneshot::channel();
         let last_piece = last_piece.clone();
-        let unqueued = UnqueuedCommit { forwarder, notifier, last_piece, gap };
+        let unqueued = CommitAwaitingDurability { forwarder, notifier, last_piece, gap };
         let handoff =
             Arc::new(Mutex::new(CommitHandoff { unqueued: Some(unqueued), queued: None }));
         let queuing_leader = leader.clone();
@@ -165,7 +165,8 @@ fn queue(
     let Some(handoff) = handoff.upgrade().filter(|_| !leader.has_ended()) else { return };
     leader.captures.unless_started_since(starts, || {
         let mut handoff = handoff.lock();
-        let Some(UnqueuedCommit { forwarder, notifier, last_piece, gap }) = handoff.unqueued.take()
+        let Some(CommitAwaitingDurability { forwarder, notifier, last_piece, gap }) =
+            handoff.unqueued.take()
         else {
             return;
         };

@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
 use crate::index_descriptor::{IndexDescriptor, Projection};
-use crate::leader::{CaptureOwner, ChangeCapture, Leader};
+use crate::leader::{ChangeCapture, ChangeCaptureOwner, Leader};
 use crate::replica::LogOperation;
 use crate::session_threads::cores;
 
@@ -40,7 +40,7 @@ static SCAN_THREADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores
 
 /// A generation that an open transaction has created and backfilled.
 pub struct IndexBuild {
-    guard: GenerationGuard,
+    guard: GenerationKeepAliveGuard,
     /// The command that created it.
     pub command: CommandId,
     /// The snapshot that was scanned. It stays open, because the building transaction may search at
@@ -52,7 +52,7 @@ pub struct IndexBuild {
 
 /// Keeps a generation alive for the transaction that builds it. Dropping the guard drops the
 /// generation, unless it is attached to a committed table by then.
-struct GenerationGuard {
+struct GenerationKeepAliveGuard {
     leader: Arc<Leader>,
     capture: Arc<ChangeCapture>,
 }
@@ -70,8 +70,8 @@ impl IndexBuild {
         let projection = Projection::new(table.schema(), &definition)?;
         let index = leader.link.create_generation(definition).await?;
         let capture = Arc::new(ChangeCapture { table: table.id(), index, projection });
-        leader.captures.start(capture.clone(), CaptureOwner::Builder);
-        let guard = GenerationGuard { leader: leader.clone(), capture };
+        leader.captures.start(capture.clone(), ChangeCaptureOwner::Builder);
+        let guard = GenerationKeepAliveGuard { leader: leader.clone(), capture };
 
         // A large commit that is logged but not yet visible has sent nothing to this generation. It
         // is published first, so that the backfill includes it.
@@ -108,7 +108,7 @@ impl IndexBuild {
     }
 }
 
-impl GenerationGuard {
+impl GenerationKeepAliveGuard {
     async fn send_backfill(
         &self,
         view: TableView,
@@ -144,7 +144,7 @@ impl GenerationGuard {
     }
 }
 
-impl Drop for GenerationGuard {
+impl Drop for GenerationKeepAliveGuard {
     fn drop(&mut self) {
         self.leader.sweep_generations(Some(self.capture.generation()));
     }

@@ -1,7 +1,7 @@
 //! The `snapdex.*` functions.
 
 use snapdex_mvcc as mvcc;
-use snapdex_protocol::to_database::CatalogueEntry;
+use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
 use snapdex_schema::{ErrorKind, IndexDefinition};
@@ -132,10 +132,14 @@ impl StoreTransaction {
             let build = self.own_build(entry.generation)?;
             let position = snapshot.position().max(build.backfill_snapshot.position());
             let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
-            Some(CatalogueEntry { since: mvcc::Position(build.same_since.0), instead, ..entry })
+            Some(IndexCatalogueEntry {
+                since: mvcc::Position(build.same_since.0),
+                instead,
+                ..entry
+            })
         };
         let own_indexes = transaction.tables().iter().filter_map(own_index).collect();
-        let is_dropped = |index: &CatalogueEntry| {
+        let is_dropped = |index: &IndexCatalogueEntry| {
             let seen = transaction.table(&index.name).as_ref().and_then(catalogue_entry);
             seen.is_none_or(|seen| seen.generation != index.generation)
         };
@@ -158,7 +162,7 @@ impl StoreTransaction {
         table: &Table,
     ) -> Result<(mvcc::Generation, Position)> {
         let name = &table.schema().name;
-        let CatalogueEntry { generation, since, .. } =
+        let IndexCatalogueEntry { generation, since, .. } =
             catalogue_entry(table).ok_or_else(|| no_index(name))?;
         // The snapshot of the transaction that built the index may be older than the backfill's. It
         // can search at the backfill's snapshot if the table did not change in between.

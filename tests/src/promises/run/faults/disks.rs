@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::postgres::ending_the_relay;
 use super::{FaultInjector, copy_folder, names, ways, without};
-use crate::promises::history::ProcessCondition;
+use crate::promises::history::ProcessFaultState;
 use crate::promises::run::{Fault, HASTY};
 use crate::{DiskBehavior, Signal};
 
@@ -100,7 +100,7 @@ impl FaultInjector<'_> {
             copy_folder(&copy, &self.cluster.process(forgetter)?.dir)?;
         }
         self.network.heal_all_but(&apart, true);
-        self.mark(laggard, ProcessCondition::Sound);
+        self.mark(laggard, ProcessFaultState::Sound);
         self.restart(forgetter)?;
         if !self.cluster.process(laggard)?.is_alive() {
             self.restart(laggard)?;
@@ -130,7 +130,7 @@ impl FaultInjector<'_> {
         self.pause(name)?;
         self.damage(Fault::DamageRunning, name)?;
         self.resume(name)?;
-        self.mark(name, ProcessCondition::BadDisk);
+        self.mark(name, ProcessFaultState::BadDisk);
         thread::sleep(HASTY);
         self.idle(5000);
         self.recover()?;
@@ -229,7 +229,7 @@ impl FaultInjector<'_> {
         ending_the_relay(self.shared, || {
             self.pause(name)?;
             self.cluster.process(name)?.signal_children(Signal::SIGKILL);
-            self.mark(name, ProcessCondition::Down);
+            self.mark(name, ProcessFaultState::Down);
             self.cluster.kill(name)
         })
     }

@@ -4,12 +4,12 @@
 //! and answered a search. Other faults stay for a time that the seed determines. In both cases the cluster
 //! must then turn green again.
 //!
-//! The simplest faults are here. The others are in [`links`], [`disks`], [`persistent`], [`membership`] and
+//! The simplest faults are here. The others are in [`network_faults`], [`disks`], [`persistent`], [`membership`] and
 //! [`postgres`]. [`primitives`] has the actions that all of them are composed of.
 
 mod disks;
-mod links;
 mod membership;
+mod network_faults;
 mod persistent;
 mod postgres;
 mod primitives;
@@ -28,7 +28,7 @@ use rand::{RngExt, SeedableRng};
 use super::client::{Client, SharedRunState};
 use super::network::{DirectedLink, ProxyNetwork};
 use super::{Fault, HASTY, PATIENT, PROBE, PROBE_LANE, build_index};
-use crate::promises::history::ProcessCondition;
+use crate::promises::history::ProcessFaultState;
 use crate::{Cluster, FaultShim, Process, TIMEOUT, wait_for};
 
 pub struct FaultInjector<'a> {
@@ -53,7 +53,7 @@ impl<'a> FaultInjector<'a> {
             FaultInjector { shared, cluster: shared.cluster, network, machines, rng, probe };
         for process in shared.cluster.processes() {
             let condition =
-                if process.is_alive() { ProcessCondition::Sound } else { ProcessCondition::Down };
+                if process.is_alive() { ProcessFaultState::Sound } else { ProcessFaultState::Down };
             injector.mark(&process.name, condition);
         }
         injector

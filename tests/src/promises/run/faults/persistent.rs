@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use serde_json::Value;
 
 use super::{FaultInjector, copy_folder, ways, without};
-use crate::promises::history::ProcessCondition;
+use crate::promises::history::ProcessFaultState;
 use crate::promises::run::network::LinkImpairment;
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{DiskBehavior, Http, wait_for};
@@ -24,7 +24,7 @@ impl<'a> FaultInjector<'a> {
         let both = [ways(&[victim], &others), ways(&others, &[victim])];
         let directions = self.pick(&[&both[..1], &both[1..], &both[..]]);
         self.note(Fault::PartialCut, &[victim]);
-        self.mark(victim, ProcessCondition::BadNetwork);
+        self.mark(victim, ProcessFaultState::BadNetwork);
         self.network.cut(directions.concat());
         let outcome = self.works_around(victim, "broken_link");
         self.idle(2000);
@@ -39,7 +39,7 @@ impl<'a> FaultInjector<'a> {
         if is_disk {
             self.set_disk(victim, DiskBehavior::Slow)?;
         } else {
-            self.mark(victim, ProcessCondition::BadNetwork);
+            self.mark(victim, ProcessFaultState::BadNetwork);
             self.network.spoil(ways(&[victim], all).into_iter().map(|way| (way, SLOW_LINK)));
         }
         // A member that is only slow must itself go on answering.
@@ -94,7 +94,7 @@ impl<'a> FaultInjector<'a> {
         losers.iter().try_for_each(|name| self.cluster.wipe(name))?;
         // What the cut has held back would bring the survivor up to date.
         self.network.heal(true);
-        self.unmark(ProcessCondition::BadNetwork);
+        self.unmark(ProcessFaultState::BadNetwork);
         self.restart_slowly(losers)
     }
 

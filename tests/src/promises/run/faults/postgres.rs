@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 use super::disks::spoil;
 use super::{FaultInjector, ways};
 use crate::faults::wait_until_stopped;
-use crate::promises::history::{Micros, ProcessCondition, RelayRestart, TransactionOutcome};
+use crate::promises::history::{Micros, ProcessFaultState, RelayRestart, TransactionOutcome};
 use crate::promises::run::client::{Client, SharedRunState};
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{DiskBehavior, Process, Signal, TIMEOUT, wait_for};
@@ -194,7 +194,7 @@ impl<'a> FaultInjector<'a> {
             signal(server.pid()?, Signal::SIGINT);
             server.wait_until_gone()
         });
-        self.mark(name, ProcessCondition::Down);
+        self.mark(name, ProcessFaultState::Down);
         self.heal();
         stopped.and_then(|()| self.restart_slowly(&[name]))
     }

@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use super::postgres::ending_the_relay;
 use super::{FaultInjector, names};
-use crate::promises::history::{FaultEvent, ProcessCondition, ReadChannel, TransactionOutcome};
+use crate::promises::history::{FaultEvent, ProcessFaultState, ReadChannel, TransactionOutcome};
 use crate::promises::run::network::DirectedLink;
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{DiskBehavior, wait_for};
@@ -88,33 +88,33 @@ impl<'a> FaultInjector<'a> {
         } else {
             kill()?
         }
-        self.mark(name, ProcessCondition::Down);
+        self.mark(name, ProcessFaultState::Down);
         Ok(())
     }
 
     pub(super) fn kill_all(&self) -> Result<()> {
-        self.members().iter().for_each(|name| self.mark(name, ProcessCondition::Down));
+        self.members().iter().for_each(|name| self.mark(name, ProcessFaultState::Down));
         ending_the_relay(self.shared, || self.cluster.kill_all())
     }
 
     pub(super) fn restart(&self, name: &str) -> Result<()> {
-        self.mark(name, ProcessCondition::Sound);
+        self.mark(name, ProcessFaultState::Sound);
         self.cluster.restart(name)
     }
 
     pub(super) fn pause(&self, name: &str) -> Result<()> {
-        self.mark(name, ProcessCondition::Paused);
+        self.mark(name, ProcessFaultState::Paused);
         wait_for("a process to pause", || self.cluster.pause(name))
     }
 
     pub(super) fn resume(&self, name: &str) -> Result<()> {
-        self.mark(name, ProcessCondition::Sound);
+        self.mark(name, ProcessFaultState::Sound);
         wait_for("a process to resume", || self.cluster.resume(name))
     }
 
     pub(super) fn set_disk(&self, name: &str, disk: DiskBehavior) -> Result<()> {
         let sound = matches!(disk, DiskBehavior::Sound);
-        self.mark(name, if sound { ProcessCondition::Sound } else { ProcessCondition::BadDisk });
+        self.mark(name, if sound { ProcessFaultState::Sound } else { ProcessFaultState::BadDisk });
         self.machines.set_disk(name, disk)
     }
 
@@ -124,13 +124,13 @@ impl<'a> FaultInjector<'a> {
         let members = self.members();
         let most = members.iter().map(|name| lost(name)).max().filter(|most| *most > 0);
         let worst = members.iter().filter(|name| Some(lost(name)) == most);
-        worst.for_each(|name| self.mark(name, ProcessCondition::BadNetwork));
+        worst.for_each(|name| self.mark(name, ProcessFaultState::BadNetwork));
         self.network.cut(ways);
     }
 
     pub(super) fn heal(&mut self) {
         self.network.heal(self.rng.random());
-        self.unmark(ProcessCondition::BadNetwork);
+        self.unmark(ProcessFaultState::BadNetwork);
     }
 
     /// Waits for a commit, and for an answer from each node that is not `away`. With PostgreSQL
@@ -182,16 +182,16 @@ impl<'a> FaultInjector<'a> {
         self.shared.record().faults.push(FaultEvent { at, clock, fault, details });
     }
 
-    pub(super) fn mark(&self, name: &str, condition: ProcessCondition) {
+    pub(super) fn mark(&self, name: &str, condition: ProcessFaultState) {
         self.shared.record().conditions.push((self.shared.now(), name.into(), condition));
     }
 
     /// Marks as sound each process that was last marked with `condition`.
-    pub(super) fn unmark(&self, condition: ProcessCondition) {
+    pub(super) fn unmark(&self, condition: ProcessFaultState) {
         for name in self.members() {
             let last = self.shared.record().conditions.iter().rfind(|it| it.1 == name).cloned();
             if last.is_some_and(|(_, _, last)| last == condition) {
-                self.mark(name, ProcessCondition::Sound);
+                self.mark(name, ProcessFaultState::Sound);
             }
         }
     }

@@ -14,13 +14,14 @@ use snapdex_protocol::Membership;
 use super::machine::Disk;
 use super::simulated_group::{PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
 use crate::member::wire::{
-    KnownMembership, LogId, MessageBody, PairingPromise, RaftMessage, RejoinReport, RejoinRole,
+    ExclusivePartnerPromise, KnownMembership, LogId, MessageBody, RaftMessage, RejoinReport,
+    RejoinRole,
 };
 use crate::types::{Options, StartMode};
 
 const SECONDS: u64 = 40;
 
-struct Chaos {
+struct RandomFaultInjector {
     world: SimulatedGroup,
     backups: Vec<Vec<Disk>>,
     /// Those that have lost something since all who did were last whole.
@@ -37,8 +38,8 @@ struct Chaos {
     suspected: Option<usize>,
 }
 
-impl Chaos {
-    fn new(seed: u64, size: usize, spares: usize) -> Chaos {
+impl RandomFaultInjector {
+    fn new(seed: u64, size: usize, spares: usize) -> RandomFaultInjector {
         let slack_bytes = if seed.is_multiple_of(2) { 0 } else { 1 << 20 };
         let options = Options {
             return_to_preferred: !seed.is_multiple_of(3),
@@ -55,7 +56,16 @@ impl Chaos {
         let fury = if spares > 0 { fury / 3.0 } else { fury };
         let has_monitors = size == 3 && seed % 7 < 5;
         let damaged = BTreeSet::new();
-        Chaos { world, backups, damaged, fury, size, has_map, has_monitors, suspected: None }
+        RandomFaultInjector {
+            world,
+            backups,
+            damaged,
+            fury,
+            size,
+            has_map,
+            has_monitors,
+            suspected: None,
+        }
     }
 
     fn step(&mut self) {
@@ -163,7 +173,7 @@ fn seeds() -> Range<u64> {
 
 /// Runs one seed, and returns how many commits, ReadIndex calls, imports and changes it saw.
 fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
-    let mut chaos = Chaos::new(seed, size, spares);
+    let mut chaos = RandomFaultInjector::new(seed, size, spares);
     (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
     let SimulatedGroup { checker, imports, .. } = &chaos.world;
     let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes()];
@@ -336,7 +346,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
                 role: RejoinRole::Leader,
                 is_voter: flag,
                 known_membership,
-                promise: flag.then_some(PairingPromise { id: index, term, last: log_id }),
+                promise: flag.then_some(ExclusivePartnerPromise { id: index, term, last: log_id }),
             };
             return MessageBody::Report(report.into());
         }

@@ -8,6 +8,6 @@ mod conf_change;
 mod invariants;
 mod leader_transfer;
 mod machine;
-mod pairing;
+mod restarts_with_one_member_down;
 mod scenarios;
 mod simulated_group;

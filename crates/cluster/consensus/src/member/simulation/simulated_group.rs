@@ -190,7 +190,7 @@ impl SimulatedGroup {
         self.check_promises();
     }
 
-    /// The invariant of `pairing.rs`. Chance would seldom turn a breach of it into a lost entry.
+    /// The invariant of `partner_promises.rs`. Chance would seldom turn a breach of it into a lost entry.
     fn check_promises(&self) {
         let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
         for holder in members().filter(|member| member.pairing.holds_promise()) {

@@ -31,11 +31,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::feed::{EmptyFeedRange, FeedInbox};
-use super::input_batching::{LingerTimer, ReplicaWaker, SearchedPosition};
+use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
 use super::jobs::{JobPool, JobPools};
-use super::published_state::{CleanupPhase, PublishedState};
+use super::published_state::{CleanupPhase, PublishedReplicaState};
 use super::replica_handle::ReplicaHandle;
-use super::tail_budget::TailBudget;
+use super::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
 use crate::metrics::Stopwatch;
 
@@ -53,17 +53,17 @@ enum ReplicaInput {
 }
 
 /// The parts of its node that a replica uses.
-pub struct NodeServices {
+pub struct ReplicaDependencies {
     pub me: MemberId,
     /// Says which other nodes hold the shard.
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub database: DatabaseClient,
     pub disk: DiskMonitor,
     pub job_pools: JobPools,
-    pub tails: TailBudget,
+    pub tails: TailMemoryBudget,
     pub feed_time: Stopwatch,
     pub cleanup: watch::Receiver<CleanupStatus>,
-    pub searched: Arc<SearchedPosition>,
+    pub searched: Arc<LatestSearchedPosition>,
 }
 
 /// Identifies a replica, and says how to open its files.
@@ -76,7 +76,7 @@ pub struct ReplicaConfig {
 /// Owns one replica, and applies its Raft log and the feed to it. The rest of the node uses the
 /// replica through a [`ReplicaHandle`].
 pub struct ReplicaDriver {
-    node: NodeServices,
+    node: ReplicaDependencies,
     config: ReplicaConfig,
     replica: Replica,
     group: Group,
@@ -88,20 +88,21 @@ pub struct ReplicaDriver {
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
     jobs: JoinSet<Result<FinishedJob>>,
-    published: watch::Sender<PublishedState>,
+    published: watch::Sender<PublishedReplicaState>,
 }
 
 impl ReplicaDriver {
     /// Makes the driver of an open replica, and the handle on it.
     pub fn new(
-        node: NodeServices,
+        node: ReplicaDependencies,
         config: ReplicaConfig,
         replica: Replica,
         group: Group,
         empty_range: EmptyFeedRange,
     ) -> (ReplicaDriver, ReplicaHandle) {
         let cleanup_phase = CleanupPhase::None;
-        let state = PublishedState::of(&replica, replica.checkpoint().position, cleanup_phase);
+        let state =
+            PublishedReplicaState::of(&replica, replica.checkpoint().position, cleanup_phase);
         let published = watch::Sender::new(state);
         let waker = ReplicaWaker::new(node.searched.clone());
         let handle = ReplicaHandle::new(
@@ -272,7 +273,7 @@ impl ReplicaDriver {
 
     fn publish(&self) {
         let durable_position = self.published.borrow().durable_position;
-        self.published.send_replace(PublishedState::of(
+        self.published.send_replace(PublishedReplicaState::of(
             &self.replica,
             durable_position,
             self.cleanup_phase,
@@ -451,7 +452,7 @@ impl ReplicaDriver {
     fn note_checkpoint(&mut self) {
         let checkpoint = self.replica.checkpoint();
         self.group.checkpointed(checkpoint.log_index);
-        self.published.send_replace(PublishedState::of(
+        self.published.send_replace(PublishedReplicaState::of(
             &self.replica,
             checkpoint.position,
             self.cleanup_phase,

@@ -35,7 +35,7 @@ use rand::RngExt;
 use snapdex_protocol::MemberId;
 
 use super::rejoin::SILENCE_TICKS;
-use super::wire::{LogId, MessageBody, PairingMessage, PairingPromise};
+use super::wire::{ExclusivePartnerPromise, LogId, MessageBody, PartnerPromiseMessage};
 use super::{HEARTBEAT_TICKS, Member};
 
 /// A member that has been heard within this time is not down, whatever the failure detector last
@@ -44,45 +44,45 @@ const HEARD_TICKS: u32 = 10;
 
 /// One member's side of both promises.
 #[derive(Default)]
-pub struct PairingState {
+pub struct PartnerPromises {
     /// The members that the failure detector finds to be down, once it has said.
     down: Option<Vec<MemberId>>,
-    asked: Option<RequestedPromise>,
-    given: Option<GivenPromise>,
+    asked: Option<RequestedPartnerPromise>,
+    given: Option<GivenPartnerPromise>,
 }
 
 /// The promise that this member wants of its partner.
-struct RequestedPromise {
+struct RequestedPartnerPromise {
     partner: MemberId,
     id: u64,
-    held: Option<PairingPromise>,
+    held: Option<ExclusivePartnerPromise>,
 }
 
 /// The promise that this member, or an earlier boot of it, has given.
-struct GivenPromise {
+struct GivenPartnerPromise {
     partner: MemberId,
-    promise: PairingPromise,
-    state: PromiseState,
+    promise: ExclusivePartnerPromise,
+    state: PartnerPromiseState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum PromiseState {
+enum PartnerPromiseState {
     Binding,
     /// An operator has vouched, so the promise is void as soon as the partner is silent.
     Vouched,
     Void,
 }
 
-impl PairingState {
+impl PartnerPromises {
     /// Whether this member is free to take part in Raft with `peer`.
     fn allows(&self, peer: MemberId) -> bool {
-        let binding = self.given.as_ref().filter(|given| given.state != PromiseState::Void);
+        let binding = self.given.as_ref().filter(|given| given.state != PartnerPromiseState::Void);
         binding.is_none_or(|given| given.partner == peer)
     }
 
     /// Whether this member depends on one other, so that the group could not survive losing that.
     pub fn is_bound(&self) -> bool {
-        self.given.as_ref().is_some_and(|given| given.state != PromiseState::Void)
+        self.given.as_ref().is_some_and(|given| given.state != PartnerPromiseState::Void)
     }
 
     /// The partner that this member has given its promise to.
@@ -94,7 +94,7 @@ impl PairingState {
         self.asked.as_ref().is_some_and(|asked| asked.held.is_some())
     }
 
-    pub fn held_from(&self, peer: MemberId) -> Option<PairingPromise> {
+    pub fn held_from(&self, peer: MemberId) -> Option<ExclusivePartnerPromise> {
         self.asked.as_ref().filter(|asked| asked.partner == peer)?.held
     }
 
@@ -103,14 +103,20 @@ impl PairingState {
     }
 
     /// Takes on the promise that `partner` holds from an earlier boot of this member.
-    pub fn inherit(&mut self, partner: MemberId, promise: PairingPromise) {
-        self.given.get_or_insert(GivenPromise { partner, promise, state: PromiseState::Binding });
+    pub fn inherit(&mut self, partner: MemberId, promise: ExclusivePartnerPromise) {
+        self.given.get_or_insert(GivenPartnerPromise {
+            partner,
+            promise,
+            state: PartnerPromiseState::Binding,
+        });
     }
 
     /// An operator's declaration covers only the promise that exists now, and no later one.
     pub fn vouch(&mut self) {
-        if let Some(given) = self.given.as_mut().filter(|it| it.state == PromiseState::Binding) {
-            given.state = PromiseState::Vouched;
+        if let Some(given) =
+            self.given.as_mut().filter(|it| it.state == PartnerPromiseState::Binding)
+        {
+            given.state = PartnerPromiseState::Vouched;
         }
     }
 }
@@ -155,7 +161,7 @@ impl Member {
     pub(super) fn tick_pairing(&mut self) {
         let wanted = self.wanted_partner();
         if self.pairing.asked.as_ref().map(|asked| asked.partner) != wanted {
-            self.pairing.asked = wanted.map(|partner| RequestedPromise {
+            self.pairing.asked = wanted.map(|partner| RequestedPartnerPromise {
                 partner,
                 id: self.random.random(),
                 held: None,
@@ -163,43 +169,44 @@ impl Member {
         }
         let is_partner_silent = self.awaited_partner().is_some();
         if let Some(given) = &mut self.pairing.given
-            && given.state == PromiseState::Vouched
+            && given.state == PartnerPromiseState::Vouched
             && is_partner_silent
         {
-            given.state = PromiseState::Void;
+            given.state = PartnerPromiseState::Void;
         }
         if !self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             return;
         }
 
-        if let Some(RequestedPromise { partner, id, held: None }) = self.pairing.asked {
+        if let Some(RequestedPartnerPromise { partner, id, held: None }) = self.pairing.asked {
             let membership = self.membership_id();
             self.send(
                 partner,
-                MessageBody::Pairing(PairingMessage::RequestPromise { id, membership }),
+                MessageBody::Pairing(PartnerPromiseMessage::RequestPromise { id, membership }),
             );
         }
-        if let Some(GivenPromise { partner, promise, state }) = self.pairing.given {
-            if state == PromiseState::Void && !self.membership().includes(partner) {
+        if let Some(GivenPartnerPromise { partner, promise, state }) = self.pairing.given {
+            if state == PartnerPromiseState::Void && !self.membership().includes(partner) {
                 self.pairing.given = None;
                 return;
             }
             // A new boot keeps the promise until it can tell by itself whether the promise is still
             // needed.
             let can_judge = self.rejoin.is_recovered() && self.pairing.down.is_some();
-            let message = match state == PromiseState::Void || can_judge && wanted != Some(partner)
-            {
-                true => PairingMessage::Withdraw { id: promise.id },
-                false => PairingMessage::Promise(promise),
-            };
+            let message =
+                match state == PartnerPromiseState::Void || can_judge && wanted != Some(partner) {
+                    true => PartnerPromiseMessage::Withdraw { id: promise.id },
+                    false => PartnerPromiseMessage::Promise(promise),
+                };
             self.send(partner, MessageBody::Pairing(message));
         }
     }
 
-    pub(super) fn receive_pairing(&mut self, from: MemberId, message: PairingMessage) {
-        let is_asked = |asked: &RequestedPromise, id| asked.partner == from && asked.id == id;
+    pub(super) fn receive_pairing(&mut self, from: MemberId, message: PartnerPromiseMessage) {
+        let is_asked =
+            |asked: &RequestedPartnerPromise, id| asked.partner == from && asked.id == id;
         let reply = match message {
-            PairingMessage::RequestPromise { id, membership } => {
+            PartnerPromiseMessage::RequestPromise { id, membership } => {
                 // A promise is never replaced, because this request may be older than it.
                 if self.pairing.given.is_some()
                     || self.wanted_partner() != Some(from)
@@ -208,24 +215,27 @@ impl Member {
                     return;
                 }
                 let last = self.log_id(self.raft.raft_log.last_index());
-                let promise = PairingPromise { id, term: self.raft.term, last };
-                self.pairing.given =
-                    Some(GivenPromise { partner: from, promise, state: PromiseState::Binding });
-                PairingMessage::Promise(promise)
+                let promise = ExclusivePartnerPromise { id, term: self.raft.term, last };
+                self.pairing.given = Some(GivenPartnerPromise {
+                    partner: from,
+                    promise,
+                    state: PartnerPromiseState::Binding,
+                });
+                PartnerPromiseMessage::Promise(promise)
             }
-            PairingMessage::Promise(promise) if !promise.is_well_formed() => return,
-            PairingMessage::Promise(promise) => match &mut self.pairing.asked {
+            PartnerPromiseMessage::Promise(promise) if !promise.is_well_formed() => return,
+            PartnerPromiseMessage::Promise(promise) => match &mut self.pairing.asked {
                 Some(asked) if is_asked(asked, promise.id) => {
                     asked.held.get_or_insert(promise);
                     return;
                 }
-                _ => PairingMessage::Release { id: promise.id },
+                _ => PartnerPromiseMessage::Release { id: promise.id },
             },
-            PairingMessage::Withdraw { id } => {
+            PartnerPromiseMessage::Withdraw { id } => {
                 self.pairing.asked.take_if(|asked| is_asked(asked, id));
-                PairingMessage::Release { id }
+                PartnerPromiseMessage::Release { id }
             }
-            PairingMessage::Release { id } => {
+            PartnerPromiseMessage::Release { id } => {
                 self.pairing.given.take_if(|given| given.partner == from && given.promise.id == id);
                 return;
             }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rand::RngExt;
 
 use super::{FaultInjector, ways, without};
-use crate::promises::history::{ProcessCondition, ReadChannel, ReadQuery};
+use crate::promises::history::{ProcessFaultState, ReadChannel, ReadQuery};
 use crate::promises::run::client::Client;
 use crate::promises::run::network::{DirectedLink, LinkImpairment};
 use crate::promises::run::writer::WriterProfile;
@@ -156,13 +156,13 @@ impl FaultInjector<'_> {
         };
         let victims = if self.rng.random() { vec![self.aim()?] } else { all.to_vec() };
         self.note(fault, &[&[format!("{flaws:?}").as_str()], &victims[..]].concat());
-        victims.iter().for_each(|name| self.mark(name, ProcessCondition::BadNetwork));
+        victims.iter().for_each(|name| self.mark(name, ProcessFaultState::BadNetwork));
         let bad = [ways(&victims, all), ways(all, &victims)].concat();
         self.network.spoil(bad.into_iter().map(|way| (way, flaws)));
         thread::sleep(HASTY);
         self.idle(4000);
         self.network.spoil([]);
-        self.unmark(ProcessCondition::BadNetwork);
+        self.unmark(ProcessFaultState::BadNetwork);
         Ok(())
     }
 

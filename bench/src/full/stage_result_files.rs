@@ -18,16 +18,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::check::CheckResults;
-use crate::traffic::{ArrivalRates, DriverIndex, RowEdit, Timeline, WritePause};
+use crate::traffic::{ArrivalRates, LoadDriverNumber, RowEdit, Timeline, WritePause};
 
 const MAX_LATE_START_SECONDS: u64 = 10;
 
 /// A folder of records.
-pub struct RecordFolder(pub PathBuf);
+pub struct StageResultsFolder(pub PathBuf);
 
 /// What the build leaves.
 #[derive(Serialize, Deserialize)]
-pub struct BuildRecord {
+pub struct IndexBuildRecord {
     pub nodes: usize,
     pub shards: u16,
     pub has_source: bool,
@@ -41,19 +41,19 @@ pub struct BuildRecord {
 
 /// What one driver saw of one round.
 #[derive(Serialize, Deserialize)]
-pub struct DriverRecord {
+pub struct DriverRoundRecord {
     pub start_seconds: u64,
-    pub seat: DriverIndex,
-    pub steps: Vec<StepRecord>,
+    pub seat: LoadDriverNumber,
+    pub steps: Vec<LoadStepRecord>,
     pub moments: Vec<WritePauseRecord>,
-    pub audit: AuditRecord,
+    pub audit: ReportAndHealthRecord,
     /// The checks that the driver could make by itself.
     pub verdicts: CheckResults,
     pub seller_search_millis: Vec<f64>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct StepRecord {
+pub struct LoadStepRecord {
     pub began: f64,
     /// For how long requests fell due.
     pub seconds: f64,
@@ -89,7 +89,7 @@ pub struct SearchSample {
 
 /// What only the first driver records.
 #[derive(Default, Serialize, Deserialize)]
-pub struct AuditRecord {
+pub struct ReportAndHealthRecord {
     /// The round's first report. The later ones were compared with it.
     pub report: Option<Bytes>,
     pub report_millis: Vec<f64>,
@@ -120,7 +120,7 @@ pub fn now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
-impl BuildRecord {
+impl IndexBuildRecord {
     pub fn figures(&self) -> Value {
         json!({
             "nodes": self.nodes,
@@ -161,7 +161,7 @@ impl WritePauseRecord {
     }
 }
 
-impl RecordFolder {
+impl StageResultsFolder {
     pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let draft = self.0.join(format!("{name}.draft"));
         let mut file = GzEncoder::new(File::create(&draft)?, Compression::new(3));
@@ -180,20 +180,21 @@ impl RecordFolder {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    pub fn built(&self) -> Result<BuildRecord> {
+    pub fn built(&self) -> Result<IndexBuildRecord> {
         self.read("built")
     }
 
     /// Every round in order, each with the records of all its drivers.
-    pub fn rounds(&self) -> Result<Vec<Vec<DriverRecord>>> {
+    pub fn rounds(&self) -> Result<Vec<Vec<DriverRoundRecord>>> {
         let names = self.names("record")?.into_iter();
-        let mut all = names.map(|name| self.read(name)).collect::<Result<Vec<DriverRecord>>>()?;
+        let mut all =
+            names.map(|name| self.read(name)).collect::<Result<Vec<DriverRoundRecord>>>()?;
         all.sort_by_key(|record| record.start_seconds);
-        let mut rounds = Vec::<Vec<DriverRecord>>::new();
+        let mut rounds = Vec::<Vec<DriverRoundRecord>>::new();
         for record in all {
             // A driver that was started a little late belongs to the same round. The judge goes by
             // the times that each has recorded, so it only has fewer samples that it can be sure of.
-            let is_same = |round: &&mut Vec<DriverRecord>| {
+            let is_same = |round: &&mut Vec<DriverRoundRecord>| {
                 (round.len() as u64) < round[0].seat.of
                     && record.start_seconds <= round[0].start_seconds + MAX_LATE_START_SECONDS
             };
@@ -203,7 +204,7 @@ impl RecordFolder {
             }
         }
         for records in &rounds {
-            let DriverRecord { start_seconds, seat, .. } = &records[0];
+            let DriverRoundRecord { start_seconds, seat, .. } = &records[0];
             let found = records.len();
             let of = seat.of;
             ensure!(found as u64 == of, "the round of {start_seconds} has {found} records of {of}");

@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_secs(2);
 
-pub struct Client {
+pub struct ClusterHttpClient {
     http: reqwest::Client,
     /// Where the nodes serve HTTP.
     pub nodes: Vec<String>,
@@ -37,8 +37,8 @@ pub struct Client {
     favourite: AtomicUsize,
 }
 
-impl Client {
-    pub fn new(nodes: Vec<String>, stores: Vec<String>) -> Result<Client> {
+impl ClusterHttpClient {
+    pub fn new(nodes: Vec<String>, stores: Vec<String>) -> Result<ClusterHttpClient> {
         let http = reqwest::Client::builder()
             .no_proxy()
             .connect_timeout(CONNECT_TIMEOUT)
@@ -48,7 +48,7 @@ impl Client {
         let mut login = tokio_postgres::Config::new();
         login.user("postgres").dbname("postgres").application_name("snapdex");
         login.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
-        Ok(Client {
+        Ok(ClusterHttpClient {
             login,
             http,
             nodes: nodes.iter().map(bare).collect(),
@@ -57,7 +57,7 @@ impl Client {
         })
     }
 
-    pub fn of(manifest: &Manifest) -> Result<Client> {
+    pub fn of(manifest: &Manifest) -> Result<ClusterHttpClient> {
         let mut nodes = Vec::new();
         let mut stores = Vec::new();
         for process in &manifest.processes {
@@ -66,11 +66,11 @@ impl Client {
                 Role::Store { sql } => stores.push(sql.clone()),
             }
         }
-        Client::new(nodes, stores)
+        ClusterHttpClient::new(nodes, stores)
     }
 
     /// Logs in to the database as `psql` would, by `PGUSER`, `PGPASSWORD` and `PGDATABASE`.
-    pub fn logging_in_by_environment(mut self) -> Client {
+    pub fn logging_in_by_environment(mut self) -> ClusterHttpClient {
         let variable = |name| std::env::var(name).ok();
         variable("PGUSER").map(|user| self.login.user(user));
         variable("PGPASSWORD").map(|password| self.login.password(password));

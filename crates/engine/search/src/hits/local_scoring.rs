@@ -1,7 +1,7 @@
 //! Finds the page of hits in one round, although true scores need the statistics of all leaves.
 //!
 //! A leaf ranks its matches with its own statistics, which are close to the whole index's. It sends
-//! its best hits with their [`ScoreInputs`], and the root scores them again with the true
+//! its best hits with their [`DocScoreInputs`], and the root scores them again with the true
 //! statistics. The root must then prove that no doc which the leaf left out belongs on the page.
 //!
 //! A margin of error alone cannot prove that, because a page usually ends inside a run of equal
@@ -34,10 +34,10 @@ use super::pruning::{PartMatches, offer_by_score};
 use super::sort_column::ordered_keys;
 use super::source_json::write_sources;
 use super::top_k::ScoreCollector;
-use crate::cache::CacheHandle;
+use crate::cache::IndexCacheHandle;
 use crate::deadline::Deadline;
 use crate::matching::QueryCompiler;
-use crate::messages::{Hit, ProvisionalHits, ScoreInputs, malformed};
+use crate::messages::{DocScoreInputs, Hit, LocallyScoredHits, malformed};
 use crate::ordered_key::{OrderedKey, number_of_double};
 use crate::scoring::{
     CHAMPION_MARGIN, QueryWeights, ScoredTerms, read_inputs, rescore, upper_bound,
@@ -55,7 +55,7 @@ const MAX_SPARE_DOCS: usize = 16 << 10;
 const MAX_TERMS: usize = 32;
 
 /// A leaf's docs whose scores are above the threshold so far.
-pub(crate) struct ProvisionalCollector<'a> {
+pub(crate) struct LocalScoreCollector<'a> {
     request: &'a Request,
     /// How many hits are to be sent.
     hits: usize,
@@ -68,9 +68,9 @@ pub(crate) struct ProvisionalCollector<'a> {
     has_given_up: bool,
 }
 
-/// The docs of a [`ProvisionalCollector`] after all parts have been offered, while their score
+/// The docs of a [`LocalScoreCollector`] after all parts have been offered, while their score
 /// inputs are read.
-pub(crate) struct ProvisionalCandidates<'a> {
+pub(crate) struct LocallyScoredCandidates<'a> {
     request: &'a Request,
     hits: usize,
     threshold: Option<f32>,
@@ -83,7 +83,7 @@ struct ScoredDoc<'a> {
     view: &'a View,
     doc: Doc,
     score: f32,
-    inputs: ScoreInputs,
+    inputs: DocScoreInputs,
     ordered_key: OrderedKey,
 }
 
@@ -96,12 +96,12 @@ pub(crate) fn is_possible(request: &Request, terms: &ScoredTerms) -> bool {
         && terms.len() <= MAX_TERMS
 }
 
-impl<'a> ProvisionalCollector<'a> {
+impl<'a> LocalScoreCollector<'a> {
     pub fn new(request: &'a Request, hits: usize) -> Self {
         // A single term has no relative weight to estimate. But the collector may be offered only
         // the term's champion list, and then nothing is known about docs below that list's margin.
         let margin = if let Query::Word { .. } = request.query { CHAMPION_MARGIN } else { MARGIN };
-        ProvisionalCollector {
+        LocalScoreCollector {
             request,
             hits,
             margin,
@@ -123,7 +123,7 @@ impl<'a> ProvisionalCollector<'a> {
         &mut self,
         matches: PartMatches<'a, '_>,
         weights: &QueryWeights,
-        cache: CacheHandle,
+        cache: IndexCacheHandle,
     ) -> Result<()> {
         let request = self.request;
         let mut of_part = (self, matches.view);
@@ -135,7 +135,7 @@ impl<'a> ProvisionalCollector<'a> {
             // A score overflows to NaN only if the weights are so large that no proof would hold.
             self.has_given_up |= score.is_nan();
             if score >= self.threshold.unwrap_or(0.0) && !self.has_given_up {
-                let inputs = ScoreInputs::default();
+                let inputs = DocScoreInputs::default();
                 self.docs.push(ScoredDoc {
                     view,
                     doc,
@@ -171,7 +171,7 @@ impl<'a> ProvisionalCollector<'a> {
 
     /// Finishes collecting. `matches` is the total number of matches. Returns `None` if the leaf
     /// has given up.
-    pub fn finish(mut self, matches: u64) -> Option<ProvisionalCandidates<'a>> {
+    pub fn finish(mut self, matches: u64) -> Option<LocallyScoredCandidates<'a>> {
         self.drop_worst();
         if self.has_given_up {
             return None;
@@ -186,7 +186,7 @@ impl<'a> ProvisionalCollector<'a> {
         }
         let has_all = self.docs.len() as u64 == matches;
         assert!(has_all || self.threshold.is_some(), "a match was passed over without a threshold");
-        Some(ProvisionalCandidates {
+        Some(LocallyScoredCandidates {
             request: self.request,
             hits: self.hits,
             threshold: self.threshold.filter(|_| !has_all),
@@ -196,7 +196,7 @@ impl<'a> ProvisionalCollector<'a> {
     }
 }
 
-impl<'a> ScoreCollector for (&mut ProvisionalCollector<'a>, &'a View) {
+impl<'a> ScoreCollector for (&mut LocalScoreCollector<'a>, &'a View) {
     fn k(&self) -> usize {
         self.0.wanted()
     }
@@ -215,7 +215,7 @@ impl<'a> ScoreCollector for (&mut ProvisionalCollector<'a>, &'a View) {
     }
 }
 
-impl ProvisionalCandidates<'_> {
+impl LocallyScoredCandidates<'_> {
     /// Whether any candidate is in this view.
     pub fn has_any_in(&self, view: &View) -> bool {
         self.docs.iter().any(|it| std::ptr::eq(it.view, view))
@@ -241,7 +241,7 @@ impl ProvisionalCandidates<'_> {
     }
 
     /// Builds the message for the root. Every view must have been [read](Self::read).
-    pub fn finish(self, mapping: &Mapping, deadline: &Deadline) -> Result<ProvisionalHits> {
+    pub fn finish(self, mapping: &Mapping, deadline: &Deadline) -> Result<LocallyScoredHits> {
         let mut best = self.docs;
         let mut left_out = Vec::new();
         if best.len() > self.hits {
@@ -251,7 +251,7 @@ impl ProvisionalCandidates<'_> {
             best.select_nth_unstable_by(self.hits, by_rank);
             left_out = best.split_off(self.hits);
         }
-        let mut runners_up = BTreeMap::<ScoreInputs, OrderedKey>::new();
+        let mut runners_up = BTreeMap::<DocScoreInputs, OrderedKey>::new();
         for ScoredDoc { inputs, ordered_key, .. } in left_out {
             match runners_up.entry(inputs) {
                 Entry::Vacant(first) => _ = first.insert(ordered_key),
@@ -277,7 +277,7 @@ impl ProvisionalCandidates<'_> {
                 write_sources(fields, mapping, &reader, &docs, &mut hits[first..], deadline)?;
             }
         }
-        Ok(ProvisionalHits {
+        Ok(LocallyScoredHits {
             hits: best.into_iter().map(|it| it.inputs).zip(hits).collect(),
             runners_up: runners_up.into_iter().collect(),
             threshold: self.threshold,
@@ -285,7 +285,7 @@ impl ProvisionalCandidates<'_> {
     }
 }
 
-impl ProvisionalHits {
+impl LocallyScoredHits {
     /// Runs on the root. Returns the hits with their true scores and keys. If the leaf omitted any
     /// doc, it also returns a key that no omitted doc sorts before.
     pub fn rescore(

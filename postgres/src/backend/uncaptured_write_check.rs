@@ -14,11 +14,11 @@ use super::with_session;
 use crate::catalogue;
 use crate::error::{OrRaise, refuse};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{LockMode, RowCounts, Snapshot, Table, TableId};
+use crate::pg::{ChangedRowCounts, LockMode, Snapshot, Table, TableId};
 
 /// Fails if the committing transaction has changed an indexed table without capturing the change.
 pub fn before_commit() {
-    for id in RowCounts::written_tables() {
+    for id in ChangedRowCounts::written_tables() {
         if !triggers::are_in_catalogue(id) {
             continue;
         }

@@ -12,7 +12,7 @@ use snapdex_protocol::map::PlacementSettings;
 use snapdex_protocol::status::{ClusterStatus, NodeState};
 use tokio::time::{Instant, sleep};
 
-use crate::client::Client;
+use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_location::ClusterLocation;
 use crate::maintenance::read;
 use crate::terminal::{count, say, spinner, warn};
@@ -114,7 +114,7 @@ pub async fn settings(arguments: SettingsArguments) -> Result<()> {
 /// Waits while the node's state is `busy`, until it is `goal`. If `goal` is `None`, waits until the
 /// node has left the roster.
 async fn wait_until_empty(
-    client: &Client,
+    client: &ClusterHttpClient,
     name: &str,
     verb: &'static str,
     (busy, goal): (NodeState, Option<NodeState>),

@@ -14,7 +14,7 @@ use snapdex_schema::Key;
 use snapdex_segment::Doc;
 
 use crate::folder::FileId;
-use crate::shared_list::SharedList;
+use crate::shared_list::SharedAppendOnlyList;
 
 /// The unresolved changes that one part holds, by writer. Clones share their contents.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct UnresolvedChanges(OrdMap<Writer, Arc<WriterChanges>>);
 /// One writer's changes, in the order of the stream.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct WriterChanges {
-    list: SharedList<(Command, PendingChange)>,
+    list: SharedAppendOnlyList<(Command, PendingChange)>,
     versions: u64,
 }
 

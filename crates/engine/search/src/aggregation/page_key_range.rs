@@ -3,7 +3,7 @@
 use snapdex_query::Nulls;
 
 use super::key_source::{GroupKeySource, KeyEncoder};
-use super::part_scan::PartScan;
+use super::part_scan::PartScanInfo;
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, count_rows};
 use crate::ordered_key::{DecodedValue, OrderedKey};
 
@@ -16,14 +16,14 @@ type ValueBounds = (i64, i64);
 
 /// A window for each parent bucket of a page. There are none if all groups are wanted.
 #[derive(Default)]
-pub(super) struct PageWindows {
-    pub list: Vec<PageWindow>,
+pub(super) struct PageKeyRanges {
+    pub list: Vec<PageKeyRange>,
     /// For each, the rows that are no longer in any table, inside the window or not.
     pub totals: Vec<i64>,
 }
 
 /// The ordered keys that can still be on a page.
-pub(super) struct PageWindow {
+pub(super) struct PageKeyRange {
     pub after: Option<OrderedKey>,
     /// It is `None` until some group has been pushed off the page.
     pub last: Option<OrderedKey>,
@@ -41,8 +41,8 @@ pub(super) struct KeyPrefix {
 /// Drops rows by one value of their ordered keys, before they are grouped. It may keep some that
 /// are outside their windows, but never drops one that is inside.
 #[derive(Default)]
-pub(super) struct PageWindowFilter {
-    /// The [`PartScan::id`] that the bounds are for.
+pub(super) struct PageKeyRangeFilter {
+    /// The [`PartScanInfo::id`] that the bounds are for.
     scan: Option<usize>,
     /// For each bucket that the rows come in.
     bounds: Vec<ValueBounds>,
@@ -51,7 +51,7 @@ pub(super) struct PageWindowFilter {
     selection: RowSelection,
 }
 
-impl PageWindow {
+impl PageKeyRange {
     /// Whether no ordered key that starts with `prefix` is inside.
     pub fn excludes(&self, prefix: &OrderedKey) -> bool {
         let is_before =
@@ -67,7 +67,12 @@ impl PageWindow {
 
     /// The bounds of the value that follows `prefix`. An end of the window limits that value only
     /// if the end starts with `prefix`.
-    fn bounds_after(&self, prefix: &[u8], source: &GroupKeySource, scan: &PartScan) -> ValueBounds {
+    fn bounds_after(
+        &self,
+        prefix: &[u8],
+        source: &GroupKeySource,
+        scan: &PartScanInfo,
+    ) -> ValueBounds {
         let value_of = |end: &Option<OrderedKey>| {
             OrderedKey::from_bytes(end.as_ref()?.bytes().strip_prefix(prefix)?).values().next()
         };
@@ -94,14 +99,14 @@ impl PageWindow {
     }
 }
 
-impl PageWindowFilter {
+impl PageKeyRangeFilter {
     /// Computes the bounds for the rows' buckets, which are the `outer` prefixes if there are any.
     pub fn prepare(
         &mut self,
         source: &GroupKeySource,
         outer: Option<&[KeyPrefix]>,
-        windows: &PageWindows,
-        scan: &PartScan,
+        windows: &PageKeyRanges,
+        scan: &PartScanInfo,
     ) {
         if self.scan.replace(scan.id) != Some(scan.id) {
             self.bounds.clear();
@@ -136,7 +141,7 @@ impl PageWindowFilter {
         values: &mut Vec<T>,
         rank: impl Fn(T) -> (i64, bool),
         totals: Option<&mut [i64]>,
-        scan: &PartScan,
+        scan: &PartScanInfo,
     ) -> RowBlock<'b> {
         if !self.is_useful {
             return block;

@@ -19,7 +19,7 @@ use crate::stream_progress::StreamProgress;
 
 /// The records that concern a shard, received and not yet applied.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct OutcomeQueue {
+pub struct PendingFeedEventQueue {
     received: Position,
     queue: VecDeque<(Position, ShardFeedEvent)>,
 }
@@ -35,10 +35,10 @@ pub enum ShardFeedEvent {
     Horizon(Arc<Horizon>),
 }
 
-impl OutcomeQueue {
+impl PendingFeedEventQueue {
     /// Nothing at or before `start` concerns the shard.
     pub fn new(start: Position) -> Self {
-        OutcomeQueue { received: start, queue: VecDeque::new() }
+        PendingFeedEventQueue { received: start, queue: VecDeque::new() }
     }
 
     /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.

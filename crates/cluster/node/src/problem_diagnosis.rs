@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use snapdex_protocol::MemberId;
-use snapdex_protocol::failure_detector::{LinkReport, median};
+use snapdex_protocol::failure_detector::{PeerHealthReport, median};
 use snapdex_protocol::fitness::LeaderFitness;
 use snapdex_protocol::status::{ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
 pub fn diagnose(
     status: &ClusterStatus,
-    reports: &HashMap<MemberId, LinkReport>,
+    reports: &HashMap<MemberId, PeerHealthReport>,
 ) -> Vec<ClusterProblem> {
     // A node that holds nothing may be switched off, or cut off, without harm.
     let members = status.stores.iter().chain(&status.nodes);
@@ -65,7 +65,7 @@ fn bad_disk(member: &MemberStatus) -> Option<ClusterProblem> {
 /// usually where the fault is.
 fn broken_links(
     running: &[&MemberStatus],
-    reports: &HashMap<MemberId, LinkReport>,
+    reports: &HashMap<MemberId, PeerHealthReport>,
 ) -> Vec<ClusterProblem> {
     // A process whose disk has failed may answer for that disk and nothing else.
     let has_sound_disk = |member: &&&MemberStatus| bad_disk(member).is_none();
@@ -110,7 +110,7 @@ fn broken_links(
 fn slow_members(
     status: &ClusterStatus,
     members: &[MemberStatus],
-    reports: &HashMap<MemberId, LinkReport>,
+    reports: &HashMap<MemberId, PeerHealthReport>,
 ) -> Vec<ClusterProblem> {
     let measured = members.iter().filter_map(|member| {
         let fitness = reports.get(&MemberId::of(&member.name))?.fitness;

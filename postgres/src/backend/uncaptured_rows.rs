@@ -14,22 +14,22 @@ use std::collections::BTreeMap;
 use crate::error::refuse;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{LockMode, RowCounts, Table, TableId};
+use crate::pg::{ChangedRowCounts, LockMode, Table, TableId};
 
 /// For each table, a stack of running totals, with one entry for each subtransaction that wrote it.
 #[derive(Default)]
-pub struct CapturedCounts(BTreeMap<TableId, Vec<(Subtransaction, RowCounts)>>);
+pub struct CapturedRowTotals(BTreeMap<TableId, Vec<(Subtransaction, ChangedRowCounts)>>);
 
-impl CapturedCounts {
+impl CapturedRowTotals {
     /// Records that a statement is about to write the table, which has our triggers.
     pub fn watch(&mut self, table: &Table) {
-        RowCounts::keep_for(table);
+        ChangedRowCounts::keep_for(table);
         self.0.entry(table.id()).or_default();
     }
 
     /// Counts a change that ended a version, began one, or did both, if PostgreSQL has counted it.
     pub fn count(&mut self, table: &Table, has_old: bool, has_new: bool) {
-        if !RowCounts::are_kept_for(table) {
+        if !ChangedRowCounts::are_kept_for(table) {
             return;
         }
         let totals = self.totals(table.id());
@@ -39,7 +39,7 @@ impl CapturedCounts {
 
     /// Takes all the table's rows so far as captured: it has been emptied, or scanned for a build.
     pub fn reset(&mut self, table: TableId) {
-        *self.totals(table) = RowCounts::of(table);
+        *self.totals(table) = ChangedRowCounts::of(table);
     }
 
     pub fn roll_back(&mut self, subtransaction: Subtransaction) {
@@ -51,10 +51,10 @@ impl CapturedCounts {
     /// Whether every change to the table has been captured.
     pub fn has_all(&self, table: TableId) -> bool {
         let last = self.0.get(&table).and_then(|totals| totals.last());
-        RowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
+        ChangedRowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
     }
 
-    /// As [`CapturedCounts::expect_all`], for every table that the transaction has written.
+    /// As [`CapturedRowTotals::expect_all`], for every table that the transaction has written.
     pub fn expect_all_tables(&self) {
         for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(LockMode::Write)) {
             if let Some(table) = Table::open(id, LockMode::Held) {
@@ -79,7 +79,7 @@ impl CapturedCounts {
         }
     }
 
-    fn totals(&mut self, table: TableId) -> &mut RowCounts {
+    fn totals(&mut self, table: TableId) -> &mut ChangedRowCounts {
         let totals = self.0.entry(table).or_default();
         let current = transaction::subtransaction();
         // An entry of a later subtransaction can be reused, because that one has committed into
