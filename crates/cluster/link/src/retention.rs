@@ -1,6 +1,6 @@
 //! Decides how much of the feed the database must keep.
 //!
-//! A replica that restarts needs the feed from its last checkpoint on. We keep it forevery replica
+//! A replica that restarts needs the feed from its last checkpoint on. We keep it for every replica
 //! while that is cheap, and for a majority of each shard at any cost. So after any minority is
 //! lost, some replica can continue. A replica that finds its part of the feed trimmed copies a
 //! peer's files.

@@ -31,7 +31,7 @@ const COMMIT_ROWS: u64 = 100;
 struct DeadVersionsCase {
     name: &'static str,
     cleanup: CleanupMode,
-    /// How many updates there are forevery hundred rows.
+    /// How many updates there are for every hundred rows.
     update_percent: u64,
     /// The updates go round this many hundredths of the rows, which are scattered over the table.
     /// With none, each picks any row at random.

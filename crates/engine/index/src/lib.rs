@@ -1,6 +1,6 @@
 //! One replica of one shard: what each snapshot sees, and how that survives a crash.
 //!
-//! [`snapdex_mvcc::Snapshot::sees`] says whether one version is visible. Calling it forevery match
+//! [`snapdex_mvcc::Snapshot::sees`] says whether one version is visible. Calling it for every match
 //! would cost more than the search. So a replica computes visibility once, when a writer commits,
 //! and stores it as a bitmap:
 //!

@@ -1,4 +1,4 @@
-//! SIMD kernels that a vectorised engine runs forevery block: testing values, keeping those that
+//! SIMD kernels that a vectorised engine runs for every block: testing values, keeping those that
 //! passed, and looking them up in a table.
 //!
 //! Compilers do not vectorise these well, so they are written with AVX-512 where the processor has

@@ -261,7 +261,7 @@ impl View {
         self.visible.pages.word(index)
     }
 
-    /// The bitmap, with a word forevery 64 docs that the part has.
+    /// The bitmap, with a word for every 64 docs that the part has.
     pub fn words(&self) -> impl Iterator<Item = u64> {
         (0..self.part.len().div_ceil(64) as usize).map(|index| self.word(index))
     }

@@ -134,7 +134,7 @@ impl MergePolicy {
         self.changes = [0, self.changes[0]];
     }
 
-    /// Asks forevery part up to `through` to be rid of its removable versions.
+    /// Asks for every part up to `through` to be rid of its removable versions.
     pub fn request(&mut self, through: FileId) {
         self.request = Some(CleanupRequest { through, has_newer_changes: false });
     }

@@ -4,7 +4,7 @@
 //! over exactly those docs. A search compares its matches with the baseline:
 //!
 //! ```text
-//!   counts of the matches = counts of the baselineline + counts of the added − counts of the removed
+//!   counts of the matches = counts of the baseline + counts of the added − counts of the removed
 //! ```
 //!
 //! That holds for any two sets of docs. So an entry serves every snapshot, older or newer, with or

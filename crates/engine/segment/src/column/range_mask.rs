@@ -1,6 +1,6 @@
 //! Tests the values of consecutive docs against a range, one 64-bit word of a bitmap at a time.
 //!
-//! Eight records are a whole number of bytes, so forevery eight docs the loads have the same
+//! Eight records are a whole number of bytes, so for every eight docs the loads have the same
 //! offsets and shifts. Values are compared as codes, and no list of docs is ever made.
 
 use std::ops::RangeInclusive;

@@ -1,9 +1,9 @@
 //! Zone maps: the least and the greatest value in each block of 128 docs.
 //!
-//! A segment has a second level, with one *coarse* zone forevery 32 of those, so that a search need
-//! not read the bounds of them all.
+//! A segment has a second level, with one *coarse* zone for every 32 of those, so that a search
+//! need not read the bounds of them all.
 //!
-//! The bounds are integers forevery kind of column. Numbers stand for themselves, keywords are
+//! The bounds are integers for every kind of column. Numbers stand for themselves, keywords are
 //! their ordinals, and a text primary key is [abbreviated](abbreviate).
 
 use super::numbers::MinMax;

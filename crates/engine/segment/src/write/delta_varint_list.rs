@@ -1,7 +1,7 @@
 //! A list of non-decreasing numbers, held as delta-encoded varints until they are written.
 //!
 //! A writer must remember where each of millions of strings ends, and which docs each band has. A
-//! delta takes one byte forevery seven bits, so most take one or two bytes.
+//! delta takes one byte for every seven bits, so most take one or two bytes.
 
 /// A list that can only be added to, and read from its start.
 #[derive(Clone, Default)]
