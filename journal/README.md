@@ -89,3 +89,4 @@ in the history, at the commit that its page names. Many things have since been r
 - [Bugs that fault checks found](bugs-found.md)
 - [Measuring the requests that we did not tune for](varied.md)
 - [The peers, and being fair to them](peers.md)
+- [Names that a newcomer can guess](names.md)

@@ -491,3 +491,219 @@ The names of tests in [bugs-found.md](bugs-found.md) may begin with a module's o
 | `tests/suite/shop.rs` | `sample_table.rs` |
 | `tests/suite/transfer.rs` | `checkpoint_transfer.rs` |
 | `tests/suite/cleanup/orphans.rs` | `orphaned_side_records.rs` |
+
+## A second pass
+
+Some of the new names above were changed again after [a blind test](names.md).
+
+| old | new |
+|---|---|
+| `ProvisionalHits` | `LocallyScoredHits` |
+| `ProvisionalCollector` | `LocalScoreCollector` |
+| `ProvisionalCandidates` | `LocallyScoredCandidates` |
+| `CapturedCounts` | `CapturedRowTotals` |
+| `FeedImage` | `CommitFeedImage` |
+| `UndoLogFile` | `SavedUndoLogReference` |
+| `BatchCompletion` | `WakeConsumerOnDrop` |
+| `BatchGuard` | `BatchInFlightGuard` |
+| `ReduceContext` | `RoundRequestPlanner` |
+| `MatchTrigger` | `SearchPrefilter` |
+| `AuditRecord` | `ReportAndHealthRecord` |
+| `DriverRecord` | `DriverRoundRecord` |
+| `BuildRecord` | `IndexBuildRecord` |
+| `RecordFolder` | `StageResultsFolder` |
+| `MergedStep` | `CombinedLoadStep` |
+| `StepSpec` | `LoadStepSpec` |
+| `StepRecord` | `LoadStepRecord` |
+| `RunningStep` | `RunningLoadStep` |
+| `StepResult` | `LoadStepResult` |
+| `CliffsRun` | `PerformanceCliffsRun` |
+| `SliceScenario` | `NodeShareScenario` |
+| `WideScenario` | `ManyNodesScenario` |
+| `VariedRun` | `SearchKindsBenchmark` |
+| `KindComparison` | `RequestKindComparison` |
+| `RankReassignments` | `PopularityRankChanges` |
+| `DriverIndex` | `LoadDriverNumber` |
+| `CheckKind` | `CheckedAnswerKind` |
+| `ComparedCluster` | `CpuComparisonSide` |
+| `DemoState` | `DemoLoadProgress` |
+| `MemberEntry` | `MemberConfigEntry` |
+| `ConsensusShared` | `SharedRaftResources` |
+| `JoinId` | `GroupJoinId` |
+| `GroupCall` | `RaftGroupCommand` |
+| `DriverContext` | `RaftDriverResources` |
+| `CheckpointExport` | `CheckpointExportRequest` |
+| `ImportReporter` | `CheckpointImportReporter` |
+| `ImportState` | `CheckpointImportState` |
+| `EntryIndexer` | `EntryIndexAccessor` |
+| `RecoveryBackup` | `PreRecoveryLogBackup` |
+| `EntryRun` | `SameTermEntryRun` |
+| `PairingState` | `PartnerPromises` |
+| `RequestedPromise` | `RequestedPartnerPromise` |
+| `GivenPromise` | `GivenPartnerPromise` |
+| `PromiseState` | `PartnerPromiseState` |
+| `PairingPromise` | `ExclusivePartnerPromise` |
+| `HeldPairingPromise` | `HeldPartnerPromise` |
+| `PairingMessage` | `PartnerPromiseMessage` |
+| `FitnessReport` | `LeaderFitnessReport` |
+| `RecoveryPoll` | `RejoinPoll` |
+| `RecoveryResponder` | `RejoinPollResponder` |
+| `DiskShared` | `SharedDiskMonitorState` |
+| `LinkShared` | `SharedLinkState` |
+| `ExecutorShared` | `SharedExecutorState` |
+| `LeafShared` | `SharedLeafResources` |
+| `SchedulerShared` | `SharedSchedulerState` |
+| `DetectorShared` | `SharedDetectorState` |
+| `InitialNodes` | `BootstrapNodes` |
+| `SearchStages` | `SearchStageTimings` |
+| `CommitStages` | `CommitStageHistograms` |
+| `GroupSummary` | `ReplicaReportsSummary` |
+| `ContextId` | `SearchContextId` |
+| `ContextStore` | `SearchContextTable` |
+| `RunningGuard` | `RunningAttemptGuard` |
+| `InProgressGuard` | `SearchInProgressGuard` |
+| `FinishedAttempts` | `FinishedAttemptTotals` |
+| `SliceOutcome` | `TimeSliceOutcome` |
+| `PermitState` | `CorePermitState` |
+| `SearchedPosition` | `LatestSearchedPosition` |
+| `PublishedState` | `PublishedReplicaState` |
+| `TailBudget` | `TailMemoryBudget` |
+| `SearchLease` | `SearchHorizonLease` |
+| `CheckLinks` | `GetPeerHealth` |
+| `LinkReport` | `PeerHealthReport` |
+| `PeerLink` | `PeerConnectionHealth` |
+| `ReceivedTotals` | `ReceivedFrameTotals` |
+| `DrainGuard` | `CloseOutboxOnDrop` |
+| `CatalogueEntry` | `IndexCatalogueEntry` |
+| `DesiredState` | `DesiredNodeState` |
+| `BodyMember` | `JsonBodyMember` |
+| `CountLimit` | `RequestItemLimit` |
+| `BoundRequest` | `ParsedIndexRequest` |
+| `SaveContext` | `PartSaveParameters` |
+| `PartState` | `PartWithVisibility` |
+| `OutcomeQueue` | `PendingFeedEventQueue` |
+| `AppliedChange` | `UndoableOverlayChange` |
+| `SharedList` | `SharedAppendOnlyList` |
+| `SharedChunk` | `SharedListChunk` |
+| `ReplicaLimits` | `ReplicaSizeThresholds` |
+| `ReplicaPhase` | `ReplicaLifecyclePhase` |
+| `BlockNumbers` | `BlockNumericValues` |
+| `CachedTimeCell` | `DateRoundingCacheEntry` |
+| `CountedExtreme` | `ExtremeWithRowCount` |
+| `PageWindow` | `PageKeyRange` |
+| `PageWindows` | `PageKeyRanges` |
+| `PageWindowFilter` | `PageKeyRangeFilter` |
+| `PageInProgress` | `GroupPageInProgress` |
+| `PartScan` | `PartScanInfo` |
+| `StateWriter` | `CollectorStateWriter` |
+| `StateReader` | `CollectorStateReader` |
+| `OmittedGroups` | `GroupsOmittedFromCache` |
+| `AggregationShape` | `BucketingKind` |
+| `FullCacheEntries` | `FullAggregationCacheEntries` |
+| `DocCorrections` | `DocSetCorrections` |
+| `TermTexts` | `GlobalOrdinalTexts` |
+| `CacheHandle` | `IndexCacheHandle` |
+| `TermVisibility` | `TermHiddenDocs` |
+| `SavedMatches` | `MatchesBetweenRounds` |
+| `PartSearch` | `DocRangeSearch` |
+| `DocLocator` | `PostingsBlockDocLocator` |
+| `SelectionCriteria` | `BucketSelectionCriteria` |
+| `ReduceState` | `AggregationReduceState` |
+| `ResponseBudget` | `ResponseSizeBudget` |
+| `CheckCounter` | `DeadlineCheckCounter` |
+| `CallbackOnCheck` | `DeadlineCheckCallback` |
+| `ScoreInputs` | `DocScoreInputs` |
+| `PendingTier` | `PendingScoreTier` |
+| `EventsDrained` | `InotifyDrainedProof` |
+| `FileWatch` | `FileModificationWatch` |
+| `StoredLayout` | `StoredTextLayout` |
+| `TermsState` | `TailTermsState` |
+| `FlipRingBuffer` | `VisibilityFlipRingBuffer` |
+| `TermTable` | `TermHashTable` |
+| `KeyTable` | `PrimaryKeyHashTable` |
+| `KeyTableLayout` | `PrimaryKeyHashTableLayout` |
+| `MergeContext` | `SegmentMergeInputs` |
+| `RowVariety` | `RandomRowVariety` |
+| `RecordOperation` | `CommitRecordOperation` |
+| `RetainedPositions` | `RetainedSnapshotPositions` |
+| `WriteProgress` | `StatementWriteProgress` |
+| `CandidateRows` | `ScanCandidateRows` |
+| `ChargedIterator` | `MemoryChargedIterator` |
+| `PauseReason` | `TimeSliceEndReason` |
+| `BracketLevel` | `BracketDepthEstimate` |
+| `CaptureOwner` | `ChangeCaptureOwner` |
+| `CheckpointDraft` | `UninstalledCheckpointFile` |
+| `UnqueuedCommit` | `CommitAwaitingDurability` |
+| `GenerationGuard` | `GenerationKeepAliveGuard` |
+| `ApplyAction` | `TableApplyAction` |
+| `RowCleaner` | `RowVersionCleaner` |
+| `CommandRun` | `CommandRange` |
+| `StorageMove` | `TableStorageMove` |
+| `HeaderReader` | `WalHeaderReader` |
+| `IncompleteRecord` | `IncompleteWalRecord` |
+| `RunningCommand` | `RunningUtilityCommand` |
+| `RowCounts` | `ChangedRowCounts` |
+| `CommitFence` | `IncarnationCommitFence` |
+| `WalState` | `WalReplayState` |
+| `FeedLog` | `DurableFeedLog` |
+| `SeedPlan` | `SeededRunPlan` |
+| `RunPermit` | `ThreadRunPermit` |
+| `ExtraSearch` | `ExtraSearchAtSnapshot` |
+| `ProcessCondition` | `ProcessFaultState` |
+| `SharedState` | `RelaySharedCounters` |
+| `AttackAction` | `HostileClientAction` |
+| `CopyLines` | `CopyTextLines` |
+| `CounterReading` | `ClusterCounterReading` |
+| `ClaimMode` | `RowClaimMode` |
+| `SecondStats` | `PerSecondStats` |
+| `UsageCounters` | `ResourceUsageCounters` |
+| `NodeServices` | `ReplicaDependencies` |
+| `DatabaseState` | `SharedDatabaseState` |
+| `ServerResources` | `SharedServerResources` |
+| `TargetMembers` | `DesiredMembership` |
+| `LogMeta` | `RaftLogMetadata` |
+| `OverlayKeyState` | `OverlayPrimaryKeyState` |
+| `PartViews` | `CommittedAndOwnViews` |
+| `FieldState` | `TailFieldSummary` |
+| `CopyProgress` | `ReplicaCopyProgress` |
+| `ScanInput` | `OracleScanInput` |
+| `RowClass` | `EquivalentRowGroup` |
+| `HasHits` | `JsonWithHits` |
+| `Feed` | `CommitFeed` |
+| `cli::Client` | `ClusterHttpClient` |
+| `Differences` | `RowDifferences` |
+| `Ownership` | `ClusterOwnership` |
+| `Spool` | `PreparedTransactionSpool` |
+| `Chaos` | `RandomFaultInjector` |
+| `Safeguard` | `ProtocolSafeguard` |
+| `bench/src/full/record.rs` | `bench/src/full/stage_result_files.rs` |
+| `crates/cli/src/client.rs` | `crates/cli/src/cluster_http_client.rs` |
+| `crates/cli/src/nodes.rs` | `crates/cli/src/node_admin_commands.rs` |
+| `crates/cluster/consensus/src/member/pairing.rs` | `crates/cluster/consensus/src/member/partner_promises.rs` |
+| `crates/cluster/consensus/src/member/simulation/pairing.rs` | `crates/cluster/consensus/src/member/simulation/restarts_with_one_member_down.rs` |
+| `crates/cluster/consensus/tests/sockets/moves.rs` | `crates/cluster/consensus/tests/sockets/membership_changes.rs` |
+| `crates/cluster/disk/src/damage.rs` | `crates/cluster/disk/src/damaged_files.rs` |
+| `crates/cluster/node/src/problems.rs` | `crates/cluster/node/src/problem_diagnosis.rs` |
+| `crates/cluster/node/src/group.rs` | `crates/cluster/node/src/raft_group_helpers.rs` |
+| `crates/common/query/src/parse/matching.rs` | `crates/common/query/src/parse/full_text_queries.rs` |
+| `crates/engine/index/src/outcome_queue.rs` | `crates/engine/index/src/pending_feed_events.rs` |
+| `crates/engine/index/src/unresolved.rs` | `crates/engine/index/src/unresolved_changes.rs` |
+| `crates/engine/search/src/aggregation/page_window.rs` | `crates/engine/search/src/aggregation/page_key_range.rs` |
+| `crates/engine/search/src/hits/provisional.rs` | `crates/engine/search/src/hits/local_scoring.rs` |
+| `crates/engine/search/tests/search/agreement.rs` | `crates/engine/search/tests/search/layout_equivalence.rs` |
+| `crates/engine/search/tests/search/provisional.rs` | `crates/engine/search/tests/search/local_scoring.rs` |
+| `crates/engine/segment/tests/parts/agreement.rs` | `crates/engine/segment/tests/parts/seal_and_merge_equivalence.rs` |
+| `crates/stand-in/oracle/tests/worked.rs` | `crates/stand-in/oracle/tests/hand_computed.rs` |
+| `postgres/src/backend/captured_counts.rs` | `postgres/src/backend/uncaptured_rows.rs` |
+| `postgres/src/backend/capture_audit.rs` | `postgres/src/backend/uncaptured_write_check.rs` |
+| `postgres/src/pg/identity.rs` | `postgres/src/pg/table_identity.rs` |
+| `simulation/src/faults/links.rs` | `simulation/src/faults/network_faults.rs` |
+| `tests/runner/summary.rs` | `tests/runner/answer_summaries.rs` |
+| `tests/src/promises/run/faults/links.rs` | `tests/src/promises/run/faults/network_faults.rs` |
+| `tests/suite/clocks.rs` | `tests/suite/clock_jumps.rs` |
+| `tests/suite/majorities.rs` | `tests/suite/commit_quorums.rs` |
+| `tests/suite/bulk.rs` | `tests/suite/huge_transaction.rs` |
+| `tests/suite/postgres/building.rs` | `tests/suite/postgres/concurrent_index_build.rs` |
+| `tests/suite/postgres/copies.rs` | `tests/suite/postgres/standbys_and_copies.rs` |
+| `tests/suite/pruning.rs` | `tests/suite/shard_pruning.rs` |
+| `tests/suite/clients.rs` | `tests/suite/third_party_clients.rs` |
