@@ -27,10 +27,16 @@ impl CapturedRowTotals {
         self.0.entry(table.id()).or_default();
     }
 
-    /// Counts a change that ended a version, began one, or did both, if PostgreSQL has counted it.
+    /// Counts a change that ended a version, began one, or did both.
     pub fn count(&mut self, table: &Table, has_old: bool, has_new: bool) {
+        // PostgreSQL may not have counted this row, so another write may have overtaken it. If the
+        // setting is on again by now, the counts differ and the commit is refused instead.
         if !ChangedRowCounts::are_kept_for(table) {
-            return;
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot turn track_counts off in a statement that writes \"{}\"",
+                table.name()
+            );
         }
         let totals = self.totals(table.id());
         totals.added += i64::from(has_new) - i64::from(has_old);
