@@ -93,7 +93,7 @@ impl FaultInjector<'_> {
             }
             let outcome = self.progress(&[]).and_then(|()| {
                 self.idle(2000);
-                self.strike_relays(leader, &nodes[1..], &cut, all)
+                self.strike_relays(leader, nodes, &cut, all)
             });
             is_over.store(true, Ordering::SeqCst);
             outcome
@@ -106,12 +106,14 @@ impl FaultInjector<'_> {
     fn strike_relays(
         &mut self,
         leader: &str,
-        relays: &[&str],
+        nodes: &[&str],
         cut: &[DirectedLink],
         all: &[&str],
     ) -> Result<()> {
         let fault = Fault::RelayedSnapshots;
-        match self.rng.random_range(0..4) {
+        let victim = nodes[0];
+        let relays = &nodes[1..];
+        match self.rng.random_range(0..6) {
             0 => {
                 self.note(fault, &["kill", leader]);
                 self.kill(leader).and_then(|()| self.restart_slowly(&[leader]))?;
@@ -131,6 +133,20 @@ impl FaultInjector<'_> {
                 self.network.spoil(ways(relays, all).into_iter().map(|way| (way, late)));
                 thread::sleep(2 * HASTY);
                 self.network.spoil([]);
+            }
+            3 | 4 => {
+                // One relay sleeps through an election with the leader, and is then the only one in reach.
+                let side = [leader, relays[0]];
+                let rest = without(all, &[leader, relays[0], victim]);
+                self.note(fault, &["depose", leader, "with", relays[0]]);
+                self.cut([ways(&side, &rest), ways(&rest, &side)].concat());
+                side.iter().try_for_each(|name| self.pause(name))?;
+                let progress = self.progress(&[leader, relays[0], victim]);
+                self.cut([ways(&[victim], &rest), ways(&rest, &[victim])].concat());
+                self.idle(1500);
+                side.iter().try_for_each(|name| self.resume(name)).and(progress)?;
+                thread::sleep(HASTY);
+                self.network.heal_all_but(cut, false);
             }
             _ => {
                 // The relays can still reach the deposed leader when it wakes, but no other store can.
