@@ -149,3 +149,5 @@
 | A SQL session that had given up its worker for a large expression could take it back by accident, if another session was handing that worker over at the same moment. The worker's other sessions then waited for the whole expression. | review of its test | A lock keeps the return from `block_in_place` apart from handovers. | `sql/scheduling/a_detached_thread_does_not_take_the_worker_that_another_is_handing_over` |
 | A scenario searched at a token just after a statement had failed, and the first of three nodes still answered. PostgreSQL sends an error before it aborts, and the test's driver did not wait for the statement to end. | the scenarios, once, on a busy machine | The test was wrong, and the system is unchanged. The runner waits for the end of a failed statement. | `tokens/closed_with_the_transaction` |
 | On PostgreSQL, a table's owner who had been granted `SET` on `track_counts` could commit a wrong index. With the setting turned off in the middle of an update, a write from an SQL index's expression overtook it unnoticed. | review | A row that is captured while PostgreSQL is not counting is refused. | `postgres/refusals/track_counts_turned_off_in_a_statement` |
+| On PostgreSQL, a role that could set `track_counts` could still commit a wrong index, by having no row of its transaction counted. The audit looked only at the tables that PostgreSQL listed as written. | review | It also looks at every table with captured rows. | `postgres/refusals/no_row_of_a_transaction_is_counted` |
+| On PostgreSQL, any DDL reset the counts of a stale, rewritten table. A rebuild from an SQL index's expression then indexed a row twice, within a transaction that could not commit. | review | The counts are reset only by the command that replaced the table. | `postgres/refusals/a_stale_index_rebuilt_before_a_capture` |

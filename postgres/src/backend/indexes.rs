@@ -201,8 +201,11 @@ fn renew(table: &Table, entry: &CatalogueRow) {
 /// Records that the table's index has been rebuilt for the running command, or does not need to be.
 fn settle(table: TableId) {
     with_session(|session| {
+        // Any command can come here for a stale index, even while a row has yet to be captured.
+        if session.transaction.index_changes.replaced().any(|it| it == table) {
+            session.transaction.captured_counts.reset(table);
+        }
         session.transaction.index_changes.settle(table);
-        session.transaction.captured_counts.reset(table);
     });
 }
 

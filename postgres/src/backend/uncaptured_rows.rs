@@ -60,9 +60,14 @@ impl CapturedRowTotals {
         ChangedRowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
     }
 
+    /// The watched tables whose captured changes differ from those that PostgreSQL has counted.
+    pub fn mismatched_tables(&self) -> impl Iterator<Item = TableId> {
+        self.0.keys().copied().filter(|&id| !self.has_all(id) && id.is_locked(LockMode::Write))
+    }
+
     /// As [`CapturedRowTotals::expect_all`], for every table that the transaction has written.
     pub fn expect_all_tables(&self) {
-        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(LockMode::Write)) {
+        for id in self.mismatched_tables() {
             if let Some(table) = Table::open(id, LockMode::Held) {
                 self.expect_all(&table);
             }
