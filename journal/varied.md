@@ -46,3 +46,9 @@ the same on both machines, but Snapdex cost much more on the quiet one. We do no
 memory bandwidth or shared hardware threads may be the limit. A profile on such a machine is the next step.
 
 The starting commit was not measured at this size, so its 2.5 at 1 M rows is not comparable: fixed costs weigh more on a smaller table.
+
+## Later results
+
+At commit 648d60a, three new pairs of runs gave 8.4 (9.1; 7.8; 8.4), so the goal of 10 is still missed. Three kinds were below 3: `text/phrase` (2.31),
+`text/any_word` (2.59) and `text/all_words` (2.86). OpenSearch cost about 10% more than in the runs above, with other seeds on another machine.
+`docs/performance.md` and `bench/results/varied-10m.jsonl` now hold these runs. The earlier ones are in those files' history.
