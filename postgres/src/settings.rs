@@ -1,25 +1,38 @@
 //! The `snapdex.*` settings.
 
 use std::ffi::CString;
+use std::path::Path;
 use std::time::Duration;
 
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Secret, SecretError};
 
 type StringSetting = GucSetting<Option<CString>>;
 
 static DATABASE: StringSetting = StringSetting::new(Some(c"postgres"));
 static CLUSTER: StringSetting = StringSetting::new(Some(c"snapdex"));
+static SECRET_FILE: StringSetting = StringSetting::new(None);
 static NODES: StringSetting = StringSetting::new(None);
 static STORE: StringSetting = StringSetting::new(None);
 static LISTEN: StringSetting = StringSetting::new(None);
 static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
+
+/// Why this server cannot take part in a cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    /// Only a restart can cure this.
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    SecretFile(#[from] SecretError),
+}
 
 /// Registers the settings. Call it only while the library is being preloaded.
 pub fn define() {
     for (name, about, setting) in [
         (c"snapdex.database", c"The one database whose tables can be indexed.", &DATABASE),
         (c"snapdex.cluster", c"The search cluster's name.", &CLUSTER),
+        (c"snapdex.secret_file", c"The file that holds its secret.", &SECRET_FILE),
         (c"snapdex.nodes", c"Some of its nodes, as NAME=HOST:PORT with commas between.", &NODES),
         (c"snapdex.store", c"This server, as the nodes know it: NAME=HOST:PORT.", &STORE),
         (c"snapdex.listen", c"Where to listen for the nodes, if not at that address.", &LISTEN),
@@ -54,16 +67,20 @@ pub fn timeout() -> Duration {
 }
 
 /// The cluster, whose one store is this server; or what is wrong with the settings.
-pub fn cluster() -> Result<Cluster, String> {
-    let cluster = Cluster {
-        name: text(&CLUSTER).unwrap_or_default(),
-        nodes: members("snapdex.nodes", &NODES)?,
-        stores: members("snapdex.store", &STORE)?,
-    };
-    if cluster.stores.len() > 1 {
-        return Err("snapdex.store must name this server alone".into());
+pub fn cluster() -> Result<Cluster, SettingsError> {
+    let nodes = members("snapdex.nodes", &NODES).map_err(SettingsError::Invalid)?;
+    let stores = members("snapdex.store", &STORE).map_err(SettingsError::Invalid)?;
+    if stores.len() > 1 {
+        return Err(SettingsError::Invalid("snapdex.store must name this server alone".into()));
     }
-    cluster.check().map(|()| cluster)
+    let Some(secret_file) = text(&SECRET_FILE) else {
+        let remedy = "set snapdex.secret_file to the file that holds the cluster's secret in \
+                      postgresql.conf, and restart";
+        return Err(SettingsError::Invalid(remedy.into()));
+    };
+    let secret = Secret::read(Path::new(&secret_file))?;
+    let cluster = Cluster { name: text(&CLUSTER).unwrap_or_default(), secret, nodes, stores };
+    cluster.check().map(|()| cluster).map_err(SettingsError::Invalid)
 }
 
 fn members(name: &str, setting: &StringSetting) -> Result<Vec<Member>, String> {

@@ -50,7 +50,7 @@ pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
     };
     let stores: Vec<_> = (1..=STORES).map(member).collect();
     let nodes = (STORES + 1..=STORES + founders).map(member).collect();
-    let cluster = Cluster { name: "simulated".into(), nodes, stores };
+    let cluster = Cluster { name: "simulated".into(), secret: [7; 32].into(), nodes, stores };
     let server = |number| {
         let role = if number <= STORES { Role::Store } else { Role::Node };
         Server::new(role, MachineId(number), member(number), cluster.clone())

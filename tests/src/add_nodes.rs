@@ -1,6 +1,7 @@
 //! Adds nodes to a running cluster, and changes the addresses of nodes.
 
 use anyhow::{Context, Result};
+use snapdex_protocol::{Member, Secret};
 
 use crate::{Cluster, Process, Role};
 
@@ -29,6 +30,7 @@ impl Cluster {
             ["--http", &address],
             ["--address", &peers],
             ["--cluster", first.flag("--cluster")?],
+            ["--secret-file", first.flag("--secret-file")?],
             ["--join", &seeds.join(",")],
         ]
         .map(|pair| pair.map(String::from));
@@ -42,6 +44,19 @@ impl Cluster {
             command,
         });
         Ok(name)
+    }
+
+    /// What a process needs in order to pass for a member in the peer protocol.
+    pub fn as_member(&self) -> Result<snapdex_protocol::Cluster> {
+        let member = |process: &Process| {
+            Ok(Member { name: process.name.clone(), address: local(process.peer_port()?) })
+        };
+        Ok(snapdex_protocol::Cluster {
+            name: self.processes[0].flag("--cluster")?.into(),
+            secret: Secret::read(&self.secret_file())?,
+            nodes: self.nodes().into_iter().map(member).collect::<Result<_>>()?,
+            stores: self.stores().into_iter().map(member).collect::<Result<_>>()?,
+        })
     }
 
     /// Has one of the nodes that `dev` started take another port for its peers, from its next start.

@@ -147,6 +147,11 @@ impl Cluster {
         self.dir.path()
     }
 
+    /// The file that holds its secret. A member that a test starts itself needs it.
+    pub fn secret_file(&self) -> PathBuf {
+        self.dir().join("secret")
+    }
+
     /// Every process, whether it is running or not.
     pub fn processes(&self) -> &[Process] {
         &self.processes
@@ -259,12 +264,13 @@ impl Cluster {
         bail!("the cluster did not start\n{}", self.logs())
     }
 
-    /// Starts a process that logs under `name`.
+    /// Starts a process that logs under `name`, and finds the cluster's secret in its environment.
     pub fn spawn(&self, name: &str, command: &mut Command) -> Result<()> {
         let logs = self.dir().join("logs");
         fs::create_dir_all(&logs)?;
         let log =
             File::options().create(true).append(true).open(logs.join(format!("{name}.log")))?;
+        command.env("SNAPDEX_SECRET_FILE", self.secret_file());
         command.envs(self.options.environment.clone()).stdout(log.try_clone()?).stderr(log);
         let mut running = self.running();
         let child = running.group.spawn(command)?;

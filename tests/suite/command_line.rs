@@ -154,10 +154,12 @@ fn members_start_from_a_shared_file() -> Result<()> {
     let file = dir.path().join("snapdex.toml");
     let config = format!(
         r#"cluster = "shop"
+           secret_file = "secret"
            nodes.a = {{ address = "localhost:{a}", http = "127.0.0.1:{http}", dir = "a" }}
            stores.s = {{ address = "localhost:{s}", sql = "127.0.0.1:{sql}", dir = "s" }}"#
     );
     fs::write(&file, config)?;
+    snapdex_protocol::Secret::create(&dir.path().join("secret"))?;
     let group = ProcessGroup::new()?;
     for (role, name) in [("node", "a"), ("store", "s")] {
         let arguments = [role, "--name", name, "--config", text(&file)];

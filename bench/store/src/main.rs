@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Parser, value_parser};
 use snapdex_larkspur::{Catalogue, names, table};
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Secret};
 use snapdex_rows::{Datum, RowGenerator, Schema};
 
 #[global_allocator]
@@ -35,6 +35,8 @@ struct Arguments {
     listen: Option<String>,
     #[arg(long, value_name = "NAME")]
     cluster: String,
+    #[arg(long, value_name = "PATH", env = "SNAPDEX_SECRET_FILE")]
+    secret_file: PathBuf,
     #[arg(long, value_name = "NAME=HOST:PORT,…", value_delimiter = ',', value_parser = member)]
     nodes: Vec<Member>,
     #[arg(long, value_name = "NAME=HOST:PORT,…", value_delimiter = ',', value_parser = member)]
@@ -75,7 +77,8 @@ fn member(text: &str) -> Result<Member> {
 }
 
 fn main() -> Result<()> {
-    let Arguments { rows, seed, name, dir, sql, listen, cluster, nodes, stores } = Parser::parse();
+    let Arguments { rows, seed, name, dir, sql, listen, cluster, secret_file, nodes, stores } =
+        Parser::parse();
     let log = tracing_subscriber::fmt().with_env_filter("info,raft_engine=error");
     log.with_ansi(false).with_writer(std::io::stderr).init();
     rlimit::increase_nofile_limit(u64::MAX)?;
@@ -84,7 +87,7 @@ fn main() -> Result<()> {
         rows.into(),
     )))));
 
-    let cluster = Cluster { name: cluster, nodes, stores };
+    let cluster = Cluster { name: cluster, secret: Secret::read(&secret_file)?, nodes, stores };
     let config = snapdex_store::Config {
         cluster,
         name,

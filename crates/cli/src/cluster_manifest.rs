@@ -1,5 +1,5 @@
 //! `cluster.json`, by which other tools find a cluster that `snapdex dev` runs. It exists only
-//! while the cluster does.
+//! while the cluster does. It holds the clients' credentials, so only its owner can read it.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -8,7 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::ClientCredentials;
+
 const FILE: &str = "cluster.json";
+
+/// The file in a dev folder that holds the secret. It outlives the members' own folders.
+pub const SECRET_FILE: &str = "secret";
 
 /// Where `dev` keeps a cluster unless told otherwise.
 pub const DEFAULT_DIR: &str = "snapdex-data";
@@ -16,6 +21,9 @@ pub const DEFAULT_DIR: &str = "snapdex-data";
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub processes: Vec<Process>,
+    pub secret_file: PathBuf,
+    #[serde(flatten)]
+    pub credentials: ClientCredentials,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,7 +61,7 @@ impl Manifest {
 
     pub fn write(&self, dir: &Path) -> Result<()> {
         let path = dir.join(FILE);
-        snapdex_protocol::write_atomically(&path, &serde_json::to_vec_pretty(self)?)
+        snapdex_protocol::write_privately(&path, &serde_json::to_vec_pretty(self)?)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

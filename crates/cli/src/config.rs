@@ -2,6 +2,7 @@
 //!
 //! ```toml
 //! cluster = "shop"
+//! secret_file = "/etc/snapdex/secret"
 //!
 //! [nodes.node-1]
 //! address = "search-1:9400"
@@ -20,13 +21,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Secret};
 
 /// The whole file.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     cluster: String,
+    /// The file that holds the secret. A relative path is relative to this file's folder.
+    pub secret_file: Option<PathBuf>,
     pub nodes: BTreeMap<String, MemberConfigEntry>,
     pub stores: BTreeMap<String, MemberConfigEntry>,
 }
@@ -53,19 +56,22 @@ impl Config {
         let context = || format!("cannot read the configuration in {}", path.display());
         let text = fs::read_to_string(path).with_context(context)?;
         let mut config: Config = toml::from_str(&text).with_context(context)?;
+        let resolve = |relative: PathBuf| path.parent().unwrap_or(path).join(relative);
+        config.secret_file = config.secret_file.take().map(resolve);
         for entry in config.nodes.values_mut().chain(config.stores.values_mut()) {
-            entry.dir = entry.dir.take().map(|dir| path.parent().unwrap_or(path).join(dir));
+            entry.dir = entry.dir.take().map(resolve);
         }
         Ok(config)
     }
 
-    pub fn cluster(&self) -> Cluster {
+    pub fn cluster(&self, secret: Secret) -> Cluster {
         let members = |entries: &BTreeMap<String, MemberConfigEntry>| {
             let entries = entries.clone().into_iter();
             entries.map(|(name, entry)| Member { name, address: entry.address }).collect()
         };
         Cluster {
             name: self.cluster.clone(),
+            secret,
             nodes: members(&self.nodes),
             stores: members(&self.stores),
         }

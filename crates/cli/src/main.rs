@@ -7,6 +7,7 @@ mod cluster_http_client;
 mod cluster_location;
 mod cluster_manifest;
 mod config;
+mod credentials;
 mod dev;
 mod maintenance;
 mod node_admin_commands;
@@ -44,6 +45,7 @@ enum Command {
     Dev(dev::Arguments),
     Node(serve::NodeArguments),
     Store(serve::StoreArguments),
+    Keys(credentials::KeysArguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
     Rebuild(rebuild::Arguments),
@@ -104,6 +106,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Dev(arguments) => dev::run(arguments).await.map(done),
             Command::Node(arguments) => serve::node(arguments).await.map(done),
             Command::Store(arguments) => serve::store(arguments).await.map(done),
+            Command::Keys(arguments) => credentials::print_keys(arguments).map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),
             Command::Verify(arguments) => verify::run(arguments).await,
             Command::Rebuild(arguments) => rebuild::run(arguments).await.map(done),

@@ -9,6 +9,7 @@ use snapdex_disk::ProcessRestart;
 use snapdex_protocol::{Cluster, Member};
 
 use crate::config::{Config, MemberConfigEntry};
+use crate::credentials::SecretFileArgument;
 use crate::postgres;
 
 /// Run one search node
@@ -18,9 +19,9 @@ use crate::postgres;
 #[derive(Args)]
 #[command(after_help = "Examples:
   snapdex node --name node-1 --config snapdex.toml
-  snapdex node --name a --dir data/a --http 127.0.0.1:9200 \\
+  snapdex node --name a --dir data/a --http 127.0.0.1:9200 --secret-file secret \\
       --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650
-  snapdex node --name b --dir data/b --http 127.0.0.1:9201 \\
+  snapdex node --name b --dir data/b --http 127.0.0.1:9201 --secret-file secret \\
       --cluster shop --address 127.0.0.1:9401 --join 127.0.0.1:9650")]
 #[command(mut_arg("nodes", |nodes| nodes.required_unless_present("join")))]
 #[command(mut_arg("stores", |stores| stores.required_unless_present("join")))]
@@ -62,7 +63,7 @@ pub struct NodeArguments {
 #[derive(Args)]
 #[command(after_help = "Examples:
   snapdex store --name store-1 --config snapdex.toml
-  snapdex store --name s --dir data/s --sql 127.0.0.1:9600 \\
+  snapdex store --name s --dir data/s --sql 127.0.0.1:9600 --secret-file secret \\
       --cluster shop --nodes a=127.0.0.1:9400 --stores s=127.0.0.1:9650")]
 pub struct StoreArguments {
     /// Where to accept SQL sessions
@@ -108,6 +109,8 @@ struct MemberArguments {
     #[arg(long, value_name = "NAME=HOST:PORT,…", required_unless_present = "config")]
     #[arg(value_delimiter = ',', value_parser = parse_member)]
     stores: Vec<Member>,
+    #[command(flatten)]
+    secret: SecretFileArgument,
 }
 
 /// All that a member needs in order to start.
@@ -219,14 +222,16 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 impl MemberArguments {
     /// Combines the flags with the configuration file, if there is one. Flags take precedence.
     fn resolve(self, role: MemberRole, clients: Option<String>) -> Result<MemberSettings> {
-        let MemberArguments { name, dir, listen, config, cluster, nodes, stores } = self;
-        let (cluster, entry) = match config.as_deref().map(Config::read).transpose()? {
+        let MemberArguments { name, dir, listen, config, cluster, nodes, stores, secret } = self;
+        let config = config.as_deref().map(Config::read).transpose()?;
+        let secret = secret.read(config.as_ref())?;
+        let (cluster, entry) = match config {
             Some(config) => {
                 let entry = config.nodes.get(&name).or(config.stores.get(&name));
-                (config.cluster(), entry.cloned().unwrap_or_default())
+                (config.cluster(secret), entry.cloned().unwrap_or_default())
             }
             None => (
-                Cluster { name: cluster.unwrap_or_default(), nodes, stores },
+                Cluster { name: cluster.unwrap_or_default(), secret, nodes, stores },
                 MemberConfigEntry::default(),
             ),
         };
@@ -283,6 +288,7 @@ mod tests {
 
     const FILE: &str = r#"
         cluster = "shop"
+        secret_file = "secret"
         nodes.a = { address = "a:1", http = "a:2", dir = "data" }
         nodes.b = { address = "b:1" }
         stores.s = { address = "s:1", sql = "s:2" }"#;
@@ -291,6 +297,7 @@ mod tests {
         let dir = tempfile::tempdir()?;
         let file = dir.path().join("snapdex.toml");
         std::fs::write(&file, FILE)?;
+        snapdex_protocol::Secret::create(&dir.path().join("secret"))?;
         let line = format!("snapdex node --config {} {flags}", file.display());
         let Command::Node(node) = Command::try_parse_from(line.split(' '))? else { unreachable!() };
         node.member.resolve(MemberRole::Node, node.http)

@@ -266,7 +266,10 @@ fn expect_relay() {
             "Snapdex serves only the database \"{served}\"; see the setting snapdex.database"
         );
     }
-    if let Err(problem) = settings::cluster() {
+    // A relay that is running has read the secret, whatever has happened to its file since.
+    if !has_relay()
+        && let Err(problem) = settings::cluster()
+    {
         refuse!(WRONG_STATE, "{problem}");
     }
 }

@@ -122,6 +122,9 @@ impl Relay {
 pub fn run() {
     match settings::cluster().map(|cluster| serve(&cluster)) {
         Ok(Err(error)) => pgrx::error!("the Snapdex relay cannot start: {error}"),
+        Err(settings::SettingsError::SecretFile(error)) => {
+            pgrx::error!("the Snapdex relay cannot start: {error}")
+        }
         // Only a restart can change the settings, so there is no point in trying again.
         Err(problem) => pgrx::warning!("Snapdex is idle: {problem}"),
     }

@@ -7,13 +7,13 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use anyhow::{Context, Result, ensure};
+use snapdex_protocol::Network;
 use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, TIMEOUT};
 
 use super::survives;
 
 const SQL_GREETING: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0u\0\0";
-const PEER_GREETING_BYTES: usize = 18;
 
 #[test]
 fn noise_on_every_port() -> Result<()> {
@@ -130,16 +130,18 @@ fn noise_in_peer_frames() -> Result<()> {
     };
     survives(|cluster, _| {
         let mut random = Random::new(1);
+        let runtime = tokio::runtime::Runtime::new()?;
+        let member = cluster.as_member()?;
         for address in peer_addresses(cluster)? {
             let mut samples = vec![noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]];
             for method in (0..50).chain(100..110) {
                 samples.extend((0..6).map(|kind| frame(kind, method, &[0xff; 30])));
             }
             for sample in samples {
-                let mut stream = TcpStream::connect(&address)?;
-                let mut greeting = [0; PEER_GREETING_BYTES];
-                stream.read_exact(&mut greeting)?;
-                exchange(stream, &[&greeting[..], &sample].concat())?;
+                let stream =
+                    runtime.block_on(Network::connect_at(&member, &address))?.into_std()?;
+                stream.set_nonblocking(false)?;
+                exchange(stream, &sample)?;
             }
         }
         Ok(())

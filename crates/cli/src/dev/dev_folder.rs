@@ -2,13 +2,17 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::Uid;
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::Secret;
 
 use super::Arguments;
+use crate::cluster_manifest::SECRET_FILE;
 use crate::retry::retry;
 
 const TOPOLOGY_FILE: &str = "dev.json";
@@ -83,6 +87,23 @@ impl DevFolder {
 
     pub fn topology(&self) -> &DevTopology {
         &self.topology
+    }
+
+    pub fn secret_file(&self) -> PathBuf {
+        self.path.join(SECRET_FILE)
+    }
+
+    /// Reads the cluster's secret, or makes one. No data depends on it, so a lost one is replaced.
+    pub fn read_or_create_secret(&self) -> Result<Secret> {
+        let path = self.secret_file();
+        let Ok(file) = fs::symlink_metadata(&path) else { return Ok(Secret::create(&path)?) };
+        ensure!(
+            file.uid() == Uid::effective().as_raw(),
+            "{} belongs to another user, who could then join the cluster; \
+             delete it, or give another --dir",
+            path.display()
+        );
+        Ok(Secret::read(&path)?)
     }
 
     pub fn save(&self) -> Result<()> {

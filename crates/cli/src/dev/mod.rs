@@ -2,7 +2,8 @@
 //!
 //! ```text
 //!   PATH/dev.json        the cluster's name and shape, kept from one run to the next
-//!   PATH/cluster.json    its processes, while it answers
+//!   PATH/secret          what its members prove to each other
+//!   PATH/cluster.json    its processes and credentials, while it answers
 //!   PATH/logs/           a log for each process, which outlives the loss of its folder
 //!   PATH/store-1/ …      each process's own folder
 //! ```

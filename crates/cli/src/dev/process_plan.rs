@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 
 use super::dev_folder::{DatabaseKind, DevFolder, DevTopology};
 use crate::cluster_manifest::{Manifest, Process, Role};
+use crate::credentials::ClientCredentials;
 use crate::retry::retry;
 
 pub const NODES: RangeInclusive<i64> = 1..=200;
@@ -40,6 +41,9 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
         home.path().display()
     );
     let binary = text(&std::env::current_exe()?)?;
+    let credentials = ClientCredentials::of(&home.read_or_create_secret()?);
+    let secret_file = home.secret_file();
+    let secret = ["--secret-file", &text(&secret_file)?];
     let nodes = nodes(topology);
     let stores = stores(topology);
     let all_nodes = members(&nodes);
@@ -57,13 +61,14 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
         let kind = (verb == "store" && topology.database == DatabaseKind::Postgres)
             .then_some("--postgres");
-        let command = own.into_iter().chain(zone).chain(kind).chain(cluster);
+        let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let command = command.map(String::from).collect();
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })
     };
     let stores = stores.iter().map(|at| process(at, Role::Store { sql: at.clients.clone() }));
     let nodes = nodes.iter().map(|at| process(at, Role::Node { http: at.clients.clone() }));
-    Ok(Manifest { processes: stores.chain(nodes).collect::<Result<_>>()? })
+    let processes = stores.chain(nodes).collect::<Result<_>>()?;
+    Ok(Manifest { processes, secret_file, credentials })
 }
 
 /// Fails if any port is taken, so that no process is started only to be stopped again.

@@ -4,6 +4,7 @@
 //!   DIR/pid          the postmaster's
 //!   DIR/data/        PostgreSQL's own folder, made by initdb if there is none
 //!   DIR/store.conf   settings, written at each start; ALTER SYSTEM overrules them
+//!   DIR/secret       a copy of the cluster's secret, which the server's user can read
 //!   DIR/extension/   a copy of a checkout's build, if that is what it loads
 //! ```
 //!
@@ -30,7 +31,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{Uid, User};
-use snapdex_protocol::{Cluster, Member, write_atomically};
+use snapdex_protocol::{Cluster, Member, Secret, write_atomically};
 
 pub use self::installation::Installation;
 use self::installation::LIBRARY;
@@ -78,6 +79,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
     let server = PostgresServer::claim(&config.dir).await;
     let server = server.with_context(|| format!("cannot use {}", config.dir.display()))?;
     server.copy_extension().context("cannot copy the extension")?;
+    server.copy_secret(&config.cluster.secret).context("cannot copy the secret")?;
     server.write_settings(&config)?;
     if !server.dir.join("data/PG_VERSION").exists() {
         server.initialise()?;
@@ -131,6 +133,11 @@ impl PostgresServer {
         Ok(())
     }
 
+    fn copy_secret(&self, secret: &Secret) -> Result<()> {
+        secret.save(&self.dir.join("secret"))?;
+        self.chown_to_server("secret")
+    }
+
     fn write_settings(&self, config: &Config) -> Result<()> {
         let Config { cluster, sql, listen, .. } = config;
         let (host, port) = split_address(sql)?;
@@ -140,6 +147,7 @@ impl PostgresServer {
             ("listen_addresses", host.to_owned()),
             ("port", port.to_string()),
             ("snapdex.cluster", cluster.name.clone()),
+            ("snapdex.secret_file", self.path("secret")),
             ("snapdex.nodes", nodes.join(",")),
             ("snapdex.store", member(&cluster.stores[0])),
         ];

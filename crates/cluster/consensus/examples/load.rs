@@ -58,7 +58,12 @@ async fn measure(dir: &Path) -> anyhow::Result<()> {
 
 /// Starts three members of `groups` groups, and returns each group's leader.
 async fn start(dir: &Path, groups: usize) -> anyhow::Result<Vec<Group>> {
-    let mut cluster = Cluster { name: "load".into(), nodes: Vec::new(), stores: Vec::new() };
+    let mut cluster = Cluster {
+        name: "load".into(),
+        secret: [7; 32].into(),
+        nodes: Vec::new(),
+        stores: Vec::new(),
+    };
     let mut listeners = Vec::new();
     for name in ["a", "b", "c"] {
         let listener = TcpListener::bind("127.0.0.1:0").await?;

@@ -106,7 +106,7 @@ pub async fn run(config: Config) -> Result<()> {
     let http_listener = bind(&http).await?.into_std()?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     if !join.is_empty() {
-        cluster = map::discover_cluster(folder.path(), &cluster.name, &info.member, &join).await;
+        cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;

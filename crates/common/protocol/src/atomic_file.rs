@@ -2,15 +2,27 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 /// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let new = path.with_added_extension("new");
-    let mut file = File::create(&new)?;
+    replace(path, &new, File::create(&new)?, bytes)
+}
+
+/// Like [`write_atomically`], but only the file's owner can ever open it.
+pub fn write_privately(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let new = path.with_added_extension("new");
+    // A file that is there already would keep its owner and its mode.
+    let _ = fs::remove_file(&new);
+    replace(path, &new, File::options().write(true).create_new(true).mode(0o600).open(&new)?, bytes)
+}
+
+fn replace(path: &Path, new: &Path, mut file: File, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(&new, path)?;
+    fs::rename(new, path)?;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }

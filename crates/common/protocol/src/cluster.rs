@@ -5,11 +5,15 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Secret;
+
 /// Who belongs to a cluster, and where they listen.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Cluster {
     /// Tells this cluster's processes and folders from another's.
     pub name: String,
+    /// What its members prove to each other.
+    pub secret: Secret,
     /// The search nodes of a new cluster. Later they are only seeds for finding the map's roster.
     pub nodes: Vec<Member>,
     /// The replicas of the database, or whatever embeds its link.

@@ -167,7 +167,12 @@ mod tests {
 
     fn cluster(name: &str, stores: &[&str]) -> Cluster {
         let member = |name: &&str| Member { name: name.to_string(), address: String::new() };
-        Cluster { name: name.into(), nodes: vec![], stores: stores.iter().map(member).collect() }
+        Cluster {
+            name: name.into(),
+            secret: [7; 32].into(),
+            nodes: vec![],
+            stores: stores.iter().map(member).collect(),
+        }
     }
 
     fn refusal(path: &Path, cluster: &Cluster, name: &str) -> String {

@@ -34,8 +34,10 @@ requests! {
 /// What a member knows of the cluster.
 #[derive(Serialize, Deserialize)]
 pub struct ClusterDescription {
-    /// The stores, and the nodes as far as it knows them.
-    pub cluster: Cluster,
+    /// The nodes, as far as it knows them.
+    pub nodes: Vec<Member>,
+    /// The stores.
+    pub stores: Vec<Member>,
     /// The sender's own details, if it is a node that has never seen a map.
     pub newcomer: Option<NodeInfo>,
     /// If it has a map, the nodes that have been taken off the roster.
@@ -130,7 +132,8 @@ impl NodeDiscovery {
         let newcomer = node.filter(|_| map.is_placeholder()).cloned();
         let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
         let removed = (!map.is_placeholder()).then(|| removed.collect());
-        ClusterDescription { cluster: self.cluster(), newcomer, removed }
+        let Cluster { nodes, stores, .. } = self.cluster();
+        ClusterDescription { nodes, stores, newcomer, removed }
     }
 
     async fn keep_peers_updated(&self) {

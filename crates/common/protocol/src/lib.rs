@@ -19,19 +19,21 @@ pub mod map;
 mod membership;
 mod routing;
 mod search_snapshot;
+mod secret;
 pub mod state_file;
 pub mod status;
 pub mod to_database;
 pub mod to_node;
 mod transport;
 
-pub use atomic_file::{read_checksummed, write_atomically, write_checksummed};
+pub use atomic_file::{read_checksummed, write_atomically, write_checksummed, write_privately};
 pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};
 pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;
+pub use secret::{Credential, Secret, SecretError};
 pub use transport::{
     BindError, CallError, Channel, Message, Network, Peer, RECEIVED, ReceivedFrameTotals, Request,
     Router, bind,

@@ -23,8 +23,12 @@ async fn lookup(routers: [Router; 2]) -> usize {
         let address = listeners[at].local_addr().unwrap().to_string();
         Member { name: format!("node-{at}"), address }
     };
-    let cluster =
-        Cluster { name: "shop".into(), nodes: vec![member(0), member(1)], stores: vec![] };
+    let cluster = Cluster {
+        name: "shop".into(),
+        secret: [7; 32].into(),
+        nodes: vec![member(0), member(1)],
+        stores: vec![],
+    };
     for (router, listener) in routers.into_iter().zip(listeners) {
         tokio::spawn(router.serve(listener, &cluster));
     }

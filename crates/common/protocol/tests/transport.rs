@@ -1,7 +1,9 @@
 //! The transport, over real sockets.
 
 use serde::{Deserialize, Serialize};
-use snapdex_protocol::{Cluster, Member, MemberId, Message, Network, Router, bind, requests};
+use snapdex_protocol::{
+    Channel, Cluster, Member, MemberId, Message, Network, Router, bind, requests,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -22,10 +24,21 @@ impl Message for TestMessage {
     const METHOD: u16 = 3;
 }
 
+const GREETING_BYTES: usize = 59;
+const PROOF_BYTES: usize = 32;
+
 async fn listen() -> (TcpListener, Cluster) {
     let listener = bind("127.0.0.1:0").await.unwrap();
     let member = Member { name: "a".into(), address: listener.local_addr().unwrap().to_string() };
-    (listener, Cluster { name: "shop".into(), nodes: vec![member], stores: vec![] })
+    (
+        listener,
+        Cluster {
+            name: "shop".into(),
+            secret: [7; 32].into(),
+            nodes: vec![member],
+            stores: vec![],
+        },
+    )
 }
 
 fn echoing() -> Router {
@@ -34,6 +47,32 @@ fn echoing() -> Router {
 
 async fn echo(network: &Network, text: &str) -> Result<String, String> {
     network.call(MemberId::of("a"), &Echo(text.into())).await.map_err(|error| error.to_string())
+}
+
+async fn read(stream: &mut TcpStream, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    stream.read_exact(&mut bytes).await.unwrap();
+    bytes
+}
+
+/// Carries a handshake between two members, and returns what the caller and the callee sent.
+async fn pass_on_handshake(caller: &mut TcpStream, callee: &mut TcpStream) -> [Vec<u8>; 2] {
+    let mut sent = [Vec::new(), Vec::new()];
+    for length in [GREETING_BYTES, PROOF_BYTES] {
+        let bytes = read(caller, length).await;
+        callee.write_all(&bytes).await.unwrap();
+        sent[0].extend(bytes);
+        let bytes = read(callee, length).await;
+        caller.write_all(&bytes).await.unwrap();
+        sent[1].extend(bytes);
+    }
+    sent
+}
+
+/// Checks that a callee whose greeting has been read answers with a refusal, and hangs up.
+async fn expect_refusal(mut callee: TcpStream) {
+    assert_eq!(read(&mut callee, PROOF_BYTES).await, [0; PROOF_BYTES]);
+    assert_eq!(callee.read(&mut [0]).await.unwrap_or(0), 0);
 }
 
 #[tokio::test]
@@ -64,17 +103,73 @@ async fn strangers_and_garbage_are_turned_away() {
     let foreign = Network::new(&Cluster { name: "bank".into(), ..cluster.clone() });
     assert!(echo(&foreign, "hello").await.unwrap_err().contains("another cluster"));
 
-    for greets in [false, true] {
-        let mut stream = TcpStream::connect(&cluster.nodes[0].address).await.unwrap();
-        let mut greeting = [0; 18];
-        stream.read_exact(&mut greeting).await.unwrap();
-        if greets {
-            stream.write_all(&greeting).await.unwrap();
-        }
+    let address = &cluster.nodes[0].address;
+    for stream in [TcpStream::connect(address).await, Network::connect_at(&cluster, address).await]
+    {
+        let mut stream = stream.unwrap();
         stream.write_all(&[0xff; 100]).await.unwrap();
         let _ = stream.read_to_end(&mut Vec::new()).await;
     }
     assert_eq!(echo(&Network::new(&cluster), "hello").await.unwrap(), "hello");
+}
+
+#[tokio::test]
+async fn every_channel_needs_the_secret() {
+    let (listener, cluster) = listen().await;
+    tokio::spawn(echoing().serve(listener, &cluster));
+    let impostor = Cluster { secret: [8; 32].into(), ..cluster.clone() };
+    for channel in [Channel::Control, Channel::Search] {
+        let refusal = echo(&Network::new(&impostor).on(channel), "hello").await.unwrap_err();
+        assert!(refusal.contains("the same secret"), "{refusal}");
+        assert_eq!(echo(&Network::new(&cluster).on(channel), "hello").await.unwrap(), "hello");
+    }
+    assert!(Network::connect_at(&impostor, &cluster.nodes[0].address).await.is_err());
+}
+
+#[tokio::test]
+async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
+    let ((listener, cluster), (tap, tapped)) = (listen().await, listen().await);
+    tokio::spawn(echoing().serve(listener, &cluster));
+    let connect = async || TcpStream::connect(&cluster.nodes[0].address).await.unwrap();
+    let call_the_tap = || Network::connect_at(&cluster, &tapped.nodes[0].address);
+    let (called, [callers, callees]) = tokio::join!(call_the_tap(), async {
+        pass_on_handshake(&mut tap.accept().await.unwrap().0, &mut connect().await).await
+    });
+    called.unwrap();
+
+    // A stranger calls, with the callee's own greeting or a recorded one, and a recorded proof.
+    for echoes in [false, true] {
+        let mut callee = connect().await;
+        let greeting = read(&mut callee, GREETING_BYTES).await;
+        let greeting = if echoes { &greeting[..] } else { &callers[..GREETING_BYTES] };
+        callee.write_all(&[greeting, &callers[GREETING_BYTES..]].concat()).await.unwrap();
+        expect_refusal(callee).await;
+    }
+
+    // A stranger answers, with the caller's own words or a recorded answer.
+    for echoes in [false, true] {
+        let (called, _) = tokio::join!(call_the_tap(), async {
+            let (mut caller, _) = tap.accept().await.unwrap();
+            for recorded in callees.chunks(GREETING_BYTES) {
+                let own = read(&mut caller, recorded.len()).await;
+                caller.write_all(if echoes { &own } else { recorded }).await.unwrap();
+            }
+            caller
+        });
+        assert!(called.unwrap_err().to_string().contains("the same secret"));
+    }
+
+    // A stranger passes a live handshake on, but changes the channel.
+    let _ = tokio::join!(call_the_tap(), async {
+        let (mut caller, _) = tap.accept().await.unwrap();
+        let mut callee = connect().await;
+        let mut greeting = read(&mut caller, GREETING_BYTES).await;
+        greeting[26] = Channel::Search as u8;
+        callee.write_all(&greeting).await.unwrap();
+        caller.write_all(&read(&mut callee, GREETING_BYTES).await).await.unwrap();
+        callee.write_all(&read(&mut caller, PROOF_BYTES).await).await.unwrap();
+        expect_refusal(callee).await;
+    });
 }
 
 #[tokio::test]
@@ -83,9 +178,10 @@ async fn a_silent_peer_fails_its_calls_and_is_reached_again() {
     let network = Network::new(&cluster);
     let greet_and_freeze = async {
         let (mut stream, _) = listener.accept().await.unwrap();
-        let mut greeting = [0; 18];
-        stream.read_exact(&mut greeting).await.unwrap();
-        stream.write_all(&greeting).await.unwrap();
+        let (real, elsewhere) = listen().await;
+        tokio::spawn(echoing().serve(real, &cluster));
+        let mut real = TcpStream::connect(&elsewhere.nodes[0].address).await.unwrap();
+        pass_on_handshake(&mut stream, &mut real).await;
         stream
     };
     let (reply, _frozen) = tokio::join!(echo(&network, "hello"), greet_and_freeze);
@@ -127,7 +223,7 @@ async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
         }
     };
     assert_eq!(reply, "a");
-    let anybody = Network::call_at("shop", &cluster.nodes[0].address, &echo).await;
+    let anybody = Network::call_at(&cluster, &cluster.nodes[0].address, &echo).await;
     assert_eq!(anybody.unwrap(), "usurper");
 }
 

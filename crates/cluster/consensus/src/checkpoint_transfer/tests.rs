@@ -37,7 +37,12 @@ impl TransferFixture {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let peer =
             Member { name: "peer".into(), address: listener.local_addr().unwrap().to_string() };
-        let cluster = Cluster { name: "test".into(), nodes: vec![peer], stores: Vec::new() };
+        let cluster = Cluster {
+            name: "test".into(),
+            secret: [7; 32].into(),
+            nodes: vec![peer],
+            stores: Vec::new(),
+        };
         let network = Network::new(&cluster);
         let (fetcher, _) = open(&root.path().join("in"), network.clone(), timeouts).unwrap();
         let mut bytes = vec![0; FILE_BYTES as usize];

@@ -106,7 +106,12 @@ impl Harness {
         let nodes = listeners.iter().enumerate().map(member).collect();
         let mut harness = Harness {
             processes: (0..size + spares).map(|_| None).collect(),
-            cluster: Cluster { name: "test".into(), nodes, stores: Vec::new() },
+            cluster: Cluster {
+                name: "test".into(),
+                secret: [7; 32].into(),
+                nodes,
+                stores: Vec::new(),
+            },
             listeners,
             initial_members: size,
             options: Options { return_to_preferred: false, slack_bytes, ..Options::default() },

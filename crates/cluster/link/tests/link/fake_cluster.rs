@@ -50,7 +50,8 @@ impl FakeCluster {
             nodes.push(Member { name: name.into(), address });
             listeners.push((name, listener));
         }
-        let cluster = Cluster { name: "shop".into(), nodes, stores: vec![] };
+        let cluster =
+            Cluster { name: "shop".into(), secret: [7; 32].into(), nodes, stores: vec![] };
         let generation = Generation(1);
         let definition = definition(shards);
         let layout = IndexRouting {

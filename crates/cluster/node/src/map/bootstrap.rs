@@ -77,7 +77,7 @@ async fn poll_members(network: &Network) -> Result<BootstrapNodes, Vec<String>> 
     let stores = &network.cluster().stores;
     let asked = [&network.nodes()[..], stores].concat();
     let mut replies = network.call_all(&asked, &DescribeCluster, TIMEOUT).await;
-    let named = replies.values().flat_map(|reply| &reply.cluster.nodes);
+    let named = replies.values().flat_map(|reply| &reply.nodes);
     let named: BTreeMap<_, _> = named.map(|node| ((&node.name, &node.address), node)).collect();
     named.into_values().for_each(|node| network.learn_unless_told(node));
 
@@ -99,9 +99,7 @@ fn removed<'a>(stores: impl Iterator<Item = &'a ClusterDescription> + Clone) -> 
     let with_maps = stores.filter(|store| store.removed.is_some());
     let mut removed: BTreeSet<_> =
         with_maps.clone().flat_map(|store| store.removed.iter().flatten().copied()).collect();
-    with_maps
-        .flat_map(|store| &store.cluster.nodes)
-        .for_each(|node| _ = removed.remove(&node.id()));
+    with_maps.flat_map(|store| &store.nodes).for_each(|node| _ = removed.remove(&node.id()));
     removed
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{select_all, select_ok};
-use snapdex_protocol::discovery::{DescribeCluster, NodeDiscovery};
+use snapdex_protocol::discovery::{ClusterDescription, DescribeCluster, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
 use snapdex_protocol::{Cluster, Member, MemberId, Network, state_file};
 use snapdex_schema::Result;
@@ -22,7 +22,12 @@ const ATTEMPT: Duration = Duration::from_secs(3);
 
 /// Waits until one of `seeds`, or one of the members saved in `dir`, describes the cluster. There
 /// must be at least one seed.
-pub async fn discover_cluster(dir: &Path, cluster: &str, me: &Member, seeds: &[String]) -> Cluster {
+pub async fn discover_cluster(
+    dir: &Path,
+    cluster: &Cluster,
+    me: &Member,
+    seeds: &[String],
+) -> Cluster {
     let stores: Vec<Member> = state_file::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
     let known = stores.into_iter().chain(NodeDiscovery::known_map(dir).nodes());
     let seeds: BTreeSet<_> = known.map(|member| member.address).chain(seeds.to_vec()).collect();
@@ -31,7 +36,9 @@ pub async fn discover_cluster(dir: &Path, cluster: &str, me: &Member, seeds: &[S
         let mut next_warning = Instant::now();
         loop {
             match Network::call_at(cluster, &seed, &DescribeCluster).await {
-                Ok(introduction) => return introduction.cluster,
+                Ok(ClusterDescription { nodes, stores, .. }) => {
+                    return Cluster { nodes, stores, ..cluster.clone() };
+                }
                 Err(error) if Instant::now() >= next_warning => {
                     tracing::warn!("cannot ask {seed} about the cluster: {error}");
                     next_warning += REFUSAL_PAUSE;

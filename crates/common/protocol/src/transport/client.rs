@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
-use super::{Channel, Message, Request};
+use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, Member, MemberId};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,12 +57,14 @@ struct Connection {
     name: String,
     /// The first is in use, or is the next to be tried.
     addresses: Mutex<VecDeque<String>>,
-    cluster: String,
+    cluster: Arc<Cluster>,
     channel: Channel,
     runtime: Handle,
     epoch: Instant,
     started: Once,
     down: AtomicBool,
+    /// Whether the log says, since the peer was last reached, that it has another secret.
+    is_wrong_secret_logged: AtomicBool,
     outbox: Arc<Outbox>,
     next_call: AtomicU64,
     calls: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, String>>>>,
@@ -144,12 +146,13 @@ impl Network {
             Peer(Arc::new(Connection {
                 name: member.name.clone(),
                 addresses: Mutex::new([member.address.clone()].into()),
-                cluster: self.cluster.name.clone(),
+                cluster: self.cluster.clone(),
                 channel,
                 runtime: runtime.clone(),
                 epoch: self.epoch,
                 started: Once::new(),
                 down: AtomicBool::new(false),
+                is_wrong_secret_logged: AtomicBool::new(false),
                 outbox: Arc::default(),
                 next_call: AtomicU64::new(0),
                 calls: Mutex::default(),
@@ -178,14 +181,20 @@ impl Network {
         }
     }
 
+    /// Connects to whichever member of `cluster` is at `address`, and completes the handshake.
+    pub async fn connect_at(cluster: &Cluster, address: &str) -> io::Result<TcpStream> {
+        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        handshake::call(&mut stream, cluster, None, Channel::Control).await?;
+        Ok(stream)
+    }
+
     /// Calls whichever member of `cluster` is at `address`, over a connection of its own.
     pub async fn call_at<R: Request>(
-        cluster: &str,
+        cluster: &Cluster,
         address: &str,
         request: &R,
     ) -> io::Result<R::Reply> {
-        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        frame::greet(&mut stream, cluster, None, Channel::Control).await?;
+        let stream = Network::connect_at(cluster, address).await?;
         let outbox = Outbox::default();
         let mut reply = None;
         outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
@@ -306,8 +315,9 @@ impl Connection {
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        frame::greet(&mut stream, &self.cluster, Some(MemberId::of(&self.name)), self.channel)
+        handshake::call(&mut stream, &self.cluster, Some(MemberId::of(&self.name)), self.channel)
             .await?;
+        self.is_wrong_secret_logged.store(false, Relaxed);
         if self.down.swap(false, Relaxed) {
             tracing::info!(channel = ?self.channel, "reached {}", self.name);
         }
@@ -327,7 +337,10 @@ impl Connection {
     }
 
     fn fail(&self, error: &io::Error) {
-        if !self.down.swap(true, Relaxed) {
+        // A peer that restarts with the wrong secret is down already, and must be named all the same.
+        let is_news = error.kind() == io::ErrorKind::PermissionDenied
+            && !self.is_wrong_secret_logged.swap(true, Relaxed);
+        if !self.down.swap(true, Relaxed) || is_news {
             tracing::warn!(channel = ?self.channel, "cannot reach {} at {}: {error}", self.name, self.address());
         }
         self.addresses.lock().rotate_left(1);

@@ -1,9 +1,7 @@
-//! What goes over a connection: a greeting each way, and then frames.
+//! What goes over a connection: frames, once the handshake is over.
 //!
 //! ```text
-//! greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64 | the callee's id u64
-//!            | channel u8
-//! frame      length u32 | crc32 u32 | kind u8 | method u16 | call u64 | postcard body
+//! length u32 | crc32 u32 | kind u8 | method u16 | call u64 | postcard body
 //! ```
 
 use std::io;
@@ -11,18 +9,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
-use tokio::time::timeout;
 
-use super::Channel;
-use super::keepalive::{Keepalive, SILENCE_TIMEOUT};
+use super::keepalive::Keepalive;
 use super::outbox::Outbox;
-use crate::{MemberId, stable_hash};
 
-const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 6;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -107,41 +100,6 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     .get(usize::from(body.get_u8()))
     .ok_or_else(|| io::Error::other("a frame is of no known kind"))?;
     Ok(Some(Frame { kind, method: body.get_u16_le(), call: body.get_u64_le(), body }))
-}
-
-/// Exchanges greetings, and fails unless the other side belongs to the same cluster. An address may
-/// have passed to another member, so the two must also agree on the `callee`, if both name one.
-/// Returns the other side's channel, which means something only if that side is the caller.
-pub async fn greet(
-    stream: &mut TcpStream,
-    cluster: &str,
-    callee: Option<MemberId>,
-    channel: Channel,
-) -> io::Result<Channel> {
-    let mut ours = MAGIC.to_vec();
-    ours.put_u16_le(VERSION);
-    ours.put_u64_le(stable_hash(cluster.as_bytes()));
-    ours.put_u64_le(callee.map_or(0, |callee| callee.0));
-    let mut theirs = vec![0; ours.len()];
-    ours.put_u8(channel as u8);
-    stream.set_nodelay(true)?;
-    stream.write_all(&ours).await?;
-    timeout(SILENCE_TIMEOUT, stream.read_exact(&mut theirs)).await??;
-    let problem = match ours.iter().zip(&theirs).position(|(ours, theirs)| ours != theirs) {
-        None => return read_channel(stream).await,
-        Some(0..8) => "it does not speak Snapdex's peer protocol; check the port",
-        Some(8..10) => "it speaks another version of the peer protocol; run the same release",
-        Some(10..18) => "it belongs to another cluster; check the cluster's name and addresses",
-        Some(_) if callee.is_none() || theirs[18..] == [0; 8] => return read_channel(stream).await,
-        Some(_) => "the address is now another member's",
-    };
-    Err(io::Error::new(io::ErrorKind::InvalidData, problem))
-}
-
-async fn read_channel(stream: &mut TcpStream) -> io::Result<Channel> {
-    let number = timeout(SILENCE_TIMEOUT, stream.read_u8()).await??;
-    let channel = [Channel::Control, Channel::Search].get(usize::from(number)).copied();
-    channel.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it names no known channel"))
 }
 
 /// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.

@@ -7,6 +7,7 @@
 
 mod client;
 mod frame;
+mod handshake;
 mod keepalive;
 mod outbox;
 mod server;

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
 use super::outbox::Outbox;
-use super::{Channel, Message, Request};
+use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, MemberId};
 
 /// The listen backlog. After a failover, whole pools of clients connect at once, and a client that
@@ -30,8 +32,10 @@ const PORT_RETRY: Duration = Duration::from_millis(20);
 /// The limit on connections that have not completed the handshake. Any client can open them, and
 /// each takes a file descriptor.
 const MAX_UNGREETED: usize = 128;
-/// At that limit, the oldest is closed once it has had this long. A member greets as it connects.
+/// At that limit, the oldest is closed once it has had this long. A member needs one round trip.
 const GREETING_GRACE: Duration = Duration::from_millis(50);
+/// Refused callers try again and again, so at most one refusal is logged in this time.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
 
@@ -143,7 +147,8 @@ impl Router {
         cluster: &Cluster,
     ) -> impl Future<Output = ()> + Send + use<> {
         let router = Arc::new(self);
-        let cluster = cluster.name.clone();
+        let cluster = Arc::new(cluster.clone());
+        let refusals = Arc::new(RefusalLog::default());
         async move {
             let mut connections = JoinSet::new();
             // For each recent connection, the end of its grace, and a channel that closes when it has
@@ -151,6 +156,7 @@ impl Router {
             let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
             loop {
                 while connections.try_join_next().is_some() {}
+                recent.retain_mut(|(_, greeted)| greeted.try_recv() == Err(TryRecvError::Empty));
                 if recent.len() >= MAX_UNGREETED
                     && let Some((grace_end, greeted)) = recent.pop_front()
                 {
@@ -160,13 +166,14 @@ impl Router {
                     Ok((stream, from)) => {
                         let router = router.clone();
                         let cluster = cluster.clone();
+                        let refusals = refusals.clone();
                         let (ungreeted, greeted) = oneshot::channel();
                         recent.push_back((Instant::now() + GREETING_GRACE, greeted));
                         connections.spawn(async move {
                             if let Err(error) = router.accept(stream, &cluster, ungreeted).await
-                                && error.kind() == io::ErrorKind::InvalidData
+                                && handshake::is_refusal(&error)
                             {
-                                tracing::warn!("refused a connection from {from}: {error}");
+                                refusals.record(from, &error);
                             }
                         });
                     }
@@ -183,12 +190,12 @@ impl Router {
     async fn accept(
         self: Arc<Self>,
         mut stream: TcpStream,
-        cluster: &str,
+        cluster: &Cluster,
         mut ungreeted: oneshot::Sender<()>,
     ) -> io::Result<()> {
         let channel = tokio::select! {
             biased;
-            channel = frame::greet(&mut stream, cluster, self.member, Channel::Control) => channel?,
+            channel = handshake::answer(&mut stream, cluster, self.member) => channel?,
             () = ungreeted.closed() => return Err(io::ErrorKind::TimedOut.into()),
         };
         drop(ungreeted);
@@ -246,6 +253,20 @@ impl Router {
             }
             Ok(None) => refuse("it takes that as a message, not a request"),
             Err(_) => refuse("it cannot read the request"),
+        }
+    }
+}
+
+/// When a refusal was last logged.
+#[derive(Default)]
+struct RefusalLog(Mutex<Option<Instant>>);
+
+impl RefusalLog {
+    fn record(&self, from: SocketAddr, error: &io::Error) {
+        let mut last = self.0.lock();
+        if last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!("refused a connection from {from}: {error}");
         }
     }
 }

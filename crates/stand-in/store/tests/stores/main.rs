@@ -85,7 +85,12 @@ impl TestCluster {
     fn start() -> TestCluster {
         let member = |name: String| Member { name, address: address() };
         let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
-        let cluster = Cluster { name: "test".into(), nodes: vec![member("node".into())], stores };
+        let cluster = Cluster {
+            name: "test".into(),
+            secret: [7; 32].into(),
+            nodes: vec![member("node".into())],
+            stores,
+        };
         let dir = TempDir::new().unwrap();
         let _node = SimulatedProcess::start(
             dir.path().join("node"),
