@@ -12,19 +12,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{
-    Change, Horizon, IncarnationStart, Position, RolledBackCommands, Stamp, Writer,
-};
-use snapdex_schema::{Key, Mapping, Row};
+use snapdex_mvcc::{Change, Horizon, IncarnationStart, Position, RolledBackCommands, Writer};
+use snapdex_schema::{Mapping, Row};
 use snapdex_segment::Doc;
 
-use crate::commit_replay::{CommitDeltas, find, replay};
+use crate::commit_replay::replay;
 use crate::incarnation_chain::IncarnationChain;
 use crate::part_state::PartWithVisibility;
 use crate::pending_feed_events::{PendingFeedEventQueue, ShardFeedEvent};
 use crate::state::{RESTORED, ReplicaLifecyclePhase, ReplicaState};
 use crate::undo_log::UndoRecord;
-use crate::unresolved_changes::{DocAddress, PendingChange};
+use crate::unresolved_changes::PendingChange;
 
 /// Describes a change or a feed event that a correct database cannot have sent.
 type ApplyError = String;
@@ -69,7 +67,6 @@ impl ReplicaState {
     }
 
     fn add(&mut self, changes: Vec<Change>, mapping: &Mapping) -> Result<(), ApplyError> {
-        self.prefetch_keys(&changes);
         let mut docs = self.push_rows(&changes, mapping)?;
         let mut next_doc = || docs.next().map(Doc).expect("each row was pushed");
         for change in changes {
@@ -77,7 +74,9 @@ impl ReplicaState {
                 Change::Version(stamp, _) => {
                     self.tail().unresolved.push(stamp, PendingChange::Version(next_doc()));
                 }
-                Change::SideRecord(stamp, key) => self.add_side_record(stamp, key),
+                Change::SideRecord(stamp, key) => {
+                    self.tail().unresolved.push(stamp, PendingChange::SideRecord(key));
+                }
                 Change::Abort(writer) => self.forget(writer),
                 Change::Backfill(_) => {
                     self.expect_backfill()?;
@@ -92,17 +91,6 @@ impl ReplicaState {
             }
         }
         Ok(())
-    }
-
-    /// Each side record will look up its key in every part. Prefetching lets those cache misses
-    /// overlap.
-    fn prefetch_keys(&self, changes: &[Change]) {
-        let live = self.part_states.iter().filter(|part_state| part_state.newest.count() > 0);
-        for change in changes {
-            if let Change::SideRecord(_, key) = change {
-                live.clone().filter_map(|it| it.part().segment()).for_each(|it| it.prefetch(key));
-            }
-        }
     }
 
     /// Appends the changes' rows to the tail, and returns their docs. They go in together because
@@ -124,12 +112,6 @@ impl ReplicaState {
         assert_eq!(docs.start, part_state.docs, "something else has appended to the tail");
         part_state.docs = docs.end;
         Ok(docs)
-    }
-
-    fn add_side_record(&mut self, stamp: Stamp, key: Key) {
-        let live = find(self.part_states.len(), |place| &self.part_states[place].newest, &key);
-        let guess = live.map(|(place, doc)| DocAddress { part: self.part_states[place].id, doc });
-        self.tail().unresolved.push(stamp, PendingChange::SideRecord { key, guess });
     }
 
     fn expect_backfill(&self) -> Result<(), ApplyError> {
@@ -155,12 +137,8 @@ impl ReplicaState {
         if !self.is_unresolved(writer) {
             return Err(format!("writer {writer} committed, but its changes are missing"));
         }
-        let newest = |place: usize| &self.part_states[place].newest;
-        let CommitDeltas { deltas, unmatched } =
-            replay(&self.part_states, newest, writer, |command| !rolled_back.contains(command));
-        if let Some(key) = unmatched {
-            return Err(format!("writer {writer} ended row {key}, which has no live version"));
-        }
+        let deltas = replay(&self.part_states, writer, |command| !rolled_back.contains(command))
+            .map_err(|mismatch| format!("writer {writer} {mismatch}"))?;
         for (part_state, delta) in self.part_states.iter_mut().zip(deltas) {
             if !delta.is_empty() {
                 let expected = part_state.newest.count() + delta.began.len() - delta.ended.len();

@@ -15,99 +15,99 @@
 //! ```
 //!
 //! It also means that a writer which only inserts never has a key looked up.
+//!
+//! A damaged table can hold two rows with one key, and two live versions are then the right answer.
+//! But a side record names only the key, so it could mean either. Each side record must therefore
+//! name exactly one version, which it does if both of these hold for its key:
+//!
+//! - The writer's side records and versions alternate, up to its last side record.
+//! - There is one live committed version if the first change is a side record, and none otherwise.
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use indexmap::IndexMap;
 use smallvec::SmallVec;
 use snapdex_mvcc::{Command, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
 use crate::part_state::PartWithVisibility;
-use crate::unresolved_changes::{DocAddress, PendingChange};
+use crate::unresolved_changes::PendingChange;
 use crate::visibility_delta::VisibilityDelta;
+
+/// How many keys are prefetched together, so that their cache misses overlap.
+const PREFETCHED_KEYS: usize = 64;
 
 type PartDeltas = SmallVec<[VisibilityDelta; 12]>;
 
-/// The net effect of a writer's changes.
-pub struct CommitDeltas {
-    /// What it does to each part.
-    pub deltas: PartDeltas,
-    /// A key that it ends, although none of the views shows a version of it.
-    pub unmatched: Option<Key>,
+/// A side record that does not name exactly one version.
+#[derive(thiserror::Error, Debug)]
+pub enum KeyMismatch {
+    #[error("ended row {0}, which has no live version")]
+    Missing(Key),
+    #[error("ended row {0}, which does not have exactly one live version")]
+    Ambiguous(Key),
 }
 
-/// Sums the changes of `writer` whose command `counts`. A side record that ends a committed version
-/// ends the one that is visible in the views. `view_of` returns the view of the part at an index.
-pub fn replay<'a>(
+/// Sums the changes of `writer` whose command `counts`, and returns what they do to each part.
+pub fn replay(
     part_states: &[Arc<PartWithVisibility>],
-    view_of: impl Fn(usize) -> &'a View,
     writer: Writer,
     counts: impl Fn(Command) -> bool,
-) -> CommitDeltas {
+) -> Result<PartDeltas, KeyMismatch> {
     let mut deltas: PartDeltas = part_states.iter().map(|_| VisibilityDelta::default()).collect();
-    // The keys of the side records that have not yet met a version of the writer's own.
-    let mut ending = HashMap::default();
+    // The keys of the side records, and whether each key's earliest change so far is a side record.
+    let mut ending = IndexMap::<_, _, foldhash::fast::RandomState>::default();
     for (part_state, delta) in part_states.iter().zip(&mut deltas).rev() {
         let changes = part_state.unresolved.of(writer);
         for (_, change) in changes.filter(|(command, _)| counts(*command)) {
             match *change {
-                PendingChange::SideRecord { ref key, guess } => {
-                    ending.insert(key, guess);
+                PendingChange::SideRecord(ref key) => {
+                    if ending.insert(key, true) == Some(true) {
+                        return Err(KeyMismatch::Ambiguous(key.clone()));
+                    }
                 }
+                PendingChange::Version(doc) if ending.is_empty() => delta.began.insert(doc),
                 PendingChange::Version(doc) => {
-                    if ending.is_empty() || ending.remove(&part_state.part().key(doc)).is_none() {
-                        delta.began.insert(doc);
+                    let key = part_state.part().key(doc);
+                    match ending.get_mut(&key).map(std::mem::take) {
+                        None => delta.began.insert(doc),
+                        Some(true) => {}
+                        Some(false) => return Err(KeyMismatch::Ambiguous(key)),
                     }
                 }
             }
         }
     }
 
-    // The remaining side records end committed versions.
-    let mut unmatched = None;
-    for (key, guess) in ending {
-        match find_guessed(part_states, &view_of, key, guess) {
-            Some((place, doc)) => deltas[place].ended.insert(doc),
-            None => unmatched = Some(key.clone()),
+    let views = part_states.iter().map(|part_state| &part_state.newest);
+    for (at, (&key, &ends_committed)) in ending.iter().enumerate() {
+        if at % PREFETCHED_KEYS == 0 {
+            let keys = ending[at..].keys().take(PREFETCHED_KEYS);
+            for segment in views.clone().filter_map(|view| view.part().segment()) {
+                keys.clone().for_each(|key| segment.prefetch(key));
+            }
+        }
+        match (ends_committed, &visible_versions(views.clone(), key)[..]) {
+            (true, &[(place, doc)]) => deltas[place].ended.insert(doc),
+            (true, []) => return Err(KeyMismatch::Missing(key.clone())),
+            (false, []) => {}
+            _ => return Err(KeyMismatch::Ambiguous(key.clone())),
         }
     }
-    CommitDeltas { deltas, unmatched }
+    Ok(deltas)
 }
 
-/// Finds the version of `key` that the views show, and returns its part's index and its doc.
-/// Committed views show at most one, because a row lock makes a key's next writer wait until the
+/// Every version of `key` that the views show, as its view's index and its doc. In a sound table,
+/// committed views show at most one, because a row lock makes a key's next writer wait until the
 /// previous writer's commit is visible.
-pub fn find<'a>(
-    parts: usize,
-    view_of: impl Fn(usize) -> &'a View,
+pub fn visible_versions<'a>(
+    views: impl Iterator<Item = &'a View>,
     key: &Key,
-) -> Option<(usize, Doc)> {
-    // Newest first, because a row that changes has often changed lately.
-    (0..parts).rev().filter(|&place| view_of(place).count() > 0).find_map(|place| {
-        let view = view_of(place);
-        let mut found = None;
-        view.part().find(key, |doc| {
-            if view.contains(doc) {
-                found = Some((place, doc));
-            }
-        });
-        found
-    })
-}
-
-/// The same with a guess. A guess is a version of the right key, so if it is visible then it is the
-/// one that [`find`] would find.
-pub fn find_guessed<'a>(
-    part_states: &[Arc<PartWithVisibility>],
-    view_of: impl Fn(usize) -> &'a View,
-    key: &Key,
-    guess: Option<DocAddress>,
-) -> Option<(usize, Doc)> {
-    let confirmed = guess.and_then(|guess| {
-        let place = part_states.iter().position(|part_state| part_state.id == guess.part)?;
-        view_of(place).contains(guess.doc).then_some((place, guess.doc))
-    });
-    confirmed.or_else(|| find(part_states.len(), view_of, key))
+) -> SmallVec<[(usize, Doc); 2]> {
+    let mut found = SmallVec::new();
+    for (place, view) in views.enumerate().filter(|(_, view)| view.count() > 0) {
+        view.part().find(key, |doc| found.extend(view.contains(doc).then_some((place, doc))));
+    }
+    found
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use snapdex_mvcc::Position;
+use snapdex_schema::Key;
 use snapdex_segment::SegmentError;
 
 /// Why a replica cannot prove that it is caught up with a snapshot.
@@ -21,6 +22,12 @@ pub enum CatchUpError {
     /// wrong.
     #[error("the index no longer matches its table ({0}); run `snapdex rebuild`")]
     Failed(Arc<str>),
+    /// The caller has changed a row whose key the table holds more than once.
+    #[error(
+        "this transaction changed a row with the key {0}, which its table holds more than once; \
+         remove the duplicates, and reindex the table's primary key"
+    )]
+    RepeatedKey(Key),
 }
 
 /// A batch of the feed was rejected. Send the feed again from `received`.

@@ -20,21 +20,28 @@
 //!
 //! Searches may come in any order, and need not use the newest state of the replica. The overlay
 //! relies on one fact only: every state has a prefix of the same list of the writer's changes.
+//!
+//! As at commit, each side record must name exactly one version, or the search is refused. There is
+//! one difference. A REPEATABLE READ writer may insert a key that another has deleted since its
+//! snapshot, and then end its own version while it still sees the other. A version that a commit has
+//! ended cannot be the one meant, so the search waits until the replica has applied that commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use indexmap::IndexMap;
 use indexmap::map::Entry;
+use smallvec::SmallVec;
 use snapdex_mvcc::{Command, OwnChanges, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::{Doc, View};
 
-use crate::commit_replay::find_guessed;
+use crate::commit_replay::visible_versions;
+use crate::error::CatchUpError;
 use crate::folder::FileId;
 use crate::merge_policy::ReplicaSizeThresholds;
 use crate::part_state::PartWithVisibility;
-use crate::unresolved_changes::{DocAddress, PendingChange};
+use crate::unresolved_changes::PendingChange;
 
 /// The overlays of the writers that have the most changes. All states of a replica share them.
 #[derive(Clone, Default)]
@@ -58,6 +65,17 @@ struct OwnChangesOverlay {
     keys: IndexMap<Key, OverlayPrimaryKeyState, foldhash::fast::RandomState>,
     /// One for each part of the state that was last searched, in the same order.
     parts: Vec<CommittedAndOwnViews>,
+    /// The first side record that follows another of its key, or two versions of it.
+    out_of_turn_step: Option<usize>,
+    /// The places in `keys` of those whose side records may be ambiguous in the committed views.
+    doubtful_keys: BTreeSet<usize>,
+}
+
+/// Where a version is, until its part is next sealed or merged.
+#[derive(Clone, Copy)]
+struct DocAddress {
+    part: FileId,
+    doc: Doc,
 }
 
 /// What one change did, and what it takes to undo it.
@@ -77,6 +95,7 @@ struct UndoableOverlayChange {
 
 struct OverlayPrimaryKeyState {
     ends_committed: bool,
+    side_records: u32,
     last_step: u32,
 }
 
@@ -99,7 +118,7 @@ impl OverlayCache {
         committed: Vec<View>,
         own: &OwnChanges,
         limits: &ReplicaSizeThresholds,
-    ) -> Vec<View> {
+    ) -> Result<Vec<View>, CatchUpError> {
         let changes =
             part_states.iter().map(|part_state| part_state.unresolved.count_of(own.writer)).sum();
         let Some(cached) = self.find(own.writer, changes, limits) else {
@@ -173,7 +192,7 @@ impl OwnChangesOverlay {
         committed: Vec<View>,
         own: &OwnChanges,
         changes: usize,
-    ) -> Vec<View> {
+    ) -> Result<Vec<View>, CatchUpError> {
         assert!(self.steps.len() <= changes, "the state must have all that has been applied");
         self.rebase(part_states, committed, own.writer);
         if let Some(command) = self.own.as_ref().and_then(|before| before.first_difference(own)) {
@@ -181,7 +200,34 @@ impl OwnChangesOverlay {
         }
         self.own = Some(own.clone());
         self.apply(part_states, own, changes);
-        self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed).clone()).collect()
+        self.expect_unambiguous(part_states)?;
+        let views = self.parts.iter().map(|part| part.own.as_ref().unwrap_or(&part.committed));
+        Ok(views.cloned().collect())
+    }
+
+    /// Fails unless each side record that counts names one version at most.
+    fn expect_unambiguous(
+        &mut self,
+        part_states: &[Arc<PartWithVisibility>],
+    ) -> Result<(), CatchUpError> {
+        let repeated = |key: &Key| Err(CatchUpError::RepeatedKey(key.clone()));
+        if let Some(place) = self.out_of_turn_step.and_then(|step| self.steps[step].key) {
+            return repeated(self.keys.get_index(place as usize).expect("a step has its key").0);
+        }
+        let mut cleared = Vec::new();
+        for &place in &self.doubtful_keys {
+            let (key, state) = self.keys.get_index(place).expect("an undone key is not in doubt");
+            let committed = self.committed_versions(key);
+            if !state.is_in_doubt(committed.len()) {
+                cleared.push(place);
+            } else if state.ends_committed {
+                return repeated(key);
+            } else if committed.iter().any(|&(part, doc)| part_states[part].newest.contains(doc)) {
+                return Err(CatchUpError::Behind);
+            }
+        }
+        cleared.iter().for_each(|place| _ = self.doubtful_keys.remove(place));
+        Ok(())
     }
 
     /// Applies the same steps to other committed views, which may be of other parts.
@@ -204,13 +250,17 @@ impl OwnChangesOverlay {
     }
 
     /// A part's views at another snapshot, unless it would be cheaper to start again.
-    fn moved(&self, old: CommittedAndOwnViews, committed: &View) -> Option<CommittedAndOwnViews> {
+    fn moved(
+        &mut self,
+        old: CommittedAndOwnViews,
+        committed: &View,
+    ) -> Option<CommittedAndOwnViews> {
         // The writer's own versions are in neither committed view, so they stay as they are.
         let changed = committed.difference(&old.committed, self.steps.len())?;
         let (mut shown, hidden): (Vec<_>, Vec<_>) =
             changed.into_iter().partition(|&doc| committed.contains(doc));
         let ended: Vec<_> =
-            shown.extract_if(.., |doc| self.ends_committed(&committed.part().key(*doc))).collect();
+            shown.extract_if(.., |doc| self.meet_committed(&committed.part().key(*doc))).collect();
         let mut part =
             CommittedAndOwnViews { id: old.id, committed: committed.clone(), own: old.own };
         match &mut part.own {
@@ -248,13 +298,15 @@ impl OwnChangesOverlay {
             let reader = committed.part().reader();
             let keys = reader.keys();
             hidden.extend(
-                committed.docs().filter(|&doc| self.ends_committed(&keys.get(doc).to_key())),
+                committed.docs().filter(|&doc| self.meet_committed(&keys.get(doc).to_key())),
             );
         } else {
-            for (key, _) in self.keys.iter().filter(|(_, state)| state.ends_committed) {
-                committed
-                    .part()
-                    .find(key, |doc| hidden.extend(committed.contains(doc).then_some(doc)));
+            let keys = self.keys.iter().enumerate();
+            for (place, (key, state)) in keys.filter(|(_, (_, state))| state.side_records > 0) {
+                for (_, doc) in visible_versions([&committed].into_iter(), key) {
+                    self.doubtful_keys.insert(place);
+                    hidden.extend(state.ends_committed.then_some(doc));
+                }
             }
         }
         let mut part = CommittedAndOwnViews { id: part_state.id, committed, own: None };
@@ -262,8 +314,12 @@ impl OwnChangesOverlay {
         part
     }
 
-    fn ends_committed(&self, key: &Key) -> bool {
-        self.keys.get(key).is_some_and(|state| state.ends_committed)
+    /// Notes that a committed version of `key` has come into view, and returns whether the writer
+    /// has ended it. Another part may show one too, so the key must be checked again.
+    fn meet_committed(&mut self, key: &Key) -> bool {
+        let Some((place, _, state)) = self.keys.get_full(key) else { return false };
+        self.doubtful_keys.extend((state.side_records > 0).then_some(place));
+        state.ends_committed
     }
 
     /// Undoes every step from the first whose command is `command` or later, newest first.
@@ -271,6 +327,8 @@ impl OwnChangesOverlay {
         let mut flips = VisibilityChanges::new(part_states);
         while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
             let Some(place) = step.key else { continue };
+            self.out_of_turn_step.take_if(|step| *step == self.steps.len());
+            self.keys[place as usize].side_records -= u32::from(step.version.is_none());
             step.version.into_iter().for_each(|version| flips.hide(part_states, version));
             if let Some(previous) = step.previous {
                 self.keys[place as usize].last_step = previous;
@@ -286,9 +344,11 @@ impl OwnChangesOverlay {
                 place as usize,
                 "keys go in the opposite order to which they came"
             );
+            self.doubtful_keys.remove(&self.keys.len());
             if state.ends_committed {
-                let committed = self.find_committed(part_states, &key, None);
-                committed.into_iter().for_each(|version| flips.show(part_states, version));
+                for (part, doc) in self.committed_versions(&key) {
+                    flips.show(part_states, DocAddress { part: part_states[part].id, doc });
+                }
             }
         }
         flips.apply(&mut self.parts);
@@ -327,17 +387,18 @@ impl OwnChangesOverlay {
                     step.version = Some(version);
                     flips.show(part_states, version);
                 }
-                PendingChange::SideRecord { key, guess } => {
-                    self.link(&mut step, key.clone(), true);
-                    match step.previous {
-                        None => ended_keys.push((key, *guess)),
-                        Some(previous) => {
-                            let previous = &mut self.steps[previous as usize];
-                            previous.is_ended = previous.version.is_some();
-                            previous
-                                .version
-                                .into_iter()
-                                .for_each(|version| flips.hide(part_states, version));
+                PendingChange::SideRecord(key) => {
+                    let place = self.link(&mut step, key.clone(), true);
+                    self.keys[place].side_records += 1;
+                    ended_keys.extend((self.keys[place].side_records == 1).then_some((place, key)));
+                    if let Some(previous) = step.previous {
+                        if !self.is_only_own_version(previous) {
+                            self.out_of_turn_step.get_or_insert(self.steps.len());
+                        }
+                        let previous = &mut self.steps[previous as usize];
+                        previous.is_ended = previous.version.is_some();
+                        if let Some(version) = previous.version {
+                            flips.hide(part_states, version);
                         }
                     }
                 }
@@ -346,38 +407,54 @@ impl OwnChangesOverlay {
         }
 
         // A key that is not found has a version that is newer than the snapshot.
-        for (key, guess) in ended_keys {
-            let committed = self.find_committed(part_states, key, guess);
-            committed.into_iter().for_each(|version| flips.hide(part_states, version));
+        for (place, key) in ended_keys {
+            let committed = self.committed_versions(key);
+            let state = &self.keys[place];
+            self.doubtful_keys.extend(state.is_in_doubt(committed.len()).then_some(place));
+            for (part, doc) in committed.into_iter().filter(|_| state.ends_committed) {
+                flips.hide(part_states, DocAddress { part: part_states[part].id, doc });
+            }
         }
         flips.apply(&mut self.parts);
     }
 
-    /// Makes `step`, which is about to be pushed, the last of its key.
-    fn link(&mut self, step: &mut UndoableOverlayChange, key: Key, is_side_record: bool) {
+    /// Whether `step` is a version that does not directly follow another of its key.
+    fn is_only_own_version(&self, step: u32) -> bool {
+        let is_version = |step: u32| self.steps[step as usize].version.is_some();
+        is_version(step) && !self.steps[step as usize].previous.is_some_and(is_version)
+    }
+
+    /// Makes `step`, which is about to be pushed, the last of its key, and returns the key's place.
+    fn link(&mut self, step: &mut UndoableOverlayChange, key: Key, is_side_record: bool) -> usize {
         let last_step =
             u32::try_from(self.steps.len()).expect("memory cannot hold so many changes");
         let entry = self.keys.entry(key);
-        step.key = Some(entry.index() as u32);
+        let place = entry.index();
+        step.key = Some(place as u32);
         match entry {
             Entry::Vacant(new) => {
-                _ = new.insert(OverlayPrimaryKeyState { ends_committed: is_side_record, last_step })
+                _ = new.insert(OverlayPrimaryKeyState {
+                    ends_committed: is_side_record,
+                    side_records: 0,
+                    last_step,
+                })
             }
             Entry::Occupied(mut known) => {
                 step.previous = Some(std::mem::replace(&mut known.get_mut().last_step, last_step));
             }
         }
+        place
     }
 
-    fn find_committed(
-        &self,
-        part_states: &[Arc<PartWithVisibility>],
-        key: &Key,
-        guess: Option<DocAddress>,
-    ) -> Option<DocAddress> {
-        let (place, doc) =
-            find_guessed(part_states, |place| &self.parts[place].committed, key, guess)?;
-        Some(DocAddress { part: part_states[place].id, doc })
+    fn committed_versions(&self, key: &Key) -> SmallVec<[(usize, Doc); 2]> {
+        visible_versions(self.parts.iter().map(|part| &part.committed), key)
+    }
+}
+
+impl OverlayPrimaryKeyState {
+    /// Whether a side record of this key has a choice, beside so many visible committed versions.
+    fn is_in_doubt(&self, committed_versions: usize) -> bool {
+        self.side_records > 0 && committed_versions > usize::from(self.ends_committed)
     }
 }
 

@@ -166,7 +166,7 @@ impl DocRenumbering {
             for (stamp, change) in part_state.unresolved.iter() {
                 let change = match *change {
                     PendingChange::Version(doc) => PendingChange::Version(place(doc)),
-                    PendingChange::SideRecord { .. } => change.clone(),
+                    PendingChange::SideRecord(_) => change.clone(),
                 };
                 unresolved.push(stamp, change);
             }

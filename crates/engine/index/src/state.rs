@@ -151,7 +151,7 @@ impl ReplicaState {
             .map(|part_state| part_state.view_at(snapshot, &self.progress.horizon, &self.limits))
             .collect();
         if let Some((own, _)) = self.own(snapshot) {
-            views = self.overlays.views(&self.part_states, views, own, &self.limits);
+            views = self.overlays.views(&self.part_states, views, own, &self.limits)?;
         }
         views.retain(|view| view.count() > 0);
         Ok(views)

@@ -13,7 +13,6 @@ use snapdex_mvcc::{Command, Stamp, Writer};
 use snapdex_schema::Key;
 use snapdex_segment::Doc;
 
-use crate::folder::FileId;
 use crate::shared_list::SharedAppendOnlyList;
 
 /// The unresolved changes that one part holds, by writer. Clones share their contents.
@@ -33,20 +32,7 @@ pub enum PendingChange {
     /// A version, in the part that holds this change.
     Version(Doc),
     /// A side record.
-    SideRecord {
-        key: Key,
-        /// The live version of the key when the side record arrived. It is usually the one meant,
-        /// which saves a search of every part each time that the writer reads its own changes.
-        #[serde(skip)]
-        guess: Option<DocAddress>,
-    },
-}
-
-/// Where a version is, until its part is next sealed or merged.
-#[derive(Clone, Copy)]
-pub struct DocAddress {
-    pub part: FileId,
-    pub doc: Doc,
+    SideRecord(Key),
 }
 
 impl UnresolvedChanges {
@@ -89,7 +75,7 @@ impl UnresolvedChanges {
     pub fn docs(&self) -> impl Iterator<Item = Doc> {
         self.iter().filter_map(|(_, change)| match change {
             PendingChange::Version(doc) => Some(*doc),
-            PendingChange::SideRecord { .. } => None,
+            PendingChange::SideRecord(_) => None,
         })
     }
 

@@ -153,10 +153,10 @@ impl Leaf {
             SearchPriority { age: request.age, is_writer: request.snapshot.own.is_some() };
         let shared = self.shared.clone();
         let job = LeafJob { shared, request, source, states: states.clone(), context, queued };
-        let response = self.scheduler.run(priority, |permit| job.run(permit)).await;
+        let response = self.scheduler.run(priority, |permit| Ok(job.run(permit))).await;
         // A segment may have been damaged while it was being searched.
         expect_intact(&shards, &states)?;
-        Ok(response?)
+        response?
     }
 
     /// Waits until each replica has a state that is caught up to the request's snapshot.

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use snapdex_index::{CatchUpError, ReplicaState};
-use snapdex_mvcc::Snapshot;
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::AggregationParseCache;
 use snapdex_schema::{Error, ErrorKind, Result};
@@ -14,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Deadline;
 use super::contexts::{SearchContext, SearchContexts};
-use super::leaf_messages::{LeafRequest, LeafResponse, LeafWork};
+use super::leaf_messages::{LeafError, LeafRequest, LeafResponse, LeafWork};
 use super::request::ParsedIndexRequest;
 use super::scheduler::CorePermit;
 use crate::metrics::SearchStageTimings;
@@ -52,7 +51,7 @@ pub struct LeafJob {
 }
 
 impl LeafJob {
-    pub fn run(self, permit: CorePermit) -> Result<LeafResponse> {
+    pub fn run(self, permit: CorePermit) -> Result<LeafResponse, LeafError> {
         let began = Instant::now();
         let shared = self.shared.clone();
         shared.stages.queue.observe((began - self.queued).as_secs_f64());
@@ -61,14 +60,14 @@ impl LeafJob {
         response
     }
 
-    fn execute(self, permit: CorePermit) -> Result<LeafResponse> {
+    fn execute(self, permit: CorePermit) -> Result<LeafResponse, LeafError> {
         let LeafJob { shared, request, source, states, context, .. } = self;
         let (bound, views, saved_matches) = match context {
             Some(context) => (context.request, context.views, Some(context.saved_matches)),
-            None => (source.bind(&shared)?, views_at(&states, &request.snapshot)?, None),
+            None => (source.bind(&shared)?, views_at(&states, &request)?, None),
         };
         let LeafWork::Round { round, .. } = request.work else {
-            return bound.answer(&views, permit).map(LeafResponse::Whole);
+            return Ok(LeafResponse::Whole(bound.answer(&views, permit)?));
         };
         let mut leaf_search = bound.leaf_search(&views, permit);
         if let Some(saved_matches) = saved_matches {
@@ -103,20 +102,23 @@ impl RequestSource {
     }
 }
 
-fn views_at(states: &[ReplicaState], snapshot: &Snapshot) -> Result<Vec<View>> {
+fn views_at(states: &[ReplicaState], request: &LeafRequest) -> Result<Vec<View>, LeafError> {
     let mut views = Vec::new();
-    for state in states {
+    for (state, &number) in states.iter().zip(&request.shards) {
         // The replica caches the views that it computes for pins and writers. Charging those to the
         // search would reject the first search of a writer that has made a very large edit.
-        views.extend(
-            snapdex_runtime::memory::uncharged(|| state.views(snapshot)).map_err(proof_error)?,
-        );
+        match snapdex_runtime::memory::uncharged(|| state.views(&request.snapshot)) {
+            Ok(more) => views.extend(more),
+            Err(CatchUpError::Behind) => return Err(LeafError::Behind(vec![number])),
+            Err(error) => return Err(proof_error(error).into()),
+        }
     }
     Ok(views)
 }
 
 pub fn proof_error(error: CatchUpError) -> Error {
     let kind = match error {
+        CatchUpError::RepeatedKey(_) => ErrorKind::Invalid,
         CatchUpError::Closed => ErrorKind::SnapshotClosed,
         CatchUpError::Behind | CatchUpError::Failed(_) => ErrorKind::Unavailable,
     };

@@ -278,7 +278,7 @@ fn check(
             tally.count_if("refusals after closing", !own_has_ended && *after_backfill);
             tally.count("refusals as closed");
         }
-        Err(CatchUpError::Failed(reason)) => panic!("{reason}"),
+        Err(error) => panic!("{error}"),
     }
 }
 
