@@ -32,7 +32,8 @@ pub(super) trait AggregationCollector<'a> {
         planner: &mut CollectorPlanner<'a, '_>,
     ) -> Result<()>;
 
-    /// Adds rows, or removes them if the scan's `sign` is negative.
+    /// Adds rows, or removes them if the scan's `sign` is negative. What a row contributes must not
+    /// depend on the rest of its block, unless [`is_correctable`] rules the aggregation out.
     fn collect(&mut self, block: RowBlock, scan: &mut PartScanInfo) -> Result<()>;
 
     /// Called after the last block of each part.
@@ -65,6 +66,16 @@ fn grouped_arrays(of: &Aggregation, mapping: &Mapping) -> Vec<FieldId> {
     let is_array =
         |&field: &FieldId| mapping.field(field).kind == FieldType::Keyword { array: true };
     key_fields(&of.kind).iter().map(|key| key.values.field).filter(is_array).collect()
+}
+
+/// Whether a cached state of this aggregation can be corrected by adding and subtracting rows.
+///
+/// That is so only if what a row contributes does not depend on the other rows of its block, since
+/// it is subtracted in another block than it was added in. A row that is grouped by several arrays
+/// breaks the rule: when it is alone, its combinations beyond the page are left out. The work for it
+/// is also bounded only if it is visible, and a baseline has rows that are not.
+pub(super) fn is_correctable(of: &Aggregation, mapping: &Mapping) -> bool {
+    grouped_arrays(of, mapping).len() <= 1 && of.subs.iter().all(|sub| is_correctable(sub, mapping))
 }
 
 /// Reads the requests of a round while the collectors are built.

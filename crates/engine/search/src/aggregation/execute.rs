@@ -17,7 +17,9 @@ use snapdex_schema::Result;
 use snapdex_segment::View;
 
 use super::collection_pass::CollectionPass;
-use super::collector::{AggregationCollector, AggregationNode, CollectorPlanner, ReplyBuilder};
+use super::collector::{
+    AggregationCollector, AggregationNode, CollectorPlanner, ReplyBuilder, is_correctable,
+};
 use super::filter_buckets::FilterBucketsCollector;
 use super::group_pages::GroupPageCollector;
 use super::metric::MetricCollector;
@@ -91,16 +93,14 @@ impl<'a> MatchAggregator<'a> {
 
         let mut planner = CollectorPlanner::new(context, group_limit, new_collector);
         planner.requests = &requests.list;
-        let state_source = if cache.is_some() {
-            AggregationStateSource::Load
-        } else {
-            AggregationStateSource::CollectMatches
-        };
-        let tasks = self
-            .request
-            .aggregations
-            .iter()
-            .map(|of| PendingAggregation::plan(of, state_source, &mut planner));
+        let tasks = self.request.aggregations.iter().map(|of| {
+            let state_source = if cache.is_some() && is_correctable(of, context.mapping) {
+                AggregationStateSource::Load
+            } else {
+                AggregationStateSource::CollectMatches
+            };
+            PendingAggregation::plan(of, state_source, &mut planner)
+        });
         let mut tasks = tasks.collect::<Result<Vec<_>>>()?;
         tasks.retain(|task| !task.node.is_idle());
         let list = (0..planner.replies).map(|_| AggregationReply::Count(0)).collect();

@@ -17,7 +17,7 @@ use super::column_readers::KeywordColumnReader;
 use super::group_table::GroupTable;
 use super::key_source::{FIRST_PLAIN_KEY, GroupKeySource, KeyEncoder, NumberKeyBuffers};
 use super::page_key_range::{KeyPrefix, PageKeyRange, PageKeyRangeFilter, PageKeyRanges};
-use super::part_scan::{AggregationContext, PartScanInfo};
+use super::part_scan::{AggregationContext, PartScanInfo, ScanPurpose};
 use super::row_block::{BucketOrdinal, RowBlock, RowSelection, expand_runs};
 use super::saved_state::CollectorStateReader;
 use super::term_ordinal_table::TermOrdinalTable;
@@ -130,6 +130,10 @@ impl<'a> GroupBy<'a> {
         windows: &mut PageKeyRanges,
         scan: &PartScanInfo,
     ) -> Result<(RowBlock<'b>, usize)> {
+        assert!(
+            !self.has_several_arrays || scan.purpose == ScanPurpose::Reply,
+            "a row that may be counted only in part must never reach a cached state"
+        );
         let last_depth = self.levels.len() - 1;
         let mut outer: Option<&[KeyPrefix]> = None;
         let mut value_counts = SmallVec::<[usize; 4]>::new();

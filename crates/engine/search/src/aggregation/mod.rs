@@ -28,7 +28,8 @@
 //! work. At worst, an invisible row causes rows to be read that could have been skipped.
 //!
 //! Every collector can save its state, and can subtract rows from it. One
-//! [cache](crate::cache::AggregationCache) therefore serves every aggregation: see [`execute`].
+//! [cache](crate::cache::AggregationCache) therefore serves every aggregation (see [`execute`]), except
+//! one that groups by several arrays (see [`collector::is_correctable`]).
 //!
 //! `CONTRIBUTING.md` lists the steps for adding an aggregation.
 

@@ -39,7 +39,7 @@ proptest! {
             group_bytes: pick(random, &[EAGER.group_bytes, 0, 2000, 30_000]),
             ..EAGER
         });
-        let mut requests = RequestGenerator(random.fork(0));
+        let mut requests = RequestGenerator::new(random.fork(0));
         let body = |number| {
             let query = if number % 2 == 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
             json!({"size": 0, "query": query, "aggs": requests.aggregations(3, true)}).to_string()
@@ -232,7 +232,7 @@ proptest! {
         layout.leaves.insert(0, TestIndex::sealed(&mapping, old).leaves.concat());
         // With less memory, a top leaves its metrics to a later round, and counts in partitions.
         layout.caches = SearchCaches::new(CacheLimits { group_bytes: pick(random, &[1 << 30, 4 << 20]), ..EAGER });
-        let mut requests = RequestGenerator(random.fork(0));
+        let mut requests = RequestGenerator::new(random.fork(0));
         let body = |number| {
             let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
             json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()

@@ -84,7 +84,7 @@ proptest! {
             group_bytes: pick(&mut random.fork(1), &[EAGER.group_bytes, EAGER.group_bytes, 3000]),
             ..EAGER
         });
-        let mut requests = RequestGenerator(random.fork(0));
+        let mut requests = RequestGenerator::new(random.fork(0));
         let mut bodies: Vec<_> = (0..8).map(|_| requests.body()).collect();
         bodies[0]["query"] = json!({"match_all": {}});
         bodies[1]["query"] = json!({"match": {"title": "red"}});
@@ -147,7 +147,7 @@ proptest! {
             ..EAGER
         });
         let mut layout = TestIndex { mapping: mapping.clone(), leaves: Vec::new(), caches };
-        let mut requests = RequestGenerator(random.fork(0));
+        let mut requests = RequestGenerator::new(random.fork(0));
         let aggregations = [kept_shapes(), requests.aggregations(2, true), requests.aggregations(2, true)];
         let mut queries = vec![json!({"match_all": {}}), requests.body()["query"].clone()];
         queries.extend(["red", "red wool", "wool blue red"].map(|it| json!({"match": {"title": it}})));

@@ -125,7 +125,7 @@ proptest! {
         let mut outliers: Vec<_> = (0..20).map(|id| wild.row(8980 + id, random)).collect();
         outliers[9].values[0] = Value::Text(long_text("red new words", random));
         let outliers = Arc::new(outliers);
-        let mut requests = RequestGenerator(random.fork(0));
+        let mut requests = RequestGenerator::new(random.fork(0));
         for _ in 0..20 {
             // Each request has a new tail, whose columns are still narrow and without NULLs.
             let mut layout = TestIndex::plain(&mapping, &[recent]);

@@ -53,7 +53,7 @@ impl EquivalentIndexes {
 
     /// Some requests that the parser accepts, with their bodies.
     fn requests(&self, random: Random) -> impl Iterator<Item = (Request, String)> {
-        let mut requests = RequestGenerator(random);
+        let mut requests = RequestGenerator::new(random);
         let bodies = (0..2 * REQUESTS).map(move |_| requests.body().to_string());
         let valid = bodies.filter_map(|body| Some((self.clean.request(&body).ok()?, body)));
         let valid: Vec<_> = valid.take(REQUESTS).collect();

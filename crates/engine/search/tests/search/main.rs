@@ -8,6 +8,7 @@ mod hit_pruning;
 mod layout_equivalence;
 mod limits;
 mod local_scoring;
+mod outliers;
 mod request_generator;
 mod rounds;
 mod row_generator;

@@ -9,36 +9,51 @@ const NUMBERS: [&str; 4] = ["count", "small", "ratio", "price"];
 const SORTABLE: [&str; 9] =
     ["count", "small", "ratio", "price", "sold", "at", "name", "code", "tags"];
 
-pub struct RequestGenerator(pub Random);
+pub struct RequestGenerator {
+    random: Random,
+    /// Where one of these fields would do, no other is used.
+    favourite_fields: Vec<&'static str>,
+}
 
 impl RequestGenerator {
+    pub fn new(random: Random) -> Self {
+        RequestGenerator { random, favourite_fields: Vec::new() }
+    }
+
+    /// Makes the next requests use only one or two fields where they can. Combinations that are
+    /// rare among all the fields then become common, as in swarm testing (Groce et al., 2012).
+    pub fn favour_few_fields(&mut self) {
+        let count = self.pick(&[1, 1, 1, 2]);
+        self.favourite_fields = (0..count).map(|_| self.pick(&SORTABLE)).collect();
+    }
+
     pub fn body(&mut self) -> Value {
         let mut body = json!({"size": self.pick(&[0, 1, 3, 10, 50]), "query": self.query(3)});
         self.maybe(&mut body, 20, "post_filter", |it| it.query(1));
         self.maybe(&mut body, 20, "track_scores", |_| json!(true));
         self.maybe(&mut body, 20, "_source", |it| it.pick(&[json!(false), json!(["t*", "at"])]));
         self.maybe(&mut body, 70, "aggs", |it| it.aggregations(2, true));
-        if self.0.percent(50) {
+        if self.random.percent(50) {
             let (sort, after): (Vec<_>, Vec<_>) = self.some(3, Self::sort_key).into_iter().unzip();
             body["sort"] = sort.into();
             self.maybe(&mut body, 40, "search_after", |_| after.into());
         }
         if body.get("search_after").is_none() {
-            self.maybe(&mut body, 30, "from", |it| it.0.below(8).into());
+            self.maybe(&mut body, 30, "from", |it| it.random.below(8).into());
         }
         body
     }
 
     fn query(&mut self, depth: u32) -> Value {
-        let field = self.pick(&SORTABLE);
+        let field = self.field(&SORTABLE);
         let text = self.pick(&["title", "body"]);
-        let phrase = words(&mut self.0, 3);
+        let phrase = words(&mut self.random, 3);
         let boost = self.pick(&[1.0, 1.0, 0.3, 7.0]);
-        match self.0.below(if depth == 0 { 11 } else { 18 }) {
+        match self.random.below(if depth == 0 { 11 } else { 18 }) {
             0 => json!({"match_all": {"boost": boost}}),
             1 => json!({"match": {text: {"query": phrase, "boost": boost}}}),
             2 => json!({"match": {text: {"query": phrase, "operator": "and"}}}),
-            3 if self.0.percent(20) => {
+            3 if self.random.percent(20) => {
                 json!({"match_phrase": {text: format!("{phrase} {phrase}")}})
             }
             3 => json!({"match_phrase": {text: phrase}}),
@@ -59,10 +74,10 @@ impl RequestGenerator {
             9 => {
                 json!({"prefix": {self.pick(&[text, "name", "tags"]): self.pick(&["r", "a", ""])}})
             }
-            10 if self.0.percent(50) => {
+            10 if self.random.percent(50) => {
                 json!({"terms": {text: self.some(3, |it| it.pick(&WORDS))}})
             }
-            10 => json!({"ids": {"values": self.some(20, |it| it.0.below(40).to_string())}}),
+            10 => json!({"ids": {"values": self.some(20, |it| it.random.below(40).to_string())}}),
             11 => json!({"constant_score": {"filter": self.query(depth - 1), "boost": boost}}),
             12 => json!({"match_all": {}}),
             _ => {
@@ -75,7 +90,7 @@ impl RequestGenerator {
                         it.some(most, |it| it.query(depth - 1)).into()
                     });
                 }
-                self.maybe(&mut bool, 30, "minimum_should_match", |it| it.0.below(3).into());
+                self.maybe(&mut bool, 30, "minimum_should_match", |it| it.random.below(3).into());
                 json!({"bool": bool})
             }
         }
@@ -84,15 +99,15 @@ impl RequestGenerator {
     /// A sort key, and a value to search after.
     fn sort_key(&mut self) -> (Value, Value) {
         let mut options = json!({"order": self.pick(&["asc", "desc"])});
-        match self.0.below(6) {
+        match self.random.below(6) {
             0 => (json!({"_score": options}), self.pick(&[0.1, 0.5, 1.0]).into()),
-            1 => (json!({"_id": options}), self.0.below(40).to_string().into()),
+            1 => (json!({"_id": options}), self.random.below(40).to_string().into()),
             _ => {
-                let field = self.pick(&SORTABLE);
+                let field = self.field(&SORTABLE);
                 self.maybe(&mut options, 20, "missing", |_| json!("_first"));
                 self.maybe(&mut options, 15, "missing", |it| it.value(field));
                 self.maybe(&mut options, 20, "mode", |it| it.pick(&["min", "max"]).into());
-                let after = if self.0.percent(15) { Value::Null } else { self.value(field) };
+                let after = if self.random.percent(15) { Value::Null } else { self.value(field) };
                 (json!({field: options}), after)
             }
         }
@@ -105,16 +120,16 @@ impl RequestGenerator {
 
     fn aggregation(&mut self, depth: u32, is_top: bool) -> Value {
         let mut subs = json!({});
-        if depth > 0 && self.0.percent(60) {
+        if depth > 0 && self.random.percent(60) {
             subs = self.aggregations(depth - 1, false);
         }
-        let mut aggregation = match self.0.below(if is_top { 13 } else { 11 }) {
+        let mut aggregation = match self.random.below(if is_top { 13 } else { 11 }) {
             0..=2 => return self.metric(),
             3..=5 => json!({"terms": self.terms(&mut subs)}),
             6 => json!({"filter": self.query(1)}),
             7 => json!({"filters": {
                 "filters": {"x": self.query(0), "w": self.query(1)},
-                "other_bucket": self.0.percent(50)}}),
+                "other_bucket": self.random.percent(50)}}),
             8 => json!({"range": self.ranges()}),
             9 | 10 => self.histogram(&mut subs),
             _ => json!({"composite": self.composite()}),
@@ -175,8 +190,8 @@ impl RequestGenerator {
     }
 
     fn steps(&mut self) -> (&'static str, Value) {
-        if self.0.percent(50) {
-            let field = self.pick(&NUMBERS);
+        if self.random.percent(50) {
+            let field = self.field(&NUMBERS);
             let interval = self.pick(&[0.7, 3.0, 10.0]);
             return ("histogram", json!({"field": field, "interval": interval}));
         }
@@ -193,12 +208,12 @@ impl RequestGenerator {
     fn composite(&mut self) -> Value {
         let mut sources = Vec::new();
         let mut after = json!({});
-        for name in ["x", "y", "z"].into_iter().take(self.0.within(1..=3) as usize) {
-            let terms = ("terms", json!({"field": self.pick(&SORTABLE)}));
-            let (kind, mut source) = if self.0.percent(70) { terms } else { self.steps() };
+        for name in ["x", "y", "z"].into_iter().take(self.random.within(1..=3) as usize) {
+            let terms = ("terms", json!({"field": self.field(&SORTABLE)}));
+            let (kind, mut source) = if self.random.percent(70) { terms } else { self.steps() };
             after[name] = self.value(source["field"].as_str().unwrap());
             source["order"] = self.pick(&["asc", "desc"]).into();
-            if self.0.percent(40) {
+            if self.random.percent(40) {
                 source["missing_bucket"] = true.into();
                 self.maybe(&mut source, 50, "missing_order", |it| {
                     it.pick(&["first", "last"]).into()
@@ -212,38 +227,44 @@ impl RequestGenerator {
         composite
     }
 
-    fn values(&mut self, fields: &[&str]) -> Value {
-        let field = self.pick(fields);
+    fn values(&mut self, fields: &[&'static str]) -> Value {
+        let field = self.field(fields);
         let mut values = json!({"field": field});
         self.maybe(&mut values, 25, "missing", |it| it.value(field));
         values
     }
 
+    fn field(&mut self, suitable: &[&'static str]) -> &'static str {
+        let mut favourites = self.favourite_fields.clone();
+        favourites.retain(|field| suitable.contains(field));
+        self.pick(if favourites.is_empty() { suitable } else { &favourites })
+    }
+
     fn value(&mut self, field: &str) -> Value {
-        let around_zero = self.0.below(21) as i64 - 10;
-        let is_extreme = self.0.percent(5);
+        let around_zero = self.random.below(21) as i64 - 10;
+        let is_extreme = self.random.percent(5);
         match field {
-            "count" if is_extreme => (edge(64, &mut self.0) as i64).into(),
-            "small" if is_extreme => (edge(32, &mut self.0) as i64).into(),
+            "count" if is_extreme => (edge(64, &mut self.random) as i64).into(),
+            "small" if is_extreme => (edge(32, &mut self.random) as i64).into(),
             "price" if is_extreme => {
-                serde_json::from_str(&format!("{}e-2", edge(128, &mut self.0))).unwrap()
+                serde_json::from_str(&format!("{}e-2", edge(128, &mut self.random))).unwrap()
             }
             "name" | "tags" => self.pick(&NAMES).into(),
-            "code" => format!("c{}", skewed(&mut self.0, 60)).into(),
+            "code" => format!("c{}", skewed(&mut self.random, 60)).into(),
             "count" => around_zero.into(),
-            "small" => self.0.below(5).into(),
+            "small" => self.random.below(5).into(),
             "ratio" | "price" => ((around_zero / 2) as f64 / 2.0).into(),
-            "sold" => self.0.percent(50).into(),
+            "sold" => self.random.percent(50).into(),
             _ => (SPRING_MILLIS + around_zero * 3000 * 60_000).into(),
         }
     }
 
     fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
-        pick(&mut self.0, choices)
+        pick(&mut self.random, choices)
     }
 
     fn some<T>(&mut self, most: u64, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
-        (0..self.0.within(1..=most)).map(|_| make(self)).collect()
+        (0..self.random.within(1..=most)).map(|_| make(self)).collect()
     }
 
     fn maybe(
@@ -253,7 +274,7 @@ impl RequestGenerator {
         name: &str,
         make: impl FnOnce(&mut Self) -> Value,
     ) {
-        if self.0.percent(percent) {
+        if self.random.percent(percent) {
             to[name] = make(self);
         }
     }
