@@ -5,12 +5,12 @@
 //! in the step.
 
 use jiff::Timestamp;
-use jiff::civil::Date;
-use jiff::tz::TimeZone;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::{AmbiguousOffset, TimeZone};
 
 /// Instants are clamped to this distance from 1970: about 126,000 years, which leaves room to add
 /// steps.
-const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
+pub(crate) const MAX_MICROS: i64 = 4_000_000_000_000_000_000;
 
 /// How a `date_histogram` cuts time into steps.
 #[derive(Clone, Debug)]
@@ -115,7 +115,11 @@ impl DateBucketing {
             CalendarUnit::Year => Ok(date.first_of_year()),
         };
         first
-            .and_then(|first| self.zone.to_timestamp(first.at(0, 0, 0, 0)))
+            .map(|first| first.at(0, 0, 0, 0))
+            .and_then(|midnight| {
+                end_of_gap(&self.zone, midnight)
+                    .map_or_else(|| self.zone.to_timestamp(midnight), Ok)
+            })
             .map_or(micros, |start| start.as_microsecond() + (micros - near.as_microsecond()))
     }
 
@@ -124,10 +128,21 @@ impl DateBucketing {
     }
 }
 
+/// The instant at which the local clock jumped over this time, if it did.
+pub(crate) fn end_of_gap(zone: &TimeZone, clock: DateTime) -> Option<Timestamp> {
+    let AmbiguousOffset::Gap { after, .. } = zone.to_ambiguous_timestamp(clock).offset() else {
+        return None;
+    };
+    let before_jump = after.to_timestamp(clock).ok()?;
+    Some(zone.following(before_jump).next()?.timestamp())
+}
+
+/// The calendar repeats after these 400 years.
+pub(crate) const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
+
 /// An instant with the same day and time, and how many years earlier it is. The database knows
 /// more years than `jiff` does, but the calendar repeats every 400.
 pub(crate) fn bring_near(micros: i64) -> (Timestamp, i64) {
-    const CYCLE_MICROS: i64 = 146_097 * 86_400_000_000;
     // Stay within ten cycles, not one, so that a future date does not get the zone's historical
     // rules.
     let cycles = micros / CYCLE_MICROS - (micros / CYCLE_MICROS).clamp(-10, 10);

@@ -68,8 +68,18 @@ fn first_midnight(zone: &TimeZone, micros: i64, unit: CalendarUnit) -> i64 {
     let today = zone.to_datetime(instant(micros)).date();
     std::iter::successors(Some(today), |date| date.yesterday().ok())
         .find(is_first)
-        .and_then(|date| zone.to_ambiguous_timestamp(date.into()).compatible().ok())
+        .and_then(|date| first_instant(zone, date))
         .map_or(micros, |midnight| midnight.as_microsecond())
+}
+
+/// A date's first midnight, or the jump of the clock that skipped it.
+fn first_instant(zone: &TimeZone, date: Date) -> Option<Timestamp> {
+    let midnight = zone.to_ambiguous_timestamp(date.into());
+    let earlier = midnight.earlier().ok()?;
+    if zone.to_datetime(earlier) == midnight.datetime() {
+        return Some(earlier);
+    }
+    zone.following(earlier).next().map(|jump| jump.timestamp())
 }
 
 fn instant(micros: i64) -> Timestamp {
@@ -82,6 +92,17 @@ mod tests {
     use super::*;
 
     const MINUTE: i64 = 60_000_000;
+
+    #[test]
+    fn a_day_whose_midnight_was_in_the_middle_of_a_gap_begins_at_its_end() {
+        // The clock went from 23:30 to 00:30.
+        let jump = "1919-03-31T04:30Z".parse::<Timestamp>().unwrap().as_microsecond();
+        let interval = DateInterval::Calendar(CalendarUnit::Day);
+        let zone = TimeZone::get("America/Toronto").unwrap();
+        let steps = DateBucketing { interval, zone, offset_micros: 0 };
+        assert_eq!(step_start(&steps, (jump + MINUTE).into()), jump.into());
+        assert_eq!(steps.floor(jump + MINUTE), jump);
+    }
 
     #[test]
     fn the_parser_agrees_wherever_a_clock_jumps() {

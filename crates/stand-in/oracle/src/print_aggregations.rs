@@ -177,19 +177,19 @@ impl<'a> AggregationPrinter<'a> {
         composite: &Composite,
         all: &BucketsByKey,
     ) -> Result<JsonObject> {
-        let key = |bucket_key: &BucketKey| {
+        let key = |bucket_key: &BucketKey, is_position| {
             let BucketKey::Parts(parts) = bucket_key else { return JsonObject::default() };
             composite
                 .sources
                 .iter()
                 .zip(parts)
                 .fold(JsonObject::default(), |key, (source, part)| {
-                    key.with(&source.name, self.part(source, part))
+                    key.with(&source.name, self.part(source, part, is_position))
                 })
         };
         let page = all.state.buckets.keys().take(composite.size);
-        let out = out.with_some("after_key", page.clone().next_back().map(key));
-        let head = |bucket_key| JsonObject::default().with("key", key(bucket_key));
+        let out = out.with_some("after_key", page.clone().next_back().map(|last| key(last, true)));
+        let head = |bucket_key| JsonObject::default().with("key", key(bucket_key, false));
         self.buckets(
             out,
             all,
@@ -198,10 +198,15 @@ impl<'a> AggregationPrinter<'a> {
         )
     }
 
-    fn part(&self, source: &CompositeSource, part: &OrderedValue) -> String {
+    fn part(&self, source: &CompositeSource, part: &OrderedValue, is_position: bool) -> String {
         match (part.value(), self.kind(&source.values)) {
             (None, _) => NULL.to_owned(),
             (Some(value), FieldType::Boolean) => (*value != Scalar::Int(0)).to_string(),
+            (Some(value), kind) if is_position => {
+                let printed = json::scalar(value, kind);
+                let string = source.format.as_ref().and_then(|it| it.print_position(&printed));
+                string.map_or(printed, |string| json::string(&string))
+            }
             (Some(value), kind) => {
                 let printed = json::scalar(value, kind);
                 json::as_string(&printed, &source.format).unwrap_or(printed)

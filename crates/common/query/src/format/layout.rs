@@ -61,10 +61,6 @@ impl DateFormat {
         };
         Ok(DateFormat { layouts, zone })
     }
-
-    pub fn is_iso(&self) -> bool {
-        matches!(self.layouts[0], DateLayout::Iso)
-    }
 }
 
 impl DateLayout {

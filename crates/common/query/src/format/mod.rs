@@ -31,13 +31,26 @@ impl Format {
             FormatKind::Boolean => {
                 FlooredDecimal::read(number, 0).map(|units| (units.ceiling() != 0).to_string())
             }
-            FormatKind::Date(format) => FlooredDecimal::read(number, 3)
-                .and_then(|micros| i64::try_from(micros.floor).ok())
-                .map(|micros| format.print(micros)),
+            FormatKind::Date(format) => micros_of(number).map(|micros| format.print(micros)),
             FormatKind::Number(format) => format.print(number),
         };
         printed.unwrap_or_else(|| number.to_owned())
     }
+
+    /// Like [`print`](Self::print), for a *position*: a sort value or a part of an `after_key`, which
+    /// the request for the next page sends back. It always reads back as the same value, or pages
+    /// would repeat or skip rows. It is `None` if that needs the number itself.
+    pub fn print_position(&self, number: &str) -> Option<String> {
+        match &self.0 {
+            FormatKind::Boolean => Some(self.print(number)),
+            FormatKind::Date(format) => micros_of(number).map(|it| format.print_position(it)),
+            FormatKind::Number(format) => format.print_exactly(number),
+        }
+    }
+}
+
+fn micros_of(millis: &str) -> Option<i64> {
+    FlooredDecimal::read(millis, 3)?.floor.try_into().ok()
 }
 
 /// An instant as `_source` shows it: `2027-01-04T10:30:00.000Z`, with six decimals if need be.

@@ -32,12 +32,15 @@ impl NumberFormat {
         {
             refuse!("the number [format] [{pattern}] is not supported; use one like #,##0.00");
         }
+        // In a pattern with a point but no `0`, Java takes the `#` nearest to the point for one.
+        let implies_zero = digits.contains('.') && !digits.contains('0');
         Ok(NumberFormat {
             prefix: prefix.to_owned(),
             suffix: suffix.to_owned(),
-            min_digits: whole.matches('0').count(),
+            min_digits: whole.matches('0').count() + usize::from(implies_zero && !whole.is_empty()),
             group_digits: whole.rsplit_once(',').map(|(_, group)| group.len()),
-            min_decimals: decimals.matches('0').count(),
+            min_decimals: decimals.matches('0').count()
+                + usize::from(implies_zero && whole.is_empty()),
             max_decimals: decimals.len(),
         })
     }
@@ -68,8 +71,18 @@ impl NumberFormat {
         Some(format!("{out}{point}{decimals}{}", self.suffix))
     }
 
+    /// `None` unless [`undo`](Self::undo) gives the same number back.
+    pub fn print_exactly(&self, number: &str) -> Option<String> {
+        let units = |text: &str| FlooredDecimal::read(text, self.max_decimals as u8);
+        let exact = units(number).filter(|units| units.exact)?;
+        self.print(number).filter(|printed| units(&self.undo(printed)) == Some(exact))
+    }
+
     /// A printed number, without what this format added to it.
     pub fn undo(&self, text: &str) -> String {
+        if let "NaN" | "Infinity" | "-Infinity" = text {
+            return text.to_owned();
+        }
         let text = text.strip_suffix(&self.suffix).unwrap_or(text);
         text.replacen(&self.prefix, "", 1).replace(',', "")
     }

@@ -8,7 +8,9 @@ use jiff::tz::{Offset, TimeZone};
 use jiff::{Span, Timestamp};
 use snapdex_schema::Result;
 
+use super::iso_8601;
 use super::layout::{DateFormat, DateLayout, MONTHS, PatternToken, WEEKDAYS};
+use crate::calendar::{CYCLE_MICROS, MAX_MICROS, bring_near, end_of_gap};
 use crate::decimal::FlooredDecimal;
 use crate::{CalendarUnit, DateBucketing, DateInterval};
 
@@ -52,16 +54,30 @@ impl DateFormat {
         self.apply_date_math(anchor, DateScanner(math), rounding).map(FlooredDecimal::exactly)
     }
 
+    /// The microseconds that a JSON number stands for. They are given by the first layout that can
+    /// read it, or else it is milliseconds. It is never a year of ISO 8601.
+    pub fn read_number(&self, text: &str, rounding: Rounding) -> Option<FlooredDecimal> {
+        let mut layouts = self.layouts.iter().filter(|it| !matches!(it, DateLayout::Iso));
+        let by_layout = layouts.find_map(|layout| layout.read(text, &self.zone, rounding));
+        by_layout.or_else(|| FlooredDecimal::read(text, 3))
+    }
+
+    /// The instant that a sort value or a part of an `after_key` names, if [`Self::print_position`]
+    /// could have printed it.
+    pub fn read_position(&self, text: &str) -> Option<i64> {
+        let in_format = || self.read_plain(text, Rounding::Down).filter(|micros| micros.exact);
+        read_iso_8601(text).or_else(|| in_format()?.floor.try_into().ok())
+    }
+
+    /// An instant in this format if that reads back as the same instant, and otherwise as `_source`
+    /// shows it.
+    pub fn print_position(&self, micros: i64) -> String {
+        let printed = self.print(micros);
+        if self.read_position(&printed) == Some(micros) { printed } else { iso_8601(micros) }
+    }
+
     fn read_plain(&self, text: &str, rounding: Rounding) -> Option<FlooredDecimal> {
-        self.layouts.iter().find_map(|layout| {
-            let mut input = DateScanner(text);
-            let parts = match layout {
-                DateLayout::Epoch { digits } => return FlooredDecimal::read(text, *digits),
-                DateLayout::Iso => input.iso()?,
-                DateLayout::Pattern(tokens) => input.pattern(tokens)?,
-            };
-            input.0.is_empty().then(|| parts.micros(&self.zone, rounding))?
-        })
+        self.layouts.iter().find_map(|layout| layout.read(text, &self.zone, rounding))
     }
 
     /// Applies steps such as `-1M+2d/w`.
@@ -74,12 +90,11 @@ impl DateFormat {
         while let Some(operator) = math.next() {
             let amount = if operator == '/' { 1 } else { math.number(1, 9).unwrap_or(1) };
             let (span, interval) = math_unit(math.next()?, amount)?;
-            let time =
-                Timestamp::from_microsecond(micros).ok()?.to_zoned_datetime(self.zone.clone());
             let steps = DateBucketing { interval, zone: self.zone.clone(), offset_micros: 0 };
             micros = match (operator, rounding) {
-                ('+', _) => time.checked_add(span).ok()?.timestamp().as_microsecond(),
-                ('-', _) => time.checked_sub(span).ok()?.timestamp().as_microsecond(),
+                _ if !(-MAX_MICROS..=MAX_MICROS).contains(&micros) => return None,
+                ('+', _) => self.add(micros, span)?,
+                ('-', _) => self.add(micros, -span)?,
                 ('/', Rounding::Down) => steps.floor(micros),
                 ('/', Rounding::Up) => steps.next(steps.floor(micros)) - 1,
                 _ => return None,
@@ -87,6 +102,45 @@ impl DateFormat {
         }
         Some(micros)
     }
+
+    fn add(&self, micros: i64, span: Span) -> Option<i64> {
+        let near = Timestamp::from_microsecond(micros).unwrap_or_else(|_| bring_near(micros).0);
+        let sum = near.to_zoned_datetime(self.zone.clone()).checked_add(span).ok()?;
+        Some(micros + (sum.timestamp().as_microsecond() - near.as_microsecond()))
+    }
+}
+
+impl DateLayout {
+    fn read(&self, text: &str, zone: &TimeZone, rounding: Rounding) -> Option<FlooredDecimal> {
+        let mut input = DateScanner(text);
+        let parts = match self {
+            DateLayout::Epoch { digits } => return read_epoch(text, *digits, rounding),
+            DateLayout::Iso => input.iso()?,
+            DateLayout::Pattern(tokens) => input.pattern(tokens)?,
+        };
+        input.0.is_empty().then(|| parts.micros(zone, rounding))?
+    }
+}
+
+/// Reads a number of units of `10^digits` microseconds. As in ISO 8601, a second without a fraction
+/// stands for all of that second, and anything finer for one instant.
+fn read_epoch(text: &str, digits: u8, rounding: Rounding) -> Option<FlooredDecimal> {
+    let mut micros = FlooredDecimal::read(text, digits)?;
+    let is_whole_second = digits == 6 && text.parse::<i64>().is_ok();
+    if is_whole_second && rounding == Rounding::Up {
+        micros.floor += 999_999;
+    }
+    Some(micros)
+}
+
+/// The instant for which [`iso_8601`] prints exactly this text, in a year of any length.
+fn read_iso_8601(text: &str) -> Option<i64> {
+    let (year, rest) = text.split_at(1 + text.get(1..)?.find('-')?);
+    let year: i32 = year.parse().ok()?;
+    let near: Timestamp = format!("{}{rest}", 2000 + year.rem_euclid(400)).parse().ok()?;
+    let cycles = i128::from(year.div_euclid(400)) - 2000 / 400;
+    let micros = i128::from(near.as_microsecond()) + cycles * i128::from(CYCLE_MICROS);
+    micros.try_into().ok().filter(|&micros| iso_8601(micros) == text)
 }
 
 fn math_unit(letter: char, amount: i32) -> Option<(Span, DateInterval)> {
@@ -140,6 +194,12 @@ impl DateParts {
             0,
         )
         .ok()?;
+        // If the clock skipped the start or the end of a day, the day is cut off at the jump.
+        let is_local_day = self.hour.is_none() && self.offset.is_none();
+        if is_local_day && let Some(jump) = end_of_gap(zone, clock) {
+            let is_up = rounding == Rounding::Up;
+            return Some(FlooredDecimal::exactly(jump.as_microsecond() - i64::from(is_up)));
+        }
         // By way of the offset, since the last day of 9999 has a clock time but no `Timestamp`.
         let offset = self.offset.unwrap_or_else(|| {
             use jiff::tz::AmbiguousOffset::{Fold, Gap, Unambiguous};

@@ -8,7 +8,7 @@ use super::histogram;
 use crate::format::FormatKind;
 use crate::limits::{MAX_BUCKETS, MAX_KEYS};
 use crate::options::{
-    JsonOptions, array, choice, count, descending, finite, object, repeated, single, text,
+    JsonOptions, array, choice, count, descending, finite, object, repeated, single,
 };
 use crate::{Composite, CompositeSource, Format, HistogramInterval, Nulls, Scalar};
 
@@ -72,8 +72,8 @@ fn after(
         {
             (None, _) => refuse!("[after] must have one value for each source, such as [{name}]"),
             (Some(Value::Null), _) if source.missing_bucket.is_some() => return Ok(None),
-            (Some(value), Some(Format(FormatKind::Number(format)))) => {
-                format.undo(text(name, value)?).into()
+            (Some(Value::String(printed)), Some(Format(FormatKind::Number(format)))) => {
+                format.undo(printed).into()
             }
             (Some(value), _) => value.clone(),
         };
@@ -81,7 +81,7 @@ fn after(
             Some(HistogramInterval::Numbers { .. }) => {
                 finite(name, &value).map(Scalar::double).map(Some)
             }
-            _ => field.value(&value).map(Some),
+            _ => field.position(&value).map(Some),
         }
     };
     sources.iter().map(part).collect()

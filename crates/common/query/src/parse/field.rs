@@ -173,6 +173,14 @@ impl ResolvedField<'_> {
         Ok(held)
     }
 
+    /// Like [`value`](Self::value), for `search_after` and `after`, which take whatever
+    /// [`Format::print_position`] printed.
+    pub fn position(&self, value: &Value) -> Result<Scalar> {
+        let micros = self.date_format().zip(value.as_str());
+        let micros = micros.and_then(|(format, text)| format.read_position(text));
+        micros.map_or_else(|| self.value(value), |micros| Ok(Scalar::Int(micros.into())))
+    }
+
     /// The value itself, unless no row could have it.
     pub fn exactly(&self, value: &Value) -> Result<Option<Scalar>> {
         Ok(match self.point(value, Rounding::Down)? {
@@ -231,13 +239,11 @@ impl ResolvedField<'_> {
         Ok(point)
     }
 
-    /// A bare number is milliseconds, unless a `format` was given that reads it otherwise.
     fn date(&self, text: &str, is_number: bool, rounding: Rounding) -> Option<FlooredDecimal> {
         let format = self.date_format()?;
-        let millis = || FlooredDecimal::read(text, 3).filter(|_| is_number);
-        if is_number && format.is_iso() {
-            return millis();
+        if is_number {
+            return format.read_number(text, rounding);
         }
-        format.read(text, rounding, self.now_micros).or_else(millis)
+        format.read(text, rounding, self.now_micros)
     }
 }

@@ -89,7 +89,7 @@ fn search_after(
     }
     let read = |((key, field), value): (&(SortKey, Option<ResolvedField>), &Value)| {
         if let Some(field) = field {
-            return (!value.is_null()).then(|| field.value(value)).transpose();
+            return (!value.is_null()).then(|| field.position(value)).transpose();
         }
         let given = text("search_after", value)?;
         let scalar = match (&key.by, context.mapping.key_type) {

@@ -65,7 +65,7 @@ impl SortKey {
         // From here on, consecutive doubles of milliseconds are more than a microsecond apart.
         const FAR_MILLIS: u64 = 1 << 43;
         if let Some(format) = &self.format {
-            return Some(format.print(number));
+            return format.print_position(number);
         }
         let (millis, _) = number.split_once('.').filter(|_| field == FieldType::Date)?;
         (millis.parse::<i64>().ok()?.unsigned_abs() >= FAR_MILLIS).then(|| number.to_owned())

@@ -73,6 +73,88 @@ fn dates_are_read_to_the_right_end() {
     }
 }
 
+/// Whether a range on a date holds an instant.
+fn holder(range: Value) -> impl Fn(i64) -> bool {
+    let query = filter(json!({"range": {"listed": range}}));
+    move |micros| match &query {
+        Query::Range { range: Range { from, to }, .. } => {
+            let value = Scalar::Int(micros.into());
+            from.as_ref().is_none_or(|it| *it <= value) && to.as_ref().is_none_or(|it| value < *it)
+        }
+        other => panic!("not a range: {other:?}"),
+    }
+}
+
+/// The parser turns a day into instants. This goes the other way, which has no ambiguities: an
+/// instant is in the range if its own local date is.
+#[test]
+fn a_day_holds_just_the_instants_of_that_local_date() {
+    const HALF_HOUR: i64 = 1_800_000_000;
+    let zones = "America/Nuuk America/Havana America/Sao_Paulo America/Toronto Asia/Dhaka \
+        Australia/Lord_Howe Europe/Vilnius Pacific/Apia";
+    for name in zones.split(' ') {
+        let zone = TimeZone::get(name).unwrap();
+        let date_of =
+            |micros| zone.to_datetime(Timestamp::from_microsecond(micros).unwrap()).date();
+        let changes = zone.following("1915-01-01T00:00Z".parse().unwrap());
+        let changes = changes.map(|change| change.timestamp().as_microsecond());
+        for change in changes.take_while(|&change| change < crate::NOW_MICROS) {
+            // If the clock goes back over midnight, neither day is a single stretch of time.
+            if date_of(change) < date_of(change - 1) {
+                continue;
+            }
+            let near =
+                (-52..=52).flat_map(|steps| [-1, 0].map(|it| change + steps * HALF_HOUR + it));
+            let near = Vec::from_iter(near.map(|micros| (micros, date_of(micros))));
+            for day in [date_of(change - 1), date_of(change)] {
+                for text in [day.to_string(), format!("{day}||/d")] {
+                    let [gte, gt, lte, lt] = ["gte", "gt", "lte", "lt"]
+                        .map(|side| holder(json!({side: text, "time_zone": name})));
+                    for &(micros, date) in &near {
+                        assert_eq!(
+                            [gte(micros), gt(micros), lte(micros), lt(micros)],
+                            [date >= day, date > day, date <= day, date < day],
+                            "{text} in {name}, at {}",
+                            iso_8601(micros)
+                        );
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_whole_second_is_the_same_however_it_is_written() {
+    for second in [1_700_000_000_i64, 2026, 0, -5] {
+        let iso = Timestamp::from_second(second).unwrap().to_string();
+        let formats = ["epoch_second", "iso8601||epoch_second", "date||iso8601||epoch_second"];
+        let mut spellings = Vec::from_iter(formats.map(|format| (json!(second), format)));
+        spellings.push((json!(second.to_string()), "epoch_second"));
+        spellings.push((json!(iso), "iso8601||epoch_second"));
+        for (value, format) in spellings {
+            let [gte, gt, lte, lt] = ["gte", "gt", "lte", "lt"]
+                .map(|side| holder(json!({side: value, "format": format})));
+            for micros in [-1, 0, 1, 999_999, 1_000_000].map(|it| second * 1_000_000 + it) {
+                let its = micros.div_euclid(1_000_000);
+                assert_eq!(
+                    [gte(micros), gt(micros), lte(micros), lt(micros)],
+                    [its >= second, its > second, its <= second, its < second],
+                    "{value} as {format}, at {micros}"
+                );
+            }
+        }
+    }
+    let fraction = json!({"gte": 5, "lte": 5.5, "format": "epoch_second"});
+    assert_eq!(ends(fraction), ["1970-01-01T00:00:05.000Z", "1970-01-01T00:00:05.500001Z"]);
+}
+
+#[test]
+fn date_math_reaches_the_last_day_of_9999() {
+    let range = json!({"gte": "9999-12-31||-1M/h", "lte": "9999-12-31||/d"});
+    assert_eq!(ends(range), ["9999-11-30T00:00:00.000Z", "+10000-01-01T00:00:00.000Z"]);
+}
+
 #[test]
 fn formats_print() {
     for (format, zone, expected) in [
@@ -93,6 +175,10 @@ fn formats_print() {
         ("0.0#", "0.135", "0.14"),
         ("000.##", "7.0", "007"),
         ("#", "0.2", "0"),
+        ("#.##", "0.5", "0.5"),
+        ("#,###.##", "-0.5", "-0.5"),
+        ("#.00", "0.5", ".50"),
+        (".##", "7", "7.0"),
         ("0", "NaN", "NaN"),
     ] {
         assert_eq!(printed(json!({"field": "weight", "format": format}), number), expected);

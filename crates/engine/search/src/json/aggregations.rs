@@ -41,20 +41,24 @@ fn write_level(
     }
 }
 
-/// Writes a value of a field, as a string if it is a number with a format.
+/// Writes a value of a field. A number is written as the string that `as_string` gives for it, if
+/// that gives one.
 fn write_value(
     json: &mut JsonWriter,
     value: &DecodedValue,
     field: FieldType,
-    format: Option<&Format>,
+    as_string: impl Fn(&str) -> Option<String>,
 ) {
-    match (value, format) {
-        (DecodedValue::Null, _) => json.text("null"),
-        (DecodedValue::Text(text), _) => json.string(text),
-        (&DecodedValue::Number(it), Some(format)) => {
-            json.string(&format.print(&number_text(it, field)))
+    match value {
+        DecodedValue::Null => json.text("null"),
+        DecodedValue::Text(text) => json.string(text),
+        &DecodedValue::Number(number) => {
+            let number = number_text(number, field);
+            match as_string(&number) {
+                Some(string) => json.string(&string),
+                None => json.number(&number),
+            }
         }
-        (&DecodedValue::Number(it), None) => json.number(&number_text(it, field)),
     }
 }
 
@@ -134,10 +138,10 @@ impl AggregationWriter<'_> {
             let key = || bucket.ordered_key.values().next().unwrap_or(DecodedValue::Null);
             match bucket.ordered_key.first_text(&mut buffer) {
                 Some(text) => json.name("key").string(text),
-                None => write_value(json.name("key"), &key(), field, None),
+                None => write_value(json.name("key"), &key(), field, |_| None),
             }
             if let Some(format) = &terms.format {
-                write_value(json.name("key_as_string"), &key(), field, Some(format));
+                write_value(json.name("key_as_string"), &key(), field, |it| Some(format.print(it)));
             }
             if terms.shows_errors {
                 json.name("doc_count_error_upper_bound").text("0");
@@ -173,14 +177,22 @@ impl AggregationWriter<'_> {
 
     fn composite(self, json: &mut JsonWriter, composite: &Composite) {
         if let Some(last) = self.state.buckets().last() {
-            json.name("after_key").object(|json| self.composite_key(json, composite, last));
+            json.name("after_key")
+                .object(|json| self.composite_key(json, composite, last, Format::print_position));
         }
         self.buckets(json, UNNAMED, |json, _, bucket| {
-            json.name("key").object(|json| self.composite_key(json, composite, bucket));
+            let print = |format: &Format, number: &str| Some(format.print(number));
+            json.name("key").object(|json| self.composite_key(json, composite, bucket, print));
         });
     }
 
-    fn composite_key(self, json: &mut JsonWriter, composite: &Composite, bucket: &Bucket) {
+    fn composite_key(
+        self,
+        json: &mut JsonWriter,
+        composite: &Composite,
+        bucket: &Bucket,
+        print: impl Fn(&Format, &str) -> Option<String>,
+    ) {
         for (source, value) in composite.sources.iter().zip(bucket.ordered_key.values()) {
             let field = self.mapping.field(source.values.field).kind;
             let field = source.steps.as_ref().map_or(field, key_type);
@@ -189,7 +201,8 @@ impl AggregationWriter<'_> {
                     json.name(&source.name).raw(flag != 0);
                 }
                 (value, ..) => {
-                    write_value(json.name(&source.name), &value, field, source.format.as_ref());
+                    let as_string = |number: &str| print(source.format.as_ref()?, number);
+                    write_value(json.name(&source.name), &value, field, as_string);
                 }
             }
         }

@@ -9,6 +9,7 @@ mod layout_equivalence;
 mod limits;
 mod local_scoring;
 mod outliers;
+mod paging;
 mod request_generator;
 mod rounds;
 mod row_generator;
