@@ -49,6 +49,20 @@ fn a_folder_or_port_that_is_not_its_own_is_refused() -> Result<()> {
     cluster.verify("shop")
 }
 
+#[test]
+fn postgres_refuses_a_folder_that_is_not_its_own() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).postgres().start()?;
+    cluster.kill_all()?;
+    let foreign = tempfile::tempdir()?;
+    for folder in ["extension", "data.new", "data"] {
+        fs::create_dir(foreign.path().join(folder))?;
+        fs::write(foreign.path().join(folder).join("thesis.tex"), "a week's work")?;
+    }
+    let store = cluster.process("store-1")?;
+    expect_refusal(store, foreign.path(), &[], "not PostgreSQL's")?;
+    expect_refusal(store, &cluster.process("node-1")?.dir, &[], "not PostgreSQL's")
+}
+
 /// Runs a process's command on `dir`, with some other flags changed too.
 fn expect_refusal(
     process: &Process,

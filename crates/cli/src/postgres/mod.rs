@@ -78,9 +78,10 @@ pub async fn run(config: Config) -> Result<Infallible> {
     ensure!(config.cluster.stores.len() == 1, "PostgreSQL must be its cluster's only store");
     let server = PostgresServer::claim(&config.dir).await;
     let server = server.with_context(|| format!("cannot use {}", config.dir.display()))?;
+    // The settings come first, because they mark the folder as ours.
+    server.write_settings(&config)?;
     server.copy_extension().context("cannot copy the extension")?;
     server.copy_secret(&config.cluster.secret).context("cannot copy the secret")?;
-    server.write_settings(&config)?;
     if !server.dir.join("data/PG_VERSION").exists() {
         server.initialise()?;
     }
@@ -108,7 +109,7 @@ impl PostgresServer {
         retry(LOCK_TIMEOUT, || handle.try_lock()).await.map_err(|_| {
             anyhow!("another process is using it; stop that one, or give another --dir")
         })?;
-        ensure!(!dir.join("identity.json").exists(), "it is not PostgreSQL's; give another --dir");
+        expect_own_or_empty(dir)?;
         if user.is_some() {
             nix::sys::stat::fchmod(&handle, Mode::from_bits_truncate(0o755))?;
         }
@@ -214,6 +215,25 @@ impl PostgresServer {
     fn path(&self, name: &str) -> String {
         format!("/proc/self/fd/{}/{name}", self.handle.as_raw_fd())
     }
+}
+
+/// Refuses a folder that has any files, unless this command has written its settings there.
+fn expect_own_or_empty(dir: &Path) -> Result<()> {
+    let settings = fs::read_to_string(dir.join("store.conf")).unwrap_or_default();
+    if settings.lines().any(|line| line.starts_with("snapdex.store = ")) {
+        return Ok(());
+    }
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name();
+        let harmless = ["pid", "pid.new", "store.conf.new", "lost+found"];
+        ensure!(
+            harmless.iter().any(|harmless| name == *harmless),
+            "it holds {}, and is not PostgreSQL's as `snapdex store --postgres` makes it; \
+             give an empty folder",
+            name.display()
+        );
+    }
+    Ok(())
 }
 
 /// The user that runs PostgreSQL if we are root. The database's superuser needs no password, so
