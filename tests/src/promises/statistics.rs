@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use super::history::{
-    PostgresEvents, ReadChannel, ReadQuery, RecordedRead, RequestError, RunHistory, TimeSpan,
-    TransactionOutcome, TransactionStep,
+    PostgresEvents, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RequestError, RunHistory,
+    TimeSpan, TransactionOutcome, TransactionStep,
 };
 use super::table::EditKind;
 
@@ -38,9 +38,11 @@ const ENOUGH_OF_POSTGRES: [(&str, usize); 6] = [
     ("prepared commits", 10),
     ("prepared rollbacks", 2),
     ("commits with synchronous_commit off", 20),
-    ("searches that pass over a logged commit", 20),
+    ("searches that pass over a logged commit", SEARCHES_PAST_A_STALL),
     ("pinned selects across a vacuum", 3),
 ];
+/// How many searches must show a later commit while an earlier one waits for a standby.
+pub(super) const SEARCHES_PAST_A_STALL: usize = 20;
 const BULK_ROWS: u64 = 500;
 
 /// Counts of what happened, by name.
@@ -93,7 +95,6 @@ impl RunStatistics {
         self.0.insert("relay restarts", postgres.restarts.len());
         self.0.insert("backends struck within a commit", postgres.commits_struck);
         self.0.insert("serialisation failures after the shards' word", postgres.failed_late.len());
-        let mut commits_sent = BTreeMap::new();
         for transaction in &record.transactions {
             let stamp = transaction.stamp;
             let sent = transaction.end.from;
@@ -106,16 +107,10 @@ impl RunStatistics {
             self.count("prepared commits across a restart", outlived && committed);
             let unsynced = postgres.unsynced.contains(&stamp);
             self.count("commits with synchronous_commit off", unsynced && committed);
-            commits_sent.insert(stamp, sent);
         }
-        for (read, answer) in record.answers() {
-            let taken = read.snapshot.taken;
-            let own = read.snapshot.own.map(|(stamp, _)| stamp);
-            let heads = answer.lanes.values().map(|it| it.head).filter(|it| Some(*it) != own);
-            let latest = heads.filter_map(|head| commits_sent.get(&head).copied()).max();
-            let passes = |stall: &TimeSpan| Some(stall.from) < latest && taken.until < stall.until;
-            let passes = read.via != ReadChannel::Select && postgres.stalls.values().any(passes);
-            self.count("searches that pass over a logged commit", passes);
+        let stalls = Vec::from_iter(postgres.stalls.values().copied());
+        self.0.insert("searches that pass over a logged commit", searches_past(record, &stalls));
+        for (read, _) in record.answers() {
             let across = record.is_pinned(read) && lies_across(read, &postgres.vacuums);
             self.count("pinned selects across a vacuum", across && read.via == ReadChannel::Select);
         }
@@ -198,4 +193,20 @@ impl fmt::Display for RunStatistics {
         let counts: Vec<_> = self.0.iter().map(|(name, count)| format!("{count} {name}")).collect();
         out.write_str(&counts.join(", "))
     }
+}
+
+/// Counts the searches that were made during one of `stalls`, and show a commit that was sent after it
+/// began.
+pub(super) fn searches_past(record: &RunHistory, stalls: &[TimeSpan]) -> usize {
+    let commits_sent =
+        BTreeMap::from_iter(record.transactions.iter().map(|it| (it.stamp, it.end.from)));
+    let searches = record.answers().filter(|(read, _)| read.via != ReadChannel::Select);
+    let is_past = |(read, answer): &(&RecordedRead, &ReadAnswer)| {
+        let own = read.snapshot.own.map(|(stamp, _)| stamp);
+        let heads = answer.lanes.values().map(|it| it.head).filter(|it| Some(*it) != own);
+        let latest = heads.filter_map(|head| commits_sent.get(&head).copied()).max();
+        let taken = read.snapshot.taken;
+        stalls.iter().any(|stall| Some(stall.from) < latest && taken.until < stall.until)
+    };
+    searches.filter(is_past).count()
 }

@@ -6,6 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::RngExt;
@@ -14,11 +15,13 @@ use super::client::{Client, SharedRunState};
 use super::{HASTY, PATIENT};
 use crate::Sql;
 use crate::promises::history::{
-    RequestKind, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
+    Micros, RequestKind, RunHistory, TimeSpan, Transaction, TransactionNumber, TransactionOutcome,
 };
+use crate::promises::statistics::{SEARCHES_PAST_A_STALL, searches_past};
 use crate::promises::table::LANES;
 
 const STALLED: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// The settings hold from the next start. The log is short, so that its files are soon used again.
 pub fn set_up(sql: &mut Sql) -> Result<()> {
@@ -87,6 +90,9 @@ impl Client<'_> {
         let stalled = self.stamps(&format!("SELECT application_name {STALLED}"));
         let from = self.shared.now();
         self.think(if stalled.is_empty() { 60 } else { 500 });
+        if !stalled.is_empty() {
+            self.wait_for_a_search_past(from);
+        }
         for stamp in stalled {
             let until = self.shared.now();
             let named = format!("application_name = '{stamp}'");
@@ -94,6 +100,20 @@ impl Client<'_> {
             if self.stamps(&cancel) == [stamp] {
                 self.shared.postgres(|it| it.stalls.insert(stamp, TimeSpan { from, until }));
             }
+        }
+    }
+
+    /// Holds a stall that began at `from` until a search has shown a later commit, if the run still
+    /// needs such searches. A fault may prevent that, or may itself wait for the stall to end.
+    fn wait_for_a_search_past(&mut self, from: Micros) {
+        let give_up = Instant::now() + LONGEST_STALL;
+        let is_needed = |record: &RunHistory| {
+            let earlier = record.postgres.iter().flat_map(|it| it.stalls.values().copied());
+            searches_past(record, &Vec::from_iter(earlier)) < SEARCHES_PAST_A_STALL
+                && searches_past(record, &[TimeSpan { from, until: Micros::MAX }]) == 0
+        };
+        while Instant::now() < give_up && is_needed(&self.shared.record()) {
+            self.think(100);
         }
     }
 
