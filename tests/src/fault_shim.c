@@ -22,6 +22,7 @@ enum { SOUND, LOW, FULL, SYNC_FAILS, SLOW };
 static struct machine {
     int64_t disk, clock_seconds, free_mebibytes, watched;
     uint16_t detours[1 << 16];
+    uint64_t faulty_inode, faulty_errno;
 } untouched;
 static int diary = -1;
 static volatile struct machine *machine = &untouched;
@@ -112,6 +113,22 @@ ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
     FIND(pwrite);
     note_write(file, count, offset);
     return is_refused(file) ? -1 : real(file, bytes, count, offset);
+}
+
+static int is_faulty(int file) {
+    struct stat found;
+    if (!machine->faulty_errno || fstat(file, &found) != 0 || !S_ISREG(found.st_mode)) return 0;
+    return found.st_ino == machine->faulty_inode && (errno = machine->faulty_errno);
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    FIND(read);
+    return is_faulty(file) ? -1 : real(file, bytes, count);
+}
+
+ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
+    FIND(pread);
+    return is_faulty(file) ? -1 : real(file, bytes, count, offset);
 }
 
 int fsync(int file) {

@@ -10,11 +10,12 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
+use nix::errno::Errno;
 use tempfile::TempDir;
 
 use crate::{Options, Process};
@@ -86,6 +87,20 @@ impl FaultShim {
     /// Sends its new connections to `port` to `detour` instead, however it learnt of that port.
     pub fn divert(&self, name: &str, port: u16, detour: u16) -> Result<()> {
         self.set(name, 32 + 2 * u64::from(port), &detour.to_ne_bytes())
+    }
+
+    /// Has every read of one file fail with `error`, until this is called with `None`.
+    pub fn fail_reads(&self, name: &str, fault: Option<(&Path, Errno)>) -> Result<()> {
+        let (inode, error) = match fault {
+            Some((path, error)) => {
+                // With another link, no later file can get its inode.
+                let inode = path.metadata()?.ino();
+                _ = fs::hard_link(path, self.0.path().join(format!("{inode}.faulty")));
+                (inode, error as u64)
+            }
+            None => (0, 0),
+        };
+        self.set(name, 32 + (2 << 16), [inode, error].map(u64::to_ne_bytes).as_flattened())
     }
 
     /// Begins its diary. What it wrote before is taken to have reached the disk.

@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, wait_for};
+use snapdex_tests::{Cluster, FaultShim, Process, wait_for};
 
 use crate::sample_table::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
 
@@ -212,7 +213,10 @@ fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
     reprice(&cluster, 1)?;
     for name in ["store-1", "store-2"] {
         let dir = &cluster.process(name)?.dir;
-        wait_for("the log's reach to be noted", || Ok(fs::metadata(dir.join("log/log/reach"))?))?;
+        wait_for("the log's reach to be noted", || {
+            ensure!(fs::read(dir.join("log/log/reach"))?[..8] != [0; 8], "it names no batch");
+            Ok(())
+        })?;
     }
     let mut sound = Vec::new();
     for name in ["store-1", "store-2"] {
@@ -237,6 +241,63 @@ fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
     cluster.wait_for_green()?;
     ensure!(cluster.process("store-2")?.dir.join("damaged").is_dir());
     expect_prices(&cluster.http(0), 1)
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_replaced_from_a_peer() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().stores(1)).start()?;
+    sample_table::create(&cluster, 2)?;
+    for kind in [".origin", ".manifest", ".raftlog"] {
+        settle(&cluster)?;
+        cluster.kill("node-1")?;
+        let newest = files(&cluster.process("node-1")?.dir, kind).into_iter().max();
+        machines.fail_reads("node-1", Some((&newest.context(kind)?, Errno::EIO)))?;
+        cluster.restart("node-1")?;
+        cluster.wait_for_green().context(kind)?;
+        expect_prices(&cluster.http(0), 0)?;
+    }
+    Ok(())
+}
+
+/// A wrong owner or a lack of memory can strike every member at once. So can EIO, on shared storage.
+#[test]
+fn an_error_that_passes_costs_no_member_its_only_copy() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options()).start()?;
+    sample_table::create(&cluster, 2)?;
+    let cases = [
+        (cluster.stores(), "checkpoint", Errno::EACCES, "acknowledging nothing"),
+        (cluster.stores(), "checkpoint", Errno::EIO, "is damaged"),
+        (cluster.nodes(), ".raftlog", Errno::ENOMEM, "acknowledging nothing"),
+        (cluster.nodes(), "/map", Errno::EACCES, "acknowledging nothing"),
+    ];
+    for (members, kind, error, words) in cases {
+        settle(&cluster)?;
+        members.iter().try_for_each(|member| cluster.kill(&member.name))?;
+        let log = |member: &Process| {
+            fs::read_to_string(cluster.dir().join(format!("logs/{}.log", member.name)))
+        };
+        for member in &members {
+            let oldest = files(&member.dir, kind).into_iter().min().context(kind)?;
+            machines.fail_reads(&member.name, Some((&oldest, error)))?;
+            let earlier = log(member)?.len();
+            cluster.restart(&member.name)?;
+            wait_for("the error to be met", || {
+                ensure!(log(member)?[earlier..].contains(words), "{kind}, {error}");
+                Ok(())
+            })?;
+        }
+        for member in &members {
+            ensure!(!member.dir.join("damaged").exists(), "{kind} was set aside after {error}");
+        }
+        members.iter().try_for_each(|member| cluster.kill(&member.name))?;
+        members.iter().try_for_each(|member| machines.fail_reads(&member.name, None))?;
+        members.iter().try_for_each(|member| cluster.restart(&member.name))?;
+        cluster.wait_for_green()?;
+        expect_prices(&cluster.http(0), 0)?;
+    }
+    Ok(())
 }
 
 /// Has every process write its state to files, and cut its log.

@@ -6,9 +6,13 @@
 //! silently. A member with a damaged log does know that it has lost data. So a store first waits
 //! until so many others still have their logs that every majority includes one of them. From then
 //! until it has caught up, a marker file keeps it from being counted as a store that has its log.
+//!
+//! A store's log is cut at its checkpoint, so that file may be the only copy of the tables. One that
+//! is damaged stays where it is until another store says that it has the tables.
 
 use std::fs;
 use std::io;
+use std::mem::replace;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
@@ -17,9 +21,9 @@ use anyhow::{Result, bail};
 use snapdex_consensus::{Consensus, Error, Options};
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::DiskState;
-use snapdex_protocol::{Member, Network, write_atomically};
+use snapdex_protocol::{Member, Network, is_damage, write_atomically};
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::DiskMonitor;
 use crate::free_space::test_write;
@@ -29,6 +33,7 @@ const SET_ASIDE: &str = "damaged";
 /// Present from when a store sets its log aside until it has caught up.
 const REFILLING: &str = "refilling";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REREAD_INTERVAL: Duration = Duration::from_secs(5);
 
 impl DiskMonitor {
     /// Opens the process's log. One that is damaged is set aside for an empty one, if that is safe.
@@ -53,8 +58,45 @@ impl DiskMonitor {
         Ok(consensus)
     }
 
+    /// Reads a store's checkpoint at `path`, with `read`. It returns `None` if there is none, or if
+    /// it was damaged and has been set aside, to be replaced by a peer's.
+    pub async fn read_checkpoint<T>(
+        &self,
+        network: &Network,
+        path: &Path,
+        read: impl Fn() -> Result<T>,
+    ) -> Result<Option<T>> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let stores = &self.0.cluster.stores;
+        let found = loop {
+            let damage = match block_in_place(&read) {
+                Ok(found) => break Some(found),
+                Err(error) if error.downcast_ref().is_some_and(is_damage) => format!("{error:#}"),
+                Err(error) => return Err(error),
+            };
+            if stores.len() == 1 {
+                bail!("{damage}. There is no other copy: restore this folder from a backup");
+            }
+            if self.state() != DiskState::Damaged {
+                self.note_damage(&format!("the checkpoint is damaged: {damage}"));
+                self.report_damaged(format!("{damage}; waiting for a store that has the tables"));
+            }
+            // The error may pass, so the file is read again for as long as it is the only hope.
+            if timeout(REREAD_INTERVAL, another_has_checkpoint(network, stores)).await.is_ok() {
+                self.set_aside(path)?;
+                break None;
+            }
+        };
+        self.report_mended();
+        self.0.report.send_modify(|report| report.has_checkpoint = found.is_some());
+        Ok(found)
+    }
+
     /// Records that a store again has everything that it ever acknowledged.
     pub fn note_caught_up(&self) -> io::Result<()> {
+        self.0.report.send_if_modified(|report| !replace(&mut report.has_checkpoint, true));
         if !self.0.report.borrow().has_log {
             fs::remove_file(self.0.dir.join(REFILLING))?;
             self.0.report.send_modify(|report| report.has_log = true);
@@ -101,14 +143,37 @@ impl DiskMonitor {
             (false, ..) => return Ok(()),
             (true, ..) => {}
         }
-        let reason = format!("{damage}; waiting for other stores that still have their logs");
+        self.report_damaged(format!(
+            "{damage}; waiting for other stores that still have their logs"
+        ));
+        others_have_logs(network, &cluster.stores).await;
+        write_atomically(&self.0.dir.join(REFILLING), &[])?;
+        self.report_mended();
+        Ok(())
+    }
+
+    fn report_damaged(&self, reason: String) {
         self.0.report.send_modify(|report| {
             (report.state, report.reason) = (DiskState::Damaged, Some(reason));
         });
-        others_have_logs(network, &cluster.stores).await;
-        write_atomically(&self.0.dir.join(REFILLING), &[])?;
-        self.0.report.send_modify(|report| (report.state, report.reason) = Default::default());
-        Ok(())
+    }
+
+    fn report_mended(&self) {
+        self.0.report.send_modify(|report| {
+            if report.state == DiskState::Damaged {
+                (report.state, report.reason) = Default::default();
+            }
+        });
+    }
+}
+
+async fn another_has_checkpoint(network: &Network, stores: &[Member]) {
+    loop {
+        let reports = network.call_all(stores, &CheckDisk, 4 * POLL_INTERVAL).await;
+        if reports.values().any(|report| report.has_checkpoint) {
+            return;
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -157,12 +157,13 @@ impl DiskMonitor {
 
     async fn serve_status_while_damaged(&self, listener: &OwnedFd) -> Result<()> {
         let mut report = self.subscribe();
-        report.wait_for(|now| now.state == DiskState::Damaged).await?;
-        tokio::select! {
-            ended = self.serve_disk_status(listener) => ended?,
-            _ = report.wait_for(|now| now.state != DiskState::Damaged) => {}
+        loop {
+            report.wait_for(|now| now.state == DiskState::Damaged).await?;
+            tokio::select! {
+                ended = self.serve_disk_status(listener) => ended?,
+                _ = report.wait_for(|now| now.state != DiskState::Damaged) => {}
+            }
         }
-        std::future::pending().await
     }
 
     /// Returns the error, unless a disk failure caused it.

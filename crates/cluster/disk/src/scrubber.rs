@@ -99,8 +99,7 @@ impl ChecksumReader {
 
 /// Whether the error is about the file. Running out of file descriptors, for example, is not.
 fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(nix::libc::EIO)
+    error.kind() == ErrorKind::NotFound || snapdex_protocol::is_damage(error)
 }
 
 #[cfg(test)]

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use nix::libc::EIO;
+
 /// Replaces the file at `path`, so that after a crash it is whole, and either old or new.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let new = path.with_added_extension("new");
@@ -32,9 +34,21 @@ pub fn write_checksummed(path: &Path, bytes: &[u8]) -> io::Result<()> {
     write_atomically(path, &[bytes, &crc32fast::hash(bytes).to_le_bytes()].concat())
 }
 
+/// Whether an error from *reading* a file shows that its contents are lost. Any other error, such as
+/// a missing permission or a lack of descriptors, says nothing about them, and must never be a reason
+/// to discard the file.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        || error.raw_os_error() == Some(EIO)
+}
+
 /// Reads what [`write_checksummed`] wrote. A damaged file is [`io::ErrorKind::InvalidData`].
 pub fn read_checksummed(path: &Path) -> io::Result<Vec<u8>> {
-    match fs::read(path)?.split_last_chunk() {
+    let found = fs::read(path).map_err(|error| match is_damage(&error) {
+        true => io::Error::new(io::ErrorKind::InvalidData, error.to_string()),
+        false => error,
+    })?;
+    match found.split_last_chunk() {
         Some((bytes, sum)) if crc32fast::hash(bytes) == u32::from_le_bytes(*sum) => {
             Ok(bytes.into())
         }

@@ -26,7 +26,9 @@ pub mod to_database;
 pub mod to_node;
 mod transport;
 
-pub use atomic_file::{read_checksummed, write_atomically, write_checksummed, write_privately};
+pub use atomic_file::{
+    is_damage, read_checksummed, write_atomically, write_checksummed, write_privately,
+};
 pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};

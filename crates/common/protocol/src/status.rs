@@ -151,6 +151,8 @@ pub struct DiskReport {
     /// Whether its log is open and complete. It is false while a replacement for a damaged log
     /// catches up.
     pub has_log: bool,
+    /// Whether it is a store that has the tables: it has read its checkpoint, or has caught up.
+    pub has_checkpoint: bool,
     /// How often it has found a file damaged since it started.
     pub damage_found: u64,
     /// What it found last. That may well have been repaired since.

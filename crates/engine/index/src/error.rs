@@ -78,6 +78,15 @@ impl IndexError {
         move |source| IndexError::Io { path: path.to_owned(), source }
     }
 
+    /// For an error in reading a file. If the disk cannot give back its bytes, that file is lost, but
+    /// the disk may well take another.
+    pub(crate) fn unreadable(path: &Path, error: io::Error) -> Self {
+        match error.raw_os_error() {
+            Some(nix::libc::EIO) => IndexError::damaged(path, error),
+            _ => IndexError::io(path)(error).or_missing(),
+        }
+    }
+
     /// For a file that a checkpoint names, and that must therefore exist.
     pub fn or_missing(self) -> Self {
         match self {

@@ -157,7 +157,7 @@ impl ReplicaFolder {
     /// Reads what [`write`](Self::write) wrote.
     pub fn read<T: DeserializeOwned>(&self, name: &FileName) -> Result<T> {
         let path = self.path(name);
-        let bytes = fs::read(&path).map_err(|error| IndexError::io(&path)(error).or_missing())?;
+        let bytes = fs::read(&path).map_err(|error| IndexError::unreadable(&path, error))?;
         let (format, value) = bytes
             .split_last_chunk()
             .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum))

@@ -95,7 +95,8 @@ async fn serve(
     // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
     let consensus = disk.open_log(&network, options).await?;
-    let (replica, applying) = StoreReplica::join(folder.path(), disk, &consensus, cluster).await?;
+    let (replica, applying) =
+        StoreReplica::join(folder.path(), disk, &network, &consensus, cluster).await?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
     let store = Arc::new(Store::new(member.id(), replica, network, write_budget));

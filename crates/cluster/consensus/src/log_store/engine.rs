@@ -1,52 +1,84 @@
 //! A wrapper that keeps `raft-engine` from aborting the process when an fsync fails.
 //!
 //! The engine panics on a failed fsync, and our callers catch that. But it also syncs each of its
-//! two files when it is dropped, where a second panic would abort. And a panic does not say whether
-//! the files are damaged or the disk only refused a write. We need to know, so that an intact log
-//! is never discarded.
+//! two files when it is dropped, where a second panic would abort. And neither a panic nor the
+//! engine's errors say whether the files are damaged or the system only refused a call. We need to
+//! know, so that an intact log is never discarded.
 //!
 //! The engine also panics on an entry whose file has been truncated, so such a read is turned into
 //! an error.
+//!
+//! When it moves entries to another file, the engine writes several batches to one fsync. A power cut
+//! could then tear a batch that is not the last, which its recovery does not notice. So each of those
+//! writes is synced.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+use nix::errno::Errno;
+use nix::libc::EIO;
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
 use super::zero_fill::ZeroFillWriter;
 
-type RaftEngine = raft_engine::Engine<SyncTrackingFileSystem>;
+/// The extension of the files to which batches are appended.
+pub const APPEND_EXTENSION: &str = "raftlog";
+/// The extension of the files to which the engine moves old entries.
+pub const REWRITE_EXTENSION: &str = "rewrite";
+
+type RaftEngine = raft_engine::Engine<ErrorTrackingFileSystem>;
 
 /// An open engine. Everything was synced when it was written, so errors on closing are ignored.
 pub struct Engine(Option<RaftEngine>);
 
-/// The ordinary file system, which remembers the first fsync that failed.
+/// The ordinary file system, which remembers the first call that failed.
 #[derive(Clone, Default)]
-pub struct SyncTrackingFileSystem {
-    failed_sync: Arc<OnceLock<i32>>,
+pub struct ErrorTrackingFileSystem {
+    first_error: Arc<OnceLock<(Call, i32)>>,
     /// While it opens, the engine reads to the end of each file. Later, reaching the end is an
     /// error.
     is_open: Arc<AtomicBool>,
 }
 
+/// A call to the file system that failed.
+pub enum FileError {
+    /// The disk could not give back a file's bytes.
+    Unreadable(io::Error),
+    /// Anything else, which says nothing about the contents of the files.
+    Refused(io::Error),
+}
+
+#[derive(Clone, Copy)]
+enum Call {
+    Read,
+    Other,
+}
+
 pub struct LogFile {
     plain: Arc<<DefaultFileSystem as FileSystem>::Handle>,
-    files: SyncTrackingFileSystem,
+    syncs_each_write: bool,
+    files: ErrorTrackingFileSystem,
 }
 
 pub struct LogFileReader {
     plain: <DefaultFileSystem as FileSystem>::Reader,
     must_fill: bool,
+    files: ErrorTrackingFileSystem,
+}
+
+pub struct LogFileWriter {
+    plain: ZeroFillWriter<<DefaultFileSystem as FileSystem>::Writer>,
+    file: Arc<LogFile>,
 }
 
 impl Engine {
     pub fn open(
         config: raft_engine::Config,
-        files: &SyncTrackingFileSystem,
+        files: &ErrorTrackingFileSystem,
     ) -> raft_engine::Result<Engine> {
         files.is_open.store(false, SeqCst);
         let engine = RaftEngine::open_with_file_system(config, Arc::new(files.clone()))?;
@@ -69,51 +101,110 @@ impl Drop for Engine {
     }
 }
 
-impl SyncTrackingFileSystem {
-    /// Why an fsync failed, if one has.
-    pub fn failed_sync(&self) -> Option<io::Error> {
-        self.failed_sync.get().copied().map(io::Error::from_raw_os_error)
+impl ErrorTrackingFileSystem {
+    /// The first call that failed, if one has.
+    pub fn first_error(&self) -> Option<FileError> {
+        let &(call, code) = self.first_error.get()?;
+        let error = io::Error::from_raw_os_error(code);
+        Some(match call {
+            Call::Read if code == EIO => FileError::Unreadable(error),
+            Call::Read | Call::Other => FileError::Refused(error),
+        })
     }
 
-    fn wrap(&self, plain: <DefaultFileSystem as FileSystem>::Handle) -> LogFile {
-        LogFile { plain: Arc::new(plain), files: self.clone() }
+    fn track<T>(&self, call: Call, outcome: io::Result<T>) -> io::Result<T> {
+        outcome.inspect_err(|error| _ = self.first_error.set((call, error_number(error))))
+    }
+
+    fn wrap(
+        &self,
+        path: &Path,
+        opened: io::Result<<DefaultFileSystem as FileSystem>::Handle>,
+    ) -> io::Result<LogFile> {
+        Ok(LogFile {
+            plain: Arc::new(self.track(Call::Other, opened)?),
+            syncs_each_write: is_of_kind(path, REWRITE_EXTENSION),
+            files: self.clone(),
+        })
     }
 }
 
-impl FileSystem for SyncTrackingFileSystem {
+pub fn is_of_kind(file: &Path, extension: &str) -> bool {
+    file.extension().is_some_and(|found| found == extension)
+}
+
+/// The number of an error that has just happened on this thread. The engine's own file system keeps
+/// only its kind, which is the same for EIO as for EMFILE.
+fn error_number(error: &io::Error) -> i32 {
+    error.raw_os_error().unwrap_or_else(Errno::last_raw)
+}
+
+impl FileSystem for ErrorTrackingFileSystem {
     type Handle = LogFile;
     type Reader = LogFileReader;
-    type Writer = ZeroFillWriter<<DefaultFileSystem as FileSystem>::Writer>;
+    type Writer = LogFileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        Ok(self.wrap(DefaultFileSystem.create(path)?))
+        self.wrap(path.as_ref(), DefaultFileSystem.create(&path))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        Ok(self.wrap(DefaultFileSystem.open(path, permission)?))
+        self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        DefaultFileSystem.delete(path)
+        self.track(Call::Other, DefaultFileSystem.delete(path))
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        DefaultFileSystem.rename(from, to)
+        self.track(Call::Other, DefaultFileSystem.rename(from, to))
     }
 
-    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Self::Reader> {
+    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<LogFileReader> {
         let plain = DefaultFileSystem.new_reader(file.plain.clone())?;
-        Ok(LogFileReader { plain, must_fill: self.is_open.load(SeqCst) })
+        Ok(LogFileReader { plain, must_fill: self.is_open.load(SeqCst), files: self.clone() })
     }
 
-    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.plain.clone()).map(ZeroFillWriter::new)
+    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<LogFileWriter> {
+        let plain = ZeroFillWriter::new(DefaultFileSystem.new_writer(file.plain.clone())?);
+        Ok(LogFileWriter { plain, file })
+    }
+}
+
+impl Write for LogFileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.files.track(Call::Other, self.plain.write(bytes))?;
+        if self.file.syncs_each_write {
+            self.file.sync()?;
+        }
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.plain.flush()
+    }
+}
+
+impl Seek for LogFileWriter {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.plain.seek(to)
+    }
+}
+
+impl WriteExt for LogFileWriter {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.file.files.track(Call::Other, self.plain.truncate(offset))
+    }
+
+    /// The engine goes on without the space if this fails.
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.plain.allocate(offset, size)
     }
 }
 
 impl Read for LogFileReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.plain.read(buffer)? {
+        match self.files.track(Call::Read, self.plain.read(buffer))? {
             0 if self.must_fill && !buffer.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
             read => Ok(read),
         }
@@ -128,18 +219,46 @@ impl Seek for LogFileReader {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        self.plain.truncate(offset)
+        self.files.track(Call::Other, self.plain.truncate(offset))
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        self.plain.file_size()
+        self.files.track(Call::Other, self.plain.file_size())
     }
 
     fn sync(&self) -> io::Result<()> {
-        let Err(error) = self.plain.sync() else { return Ok(()) };
-        self.files.failed_sync.get_or_init(|| error.raw_os_error().unwrap_or(nix::libc::EIO));
+        let Err(error) = self.files.track(Call::Other, self.plain.sync()) else { return Ok(()) };
         // A thread that is unwinding acknowledges nothing, so the error can be ignored. It would
         // cause a second panic.
         if std::thread::panicking() { Ok(()) } else { Err(error) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `/dev/null` takes any write and refuses every fsync, which shows when there is one.
+    #[test]
+    fn only_writes_of_moved_entries_are_synced_at_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = ErrorTrackingFileSystem::default();
+        let write = |extension| {
+            let path = dir.path().join("1").with_extension(extension);
+            std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+            let file = files.open(path, Permission::ReadWrite).unwrap();
+            files.new_writer(Arc::new(file)).unwrap().write_all(b"a batch")
+        };
+        assert!(write(APPEND_EXTENSION).is_ok());
+        assert!(write(REWRITE_EXTENSION).is_err());
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_opened_is_not_taken_to_be_unreadable() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = ErrorTrackingFileSystem::default();
+        assert!(files.open(dir.path(), Permission::ReadWrite).is_err());
+        let Some(FileError::Refused(error)) = files.first_error() else { panic!() };
+        assert_eq!(error.raw_os_error(), Some(nix::libc::EISDIR));
     }
 }

@@ -16,6 +16,7 @@ mod engine;
 mod failure;
 mod open;
 mod purge;
+mod reach;
 mod zero_fill;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use tokio::sync::watch;
 
 use self::engine::Engine;
 pub use self::failure::LogFailure;
+use self::reach::Reach;
 use crate::member::{LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 use crate::types::GroupId;
 
@@ -51,6 +53,7 @@ pub struct LogStore {
     purging: Arc<Mutex<()>>,
     /// The number of the last batch that was synced, in any run.
     batches: Arc<AtomicU64>,
+    reach: Reach,
     failure: Arc<watch::Sender<Option<String>>>,
     timing: Arc<Mutex<WriteTiming>>,
 }
@@ -148,7 +151,7 @@ impl LogStore {
             tags.push(tag);
             if batch.approximate_size() >= BATCH_BYTES || changes.peek().is_none() {
                 let number = self.batches.load(SeqCst) + 1;
-                open::number_batch(&mut batch, number)?;
+                reach::number_batch(&mut batch, number)?;
                 let start = Instant::now();
                 self.timing.lock().running_since = Some(start);
                 let written = self.engine.write(&mut batch, !Bug::FsyncSkipped.is_planted());
@@ -157,6 +160,7 @@ impl LogStore {
                 written?;
                 self.batches.store(number, SeqCst);
                 synced(std::mem::take(&mut tags));
+                self.reach.seal(&self.engine, number)?;
             }
         }
         Ok(())

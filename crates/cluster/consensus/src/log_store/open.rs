@@ -2,14 +2,17 @@
 //!
 //! The engine treats any corruption in its newest file as a torn write, and drops everything after
 //! it. That is right after a crash. After damage, it would silently lose acknowledged entries and
-//! destroy what is left of them. So batches are numbered, and every few seconds the number of the
-//! last synced batch is saved in a separate file. A log that ends before that batch is damaged. The
-//! engine's repairs can also be undone ([`PreRecoveryLogBackup`]), which leaves a damaged log as it was
-//! found.
+//! destroy what is left of them. So the log keeps track of how far it has been synced ([`Reach`]), and
+//! one that ends before that is damaged. The engine's repairs can also be undone
+//! ([`PreRecoveryLogBackup`]), which leaves a damaged log as it was found.
+//!
+//! A log is damaged only if its bytes are wrong or cannot be read. If the system refuses a call, as
+//! for lack of permission or of space, the log may well be intact, and the disk has failed instead.
 //!
 //! An entry's own checksum is verified when it is read. If that fails, the next start verifies
 //! every entry.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,22 +21,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use raft_engine::ReadableSize;
 use raft_engine::internals::LogQueue;
-use raft_engine::{LogBatch, ReadableSize};
-use snapdex_protocol::{read_checksummed, write_checksummed};
+use snapdex_protocol::is_damage;
 
-use super::engine::{Engine, SyncTrackingFileSystem};
+use super::engine::{
+    APPEND_EXTENSION, Engine, ErrorTrackingFileSystem, FileError, REWRITE_EXTENSION, is_of_kind,
+};
+use super::reach::{self, Reach};
 use super::{BATCH_BYTES, EntryIndexAccessor, LogStore};
 use crate::types::{Error, GroupId};
 
 const FILE_BYTES: u64 = 16 << 20;
 const FILES_BEFORE_PURGE: u64 = 4;
 
-/// Batches are numbered under an id that no group has.
-const NUMBERING: u64 = u64::MAX;
-const NUMBER_KEY: &[u8] = b"batch";
-
-const LAST_BATCH_FILE: &str = "reach";
 /// This file exists from a failed read until every entry has been verified.
 const VERIFY_MARKER_FILE: &str = "doubted";
 const UNDO: &str = "undo";
@@ -47,34 +48,45 @@ impl LogStore {
 
     pub(super) fn open_sized(dir: &Path, file_bytes: u64) -> Result<LogStore, Error> {
         let failed = |source| Error::Log { dir: dir.into(), source };
-        let undo = PreRecoveryLogBackup::prepare(dir).map_err(failed)?;
+        let damaged = |reason: String| Error::Damaged { dir: dir.into(), reason };
+        let undo = PreRecoveryLogBackup::begin(dir).map_err(failed)?;
+        let newest = NewestFiles::read(dir).map_err(|error| match is_damage(&error) {
+            true => damaged(format!("its newest file cannot be read: {error}")),
+            false => failed(error),
+        })?;
+        undo.fill(&newest).map_err(failed)?;
+
         // The engine has assertions about its files, which a damaged folder may break.
-        let files = SyncTrackingFileSystem::default();
-        let opened = catch_unwind(AssertUnwindSafe(|| LogStore::recover(dir, file_bytes, &files)));
-        match opened.unwrap_or_else(|_| Err(flaw("its files contradict one another"))) {
-            Ok(disk) => {
-                undo.discard().and_then(|()| sync_files(dir)).map(|()| disk).map_err(failed)
+        let files = ErrorTrackingFileSystem::default();
+        let recover = || LogStore::recover(dir, file_bytes, &newest, &files);
+        let opened = catch_unwind(AssertUnwindSafe(recover))
+            .unwrap_or_else(|_| Err(flaw("its files contradict one another")));
+        // The engine takes any failed read of its newest file for a torn write, so it may have
+        // opened in spite of an error.
+        let error = match (opened, files.first_error()) {
+            (Ok(disk), None) => {
+                return undo
+                    .discard()
+                    .and_then(|()| sync_files(dir))
+                    .map(|()| disk)
+                    .map_err(failed);
             }
-            Err(flaw) => {
-                undo.apply().map_err(failed)?;
-                Err(match (flaw, files.failed_sync()) {
-                    (_, Some(error)) => failed(error),
-                    (EngineError::Io(error), _)
-                        if error.raw_os_error().is_some_and(is_unrelated_to_contents) =>
-                    {
-                        failed(error)
-                    }
-                    (flaw, _) => Error::Damaged { dir: dir.into(), reason: flaw.to_string() },
-                })
-            }
-        }
+            (_, Some(FileError::Refused(error))) => failed(error),
+            (_, Some(FileError::Unreadable(error))) => damaged(error.to_string()),
+            (Err(EngineError::Io(error)), None) if error.raw_os_error().is_some() => failed(error),
+            (Err(flaw), None) => damaged(flaw.to_string()),
+        };
+        undo.apply().map_err(failed)?;
+        Err(error)
     }
 
     fn recover(
         dir: &Path,
         file_bytes: u64,
-        files: &SyncTrackingFileSystem,
+        newest: &NewestFiles,
+        files: &ErrorTrackingFileSystem,
     ) -> Result<LogStore, EngineError> {
+        let (reach, last_synced) = Reach::find(dir, newest.appended_to())?;
         let config = raft_engine::Config {
             dir: dir.to_str().ok_or(io::Error::from(nix::Error::EILSEQ))?.into(),
             target_file_size: ReadableSize(file_bytes),
@@ -84,16 +96,16 @@ impl LogStore {
             ..Default::default()
         };
         let engine = Engine::open(config, files)?;
-        let number = |bytes: Vec<u8>| bytes.try_into().map_or(0, u64::from_le_bytes);
-        let batches = engine.get(NUMBERING, NUMBER_KEY).map_or(0, number);
-        let last_batch = read_checksummed(&dir.join(LAST_BATCH_FILE)).map_or(0, number);
-        if batches < last_batch {
-            return Err(flaw(&format!("it ends at batch {batches}, and had reached {last_batch}")));
+        let batches = reach::last_batch(&engine);
+        if batches < last_synced {
+            return Err(flaw(&format!(
+                "it ends at batch {batches}, and had reached {last_synced}"
+            )));
         }
         let engine = Arc::new(engine);
         let batches = Arc::new(batches.into());
-        let (writes, purging, failure) = Default::default();
-        let disk = LogStore { engine, writes, purging, batches, failure, timing: Arc::default() };
+        let (writes, purging, failure, timing) = Default::default();
+        let disk = LogStore { engine, writes, purging, batches, reach, failure, timing };
         disk.groups()
             .try_for_each(|group| disk.load(group).map(drop))
             .map_err(EngineError::Corruption)?;
@@ -111,10 +123,10 @@ impl LogStore {
         let dir = Path::new(self.engine.path());
         let last_batch = self.batches.load(SeqCst);
         if std::mem::replace(noted, last_batch) != last_batch {
-            write_checksummed(&dir.join(LAST_BATCH_FILE), &last_batch.to_le_bytes())?;
+            self.reach.save(dir, last_batch)?;
         }
         let (_, newest) = self.engine.file_span(LogQueue::Append);
-        dir.join(format!("{newest:016}.raftlog")).metadata().map(drop)
+        dir.join(format!("{newest:016}.{APPEND_EXTENSION}")).metadata().map(drop)
     }
 
     /// Makes the next start verify every entry, and treat no corruption as a torn write. If this
@@ -138,20 +150,36 @@ impl LogStore {
     }
 }
 
-pub(super) fn number_batch(batch: &mut LogBatch, number: u64) -> raft_engine::Result<()> {
-    batch.put(NUMBERING, NUMBER_KEY.into(), number.to_le_bytes().into())
+/// The contents of the newest log file of each kind, which are those that the engine may truncate.
+struct NewestFiles(BTreeMap<PathBuf, Vec<u8>>);
+
+impl NewestFiles {
+    fn read(dir: &Path) -> io::Result<NewestFiles> {
+        let files = files(dir)?;
+        let newest = |kind| files.iter().filter(|file| is_of_kind(file, kind)).max();
+        let paths = [APPEND_EXTENSION, REWRITE_EXTENSION].into_iter().filter_map(newest);
+        let read = paths.map(|path| Ok((path.clone(), fs::read(path)?)));
+        read.collect::<io::Result<_>>().map(NewestFiles)
+    }
+
+    /// The file to which batches were last appended.
+    fn appended_to(&self) -> &[u8] {
+        let found = self.0.iter().find(|(path, _)| is_of_kind(path, APPEND_EXTENSION));
+        found.map_or(&[], |(_, bytes)| bytes)
+    }
 }
 
 /// A backup of the log's files from before the engine's recovery. It has a copy of the newest file
-/// of each kind, which the engine may truncate, and hard links to the others, which it may only
-/// delete.
+/// of each kind, which the engine may truncate, and hard links to the others, which can only be
+/// deleted or replaced.
 struct PreRecoveryLogBackup {
     log: PathBuf,
     kept: PathBuf,
 }
 
 impl PreRecoveryLogBackup {
-    fn prepare(log: &Path) -> io::Result<PreRecoveryLogBackup> {
+    /// Makes the log durable, and clears away the backup of an earlier start.
+    fn begin(log: &Path) -> io::Result<PreRecoveryLogBackup> {
         if let Ok(lock) = File::open(log.join("LOCK")) {
             lock.try_lock().map_err(|_| io::Error::other("it is open already"))?;
         }
@@ -160,18 +188,19 @@ impl PreRecoveryLogBackup {
             undo.discard()?;
         }
         sync_files(log)?;
-        let files = files(log)?;
-        fs::create_dir(&undo.kept)?;
-        let keep = |file: &PathBuf| {
-            let kept = undo.kept.join(file.file_name().unwrap_or_default());
-            let is_later = |other: &PathBuf| other.extension() == file.extension() && other > file;
-            match files.iter().any(is_later) {
-                true => fs::hard_link(file, kept),
-                false => fs::copy(file, kept).map(drop),
-            }
-        };
-        files.iter().try_for_each(keep).inspect_err(|_| drop(undo.discard()))?;
         Ok(undo)
+    }
+
+    fn fill(&self, newest: &NewestFiles) -> io::Result<()> {
+        let files = files(&self.log)?;
+        fs::create_dir(&self.kept)?;
+        let keep = |file: &PathBuf| {
+            let kept = self.kept.join(file.file_name().unwrap_or_default());
+            let Some(bytes) = newest.0.get(file) else { return fs::hard_link(file, kept) };
+            fs::write(&kept, bytes)?;
+            fs::set_permissions(kept, file.metadata()?.permissions())
+        };
+        files.iter().try_for_each(keep).inspect_err(|_| drop(self.discard()))
     }
 
     fn apply(&self) -> io::Result<()> {
@@ -210,11 +239,6 @@ fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
         fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
     paths.retain(|path| path.is_file());
     Ok(paths)
-}
-
-/// Whether an OS error, such as a full disk, says nothing about the contents of the files.
-fn is_unrelated_to_contents(code: i32) -> bool {
-    code != nix::libc::EIO
 }
 
 fn flaw(reason: &str) -> EngineError {

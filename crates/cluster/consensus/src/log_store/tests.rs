@@ -3,12 +3,15 @@
 use std::fs;
 use std::path::Path;
 
+use memchr::memmem;
 use raft::Storage;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::member::{GroupLog, LogId};
+
+const FIRST_FILE: &str = "0000000000000001.raftlog";
 
 /// A group's log, and a plain list of what it should hold.
 struct Model {
@@ -202,7 +205,6 @@ fn crashes_leave_no_files_behind_for_good() {
 #[test]
 fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
     const PAGE_BYTES: usize = 4096;
-    const FILE: &str = "0000000000000001.raftlog";
     let dir = tempfile::tempdir().unwrap();
     let mut random = SmallRng::seed_from_u64(0);
     let disk = LogStore::open(dir.path()).unwrap();
@@ -218,7 +220,7 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
     queue.send((0..3).map(change).collect()).unwrap();
     drop(queue);
 
-    let image = || fs::read(dir.path().join(FILE)).unwrap();
+    let image = || fs::read(dir.path().join(FIRST_FILE)).unwrap();
     let mut before = image();
     let mut durable = Vec::new();
     let (syncs, synced) = std::sync::mpsc::channel();
@@ -230,7 +232,7 @@ fn a_power_cut_in_a_long_write_leaves_a_log_that_can_be_read() {
             let compact = tempfile::tempdir().unwrap();
             let mut torn = after.clone();
             torn[page.clone()].copy_from_slice(&before[page]);
-            fs::write(compact.path().join(FILE), torn).unwrap();
+            fs::write(compact.path().join(FIRST_FILE), torn).unwrap();
             let restart = || {
                 let disk = LogStore::open(compact.path()).unwrap();
                 assert!(durable.iter().all(|&kept| disk.groups().any(|group| group == kept)));
@@ -263,17 +265,67 @@ fn damage_before_the_last_synced_batch_is_refused_and_left_as_it_was_found() {
     disk.record_last_batch(&mut 0).unwrap();
     drop((model, disk));
 
-    let path = dir.path().join("0000000000000001.raftlog");
+    let path = dir.path().join(FIRST_FILE);
     let sound = fs::read(&path).unwrap();
     let mut flipped = sound.clone();
     flipped[sound.len() / 2..][..1000].iter_mut().for_each(|byte| *byte ^= 1);
-    for damaged in [&flipped, &sound[..sound.len() - 1], &sound[..3]] {
+    let in_last_batch = memmem::rfind(&sound, reach::NUMBER_KEY).unwrap();
+    for damaged in [&flipped, &sound[..in_last_batch], &sound[..3]] {
         fs::write(&path, damaged).unwrap();
         assert!(matches!(LogStore::open(dir.path()), Err(crate::Error::Damaged { .. })));
         assert_eq!(fs::read(&path).unwrap(), damaged);
     }
     fs::write(&path, sound).unwrap();
     LogStore::open(dir.path()).unwrap();
+}
+
+/// Writes batches of one entry each, and returns the bytes of the file that holds them.
+fn write_small_batches(dir: &Path, data: &[Vec<u8>]) -> Vec<u8> {
+    let disk = LogStore::open(dir).unwrap();
+    let mut log = GroupLog::new(StoredLog::default(), disk.log_reader(GroupId(0)));
+    for (data, index) in data.iter().zip(1..) {
+        let entries = vec![Entry { index, term: 1, data: data.clone().into(), ..Entry::default() }];
+        log.append(&entries);
+        log.hard.term = 1;
+        let meta = log.take_meta();
+        let change = LogChange::Write(log.write(false, entries, meta));
+        disk.write(vec![(GroupId(0), change, ())], drop).unwrap();
+    }
+    drop((log, disk));
+    fs::read(dir.join(FIRST_FILE)).unwrap()
+}
+
+/// The file `reach` knows nothing of these batches yet, so only their seals show that they were synced.
+#[test]
+fn no_flipped_bit_in_the_latest_batches_silently_drops_an_entry() {
+    let dir = tempfile::tempdir().unwrap();
+    let sound = write_small_batches(dir.path(), &vec![b"an order".to_vec(); 3]);
+    let reach = fs::read(dir.path().join("reach")).unwrap();
+    for at in 0..sound.len() {
+        let copy = tempfile::tempdir().unwrap();
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1 << (at % 8);
+        fs::write(copy.path().join(FIRST_FILE), &flipped).unwrap();
+        fs::write(copy.path().join("reach"), &reach).unwrap();
+        match LogStore::open(copy.path()) {
+            Ok(disk) => assert_eq!(disk.load(GroupId(0)).unwrap().last, 3, "byte {at}"),
+            Err(error) => {
+                assert!(matches!(error, crate::Error::Damaged { .. }), "byte {at}: {error}");
+                assert_eq!(fs::read(copy.path().join(FIRST_FILE)).unwrap(), flipped);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_seal_in_an_entry_does_not_make_a_torn_write_look_like_damage() {
+    let other = tempfile::tempdir().unwrap();
+    let other_log = write_small_batches(other.path(), &vec![Vec::new(); 9]);
+    let dir = tempfile::tempdir().unwrap();
+    let whole = write_small_batches(dir.path(), &[Vec::new(), other_log]);
+    let in_last_batch = memmem::rfind(&whole, reach::NUMBER_KEY).unwrap();
+    fs::write(dir.path().join(FIRST_FILE), &whole[..in_last_batch]).unwrap();
+    assert_eq!(LogStore::open(dir.path()).unwrap().load(GroupId(0)).unwrap().last, 1);
 }
 
 /// Any later write would lengthen the file again, and the read would find zeros and not its end.
@@ -290,7 +342,7 @@ fn an_entry_that_is_cut_from_its_file_fails_the_log() {
     let write = log.write(false, entries, meta);
     disk.write(vec![(group, LogChange::Write(write), ())], drop).unwrap();
 
-    let file = fs::File::options().write(true).open(dir.path().join("0000000000000001.raftlog"));
+    let file = fs::File::options().write(true).open(dir.path().join(FIRST_FILE));
     file.unwrap().set_len(0).unwrap();
     let read = || disk.log_reader(group).read(1, 2, u64::MAX);
     assert!(std::thread::scope(|scope| scope.spawn(read).join()).is_err());

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::map::ClusterMap;
-use snapdex_protocol::{CachedMap, state_file};
+use snapdex_protocol::{CachedMap, is_damage, state_file};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -50,6 +50,7 @@ impl MapApplier {
         let path = dir.join(FILE);
         let saved: SavedMap = match state_file::read(&path) {
             Ok(saved) => saved.unwrap_or_default(),
+            Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
                 disk.note_damage(&format!("{} is damaged: {error}", path.display()));
                 ensure!(

@@ -16,8 +16,10 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use snapdex_disk::DiskMonitor;
+use snapdex_protocol::Network;
+use tokio::task::block_in_place;
 
 use super::state::{CheckpointInput, LoadedCheckpoint};
 use super::throttled_file::ThrottledFile;
@@ -68,13 +70,13 @@ pub enum CheckpointOutcome {
 
 impl CheckpointManager {
     /// Reads the checkpoint in `dir`. If there is none, it writes `empty`, so that there is always
-    /// a checkpoint to send to a peer. It does the same if the file is damaged and there are peers
-    /// to recover from.
-    pub fn open(
+    /// a checkpoint to send to a peer. It does the same if the file is damaged and a peer has the
+    /// tables.
+    pub async fn open(
         dir: &Path,
         disk: &DiskMonitor,
+        network: &Network,
         empty: CheckpointInput,
-        has_peers: bool,
     ) -> Result<(CheckpointManager, LoadedCheckpoint)> {
         let mut checkpoints = CheckpointManager {
             dir: dir.into(),
@@ -86,26 +88,22 @@ impl CheckpointManager {
             postponed_until: None,
         };
         let _ = fs::remove_file(dir.join(DRAFT));
-        let found = checkpoints.path().try_exists()?.then(|| UninstalledCheckpointFile::read(dir));
-        if let Some(Err(damage)) = &found {
-            if !has_peers {
-                bail!("{damage:#}. There is no other copy: restore this folder from a backup");
-            }
-            disk.note_damage(&format!("{FILE} is damaged: {damage:#}"));
-            disk.set_aside(&checkpoints.path())?;
-        }
-        let (current, loaded) = match found {
-            Some(Ok(found)) => found,
-            _ => {
-                let CheckpointOutcome::Complete(draft) = checkpoints.writer(empty, 0)()? else {
-                    return Err(io::Error::from(nix::Error::ENOSPC).into());
-                };
-                checkpoints.adopt(draft)?;
-                UninstalledCheckpointFile::read(dir)?
-            }
-        };
-        checkpoints.adopt(current)?;
-        Ok((checkpoints, loaded))
+        let read = || UninstalledCheckpointFile::read(dir);
+        let found = disk.read_checkpoint(network, &checkpoints.path(), read).await?;
+        block_in_place(|| {
+            let (current, loaded) = match found {
+                Some(found) => found,
+                None => {
+                    let CheckpointOutcome::Complete(draft) = checkpoints.writer(empty, 0)()? else {
+                        return Err(io::Error::from(nix::Error::ENOSPC).into());
+                    };
+                    checkpoints.adopt(draft)?;
+                    read()?
+                }
+            };
+            checkpoints.adopt(current)?;
+            Ok((checkpoints, loaded))
+        })
     }
 
     pub fn path(&self) -> PathBuf {

@@ -20,11 +20,11 @@ use snapdex_consensus::{
     CheckpointImport, Consensus, Entry, Event, Events, Group, GroupId, StartMode,
 };
 use snapdex_disk::{DamagedFile, DiskMonitor};
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_runtime::priority::Priority;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, block_in_place, yield_now};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::sleep;
 
 use self::checkpoints::{CheckpointManager, CheckpointOutcome, UninstalledCheckpointFile};
@@ -73,14 +73,13 @@ impl StoreReplica {
     pub async fn join(
         dir: &Path,
         disk: &DiskMonitor,
+        network: &Network,
         consensus: &Consensus,
         cluster: &Cluster,
     ) -> Result<(StoreReplica, impl Future<Output = Error> + use<>)> {
         let state = Arc::new(ReplicatedState::default());
-        let open = || {
-            CheckpointManager::open(dir, disk, state.checkpoint_input(), cluster.stores.len() > 1)
-        };
-        let (mut checkpoints, loaded) = block_in_place(open)?;
+        let (mut checkpoints, loaded) =
+            CheckpointManager::open(dir, disk, network, state.checkpoint_input()).await?;
         state.restore(loaded);
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();

@@ -1,0 +1,77 @@
+//! How far the log is known to have been synced. A log that ends before that is damaged.
+//!
+//! Batches are numbered, and there are two records of the last one that was synced:
+//!
+//! - A *seal* is appended after each fsync. It is not synced itself, so it can reach the disk only
+//!   after the batch that it names. The newest file is searched for seals as plain bytes, so they are
+//!   found even behind a flaw at which the engine stops reading.
+//! - The file `reach` is written every few seconds. It survives when the log's end is cut off.
+//!
+//! A seal begins with a random salt, so that no client can put one in a row.
+
+use std::io;
+use std::path::Path;
+
+use memchr::memmem;
+use raft_engine::LogBatch;
+use snapdex_protocol::{is_damage, read_checksummed, write_checksummed};
+
+use super::engine::Engine;
+
+const FILE: &str = "reach";
+/// The numbers and the seals are stored under an id that no group has.
+const NUMBERING: u64 = u64::MAX;
+pub(super) const NUMBER_KEY: &[u8] = b"batch";
+const SEAL_KEY: &[u8] = b"seal";
+
+/// Writes and finds the records of one log's reach.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    salt: [u8; 16],
+}
+
+impl Reach {
+    /// Finds the last batch that is known to have been synced, given the bytes of the newest file.
+    /// What the seals show is saved, because the engine's recovery may cut them off.
+    pub fn find(dir: &Path, newest_file: &[u8]) -> io::Result<(Reach, u64)> {
+        let saved = match read_checksummed(&dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => vec![],
+            saved => saved?,
+        };
+        let noted = number_in(&saved).unwrap_or(0);
+        let salt = saved.get(size_of::<u64>()..).and_then(|salt| salt.try_into().ok());
+        let reach = Reach { salt: salt.unwrap_or_else(rand::random) };
+        let sealed = memmem::find_iter(newest_file, &reach.salt)
+            .filter_map(|at| number_in(&newest_file[at + reach.salt.len()..]));
+        let synced = sealed.fold(noted, u64::max);
+        if salt.is_none() || synced > noted {
+            reach.save(dir, synced)?;
+        }
+        Ok((reach, synced))
+    }
+
+    /// Durably records that the batches up to `synced` have been synced.
+    pub fn save(&self, dir: &Path, synced: u64) -> io::Result<()> {
+        write_checksummed(&dir.join(FILE), &[&synced.to_le_bytes(), &self.salt[..]].concat())
+    }
+
+    /// Appends the seal for a batch that has just been synced.
+    pub fn seal(&self, engine: &Engine, synced: u64) -> raft_engine::Result<()> {
+        let mut seal = LogBatch::default();
+        seal.put(NUMBERING, SEAL_KEY.into(), [&self.salt[..], &synced.to_le_bytes()].concat())?;
+        engine.write(&mut seal, false).map(drop)
+    }
+}
+
+pub fn number_batch(batch: &mut LogBatch, number: u64) -> raft_engine::Result<()> {
+    batch.put(NUMBERING, NUMBER_KEY.into(), number.to_le_bytes().into())
+}
+
+/// The number of the last batch that the engine has.
+pub fn last_batch(engine: &Engine) -> u64 {
+    engine.get(NUMBERING, NUMBER_KEY).and_then(|bytes| number_in(&bytes)).unwrap_or(0)
+}
+
+fn number_in(bytes: &[u8]) -> Option<u64> {
+    bytes.first_chunk().copied().map(u64::from_le_bytes)
+}
