@@ -32,3 +32,11 @@ SELECT at FROM moments ORDER BY id
 SET TIME ZONE 'Nowhere/Land'
 RESET timezone
 DROP TABLE moments
+
+-- An abbreviation is a fixed offset, even if a zone has the same name. A date has no zone.
+SELECT '2020-07-01 12:00 CET'::timestamptz, '2020-07-01 12:00 wet'::timestamptz, '2020-07-01 12:00 MET'::timestamptz, '1967-07-01 12:00 MST'::timestamptz, '2020-07-01 12:00 UTC+3'::timestamptz
+SELECT timestamptz '2020-07-01 12:00Z' AT TIME ZONE 'EET', timestamp '2020-07-01 12:00' AT TIME ZONE 'CET', date_trunc('day', timestamptz '2020-07-01 12:00Z', 'CET')
+SET TimeZone = 'CET'
+SELECT timestamptz '2020-07-01 12:00Z', extract(epoch FROM date '2020-01-01'), extract(dow FROM date '2020-01-01'), date_part('epoch', date '2020-01-01'), date_part('hour', date '2020-01-01')
+SELECT extract(hour FROM date '2020-01-01')
+SELECT interval '1.1 years', interval '-1.99 years', interval '1:30.5', interval '-1:30', interval '1:02:03.5', interval '1.5' second * 1

@@ -123,3 +123,14 @@ SELECT 1 AS "a""b", 2 AS é, 3 AS a$b, 4 AS _c, 5 AS select
 SELECT 1 WHERE 1 IN ()
 SELECT 1,
 SELECT top, directory, name, value, key FROM (VALUES (1, 2, 3, 4, 5)) AS v (top, directory, name, value, key)
+
+-- Brackets do not hide a column's number or name.
+SELECT x FROM (VALUES (1), (2)) v(x) ORDER BY (1) DESC
+SELECT -x AS x FROM (VALUES (1), (2)) v(x) ORDER BY ((x))
+SELECT x / 2 AS x, count(*) FROM (VALUES (2), (3)) v(x) GROUP BY (1)
+SELECT x / 2 AS x, count(*) FROM (VALUES (2), (3)) v(x) GROUP BY (x)
+
+SELECT nullif(1, 2.5) / 2, nullif(1, 2::bigint) / 2, nullif(1, 2::real) / 2, nullif(1.0, 2::float8), nullif(1::real, 2), nullif('a'::varchar, 'b')
+SELECT '{a\b  , c\  , d\ e }'::text[], substr('abc123', '2'), substring('abc123', '2', 1), substring('abc' FOR 2)
+CREATE TABLE constants (id int PRIMARY KEY, a text DEFAULT 'a' || E'\\n\n''', b bigint DEFAULT 1.5, c numeric DEFAULT -1.50, d float8 DEFAULT 0.1, e text[] DEFAULT ARRAY['"', NULL], f boolean DEFAULT 1 < 2, g text DEFAULT NULL, h text DEFAULT 1 < 2)
+INSERT INTO constants VALUES (1, DEFAULT), (2, DEFAULT) RETURNING *

@@ -61,6 +61,7 @@ impl Binder<'_> {
         };
         error::refuse([
             (call.over.is_some() || call.null_treatment.is_some(), "a window function"),
+            (!matches!(call.parameters, FunctionArguments::None), "a second list of arguments"),
             (has_clauses || !call.within_group.is_empty(), "an ordered aggregate"),
             (matches!(&*name, "generate_series" | "unnest"), "a set of rows outside FROM"),
         ])?;
@@ -109,6 +110,10 @@ impl Binder<'_> {
             }
             ("pg_typeof", 1) => return Ok(Expr::constant(args[0].kind.to_string(), Type::Text)),
             ("date_part", _) => {
+                // Unlike `extract`, it takes a date for the timestamp of its midnight.
+                if let Some(date) = args.pop_if(|last| last.kind == Type::Date) {
+                    args.push(self.convert(date, Type::Timestamp)?);
+                }
                 return self.apply("extract", args).and_then(|it| self.convert(it, Type::Float8));
             }
             ("current_user" | "session_user", 0) => return self.setting("session_authorization"),
@@ -134,8 +139,15 @@ impl Binder<'_> {
     fn null_if(&mut self, value: Expr, unwanted: Expr) -> Result<Expr> {
         let value = self.resolve_unknown(value, unwanted.kind)?;
         let value = self.resolve_unknown(value, Type::Text)?;
-        let copy = self.copy(&value)?;
-        let kind = value.kind;
+        // The result has the type that the left operand of PostgreSQL's `=` would have.
+        let kind = match (value.kind, unwanted.kind) {
+            (Type::Varchar, _) => Type::Text,
+            (own, Type::Numeric) if own.is_integer() => Type::Numeric,
+            (own, other) if own.is_number() && !own.is_float() && other.is_float() => Type::Float8,
+            (own, _) => own,
+        };
+        let value = self.convert(value, kind)?;
+        let copy = self.copy_operand(&value, "nullif")?;
         let test = self.compare(ExprKind::Compare(ComparisonOperator::Equal), copy, unwanted)?;
         Ok(self.node(ExprKind::Case, vec![test, Expr::constant(Value::Null, kind), value], kind))
     }

@@ -137,7 +137,8 @@ pub(super) fn named_type(name: &DataType) -> Result<(Type, TypeModifier)> {
         ) => array_of(element)?,
         Sql::Custom(name, modifiers) if modifiers.is_empty() => catalogued(&catalogue_name(name))?,
         Sql::Array(_) => return Err(error::unsupported("this spelling of an array type")),
-        _ => return Err(error::unsupported(format!("the type {name}"))),
+        // The name is not printed, since it may be nested too deeply for the stack.
+        _ => return Err(error::unsupported("this type")),
     };
     Ok((kind, TypeModifier::None))
 }

@@ -14,19 +14,28 @@ impl Binder<'_> {
     pub(super) fn create_table(&mut self, create: &ast::CreateTable) -> Result<DdlStatement> {
         let is_derived = create.query.is_some() || create.like.is_some() || create.clone.is_some();
         let is_partitioned = create.partition_by.is_some() || create.partition_of.is_some();
+        let has_options = create.table_options != CreateTableOptions::None
+            || create.on_commit.is_some()
+            || create.on_cluster.is_some()
+            || create.order_by.is_some()
+            || create.comment.is_some()
+            || create.hive_formats.is_some()
+            || create.hive_distribution != ast::HiveDistributionStyle::NONE
+            || create.sqlite_table_options != Default::default();
         error::refuse([
-            (create.temporary, "a temporary table"),
-            (create.or_replace, "CREATE OR REPLACE TABLE"),
             (is_derived || create.inherits.is_some(), "making a table from another"),
             (is_partitioned, "a partitioned table"),
-            (create.table_options != CreateTableOptions::None, "a table option"),
+            (has_options, "a table option"),
         ])?;
         let mut keys = Vec::new();
         let columns = create.columns.iter().map(|column| self.table_column(column, &mut keys));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         for constraint in &create.constraints {
             match constraint {
-                TableConstraint::PrimaryKey(key) => keys.push(only_column(&key.columns)?),
+                TableConstraint::PrimaryKey(key) => {
+                    check_key(key)?;
+                    keys.push(only_column(&key.columns)?);
+                }
                 _ => return Err(error::unsupported("a constraint other than the primary key")),
             }
         }
@@ -49,28 +58,35 @@ impl Binder<'_> {
         let unstorable = || error::unsupported(format!("a column of type {}", written.data_type));
         let mut column =
             Column::new(name(&written.name), kind.column(modifier).ok_or_else(unstorable)?);
+        let defaults =
+            written.options.iter().filter(|it| matches!(it.option, ColumnOption::Default(_)));
+        if defaults.count() > 1 {
+            return Err(error::syntax(format!(
+                "multiple default values specified for column \"{}\"",
+                column.name
+            )));
+        }
         for option in &written.options {
             match &option.option {
                 ColumnOption::Null => {}
                 ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
                 ColumnOption::NotNull => column.not_null = true,
-                ColumnOption::PrimaryKey(_) => keys.push(column.name.clone()),
-                ColumnOption::Default(value) => column.default = Some(value.to_string()),
+                ColumnOption::PrimaryKey(key) => {
+                    check_key(key)?;
+                    keys.push(column.name.clone());
+                }
+                ColumnOption::Default(value) => {
+                    column.default = self.default_text(value, &column)?
+                }
                 _ => return Err(error::unsupported("a constraint other than NOT NULL or a key")),
             }
         }
-        // A default is checked now, and must mean the same in every later statement.
-        let parameters = self.parameters.take();
-        self.default(&column)?;
-        self.parameters = parameters;
-        error::refuse([(!self.tables.is_empty(), "a subquery in a default")])?;
-        self.init_plans.clear();
         Ok(column)
     }
 
     pub(super) fn create_index(&mut self, create: &ast::CreateIndex) -> Result<DdlStatement> {
         error::refuse([
-            (create.unique, "a unique index"),
+            (!(create.index_options.is_empty() && create.alter_options.is_empty()), "this option"),
             (create.predicate.is_some(), "a partial index"),
             (
                 !matches!(create.using, None | Some(IndexType::BTree | IndexType::Hash)),
@@ -91,6 +107,11 @@ impl Binder<'_> {
 pub(super) fn drop_tables(names: &[ast::ObjectName], is_optional: bool) -> Result<DdlStatement> {
     let names = names.iter().map(|name| table_name(&qualified_name(name)).map(str::to_owned));
     Ok(DdlStatement::DropTables { names: names.collect::<Result<_>>()?, is_optional })
+}
+
+fn check_key(key: &ast::PrimaryKeyConstraint) -> Result<()> {
+    let has_options = key.characteristics.is_some() || !key.index_options.is_empty();
+    error::refuse([(has_options, "an option of a primary key")])
 }
 
 fn only_column(columns: &[ast::IndexColumn]) -> Result<String> {

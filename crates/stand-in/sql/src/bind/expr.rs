@@ -1,6 +1,8 @@
 //! Binding expressions: reducing each syntactic form to the few operations of a plan.
 
-use sqlparser::ast::{self, AccessExpr, BinaryOperator, CeilFloorKind, Subscript, TrimWhereField};
+use sqlparser::ast::{
+    self, AccessExpr, BinaryOperator, CastKind, CeilFloorKind, Subscript, TrimWhereField,
+};
 
 use super::Binder;
 use super::coerce::named_type;
@@ -76,7 +78,12 @@ impl Binder<'_> {
                 let right = self.expr(right, scope)?;
                 self.binary(op, left, right)
             }
-            Sql::Cast { expr, data_type, format: None, .. } => self.typed(expr, data_type, scope),
+            Sql::Cast {
+                expr,
+                data_type,
+                format: None,
+                kind: CastKind::Cast | CastKind::DoubleColon,
+            } => self.typed(expr, data_type, scope),
             Sql::TypedString(typed) => {
                 self.typed(&Sql::Value(typed.value.clone()), &typed.data_type, scope)
             }
@@ -107,7 +114,7 @@ impl Binder<'_> {
                 let right = self.expr(right, scope)?;
                 (self.compare(ExprKind::Same, left, right), matches!(expr, Sql::IsDistinctFrom(..)))
             }
-            Sql::In { expr, target, negated, .. } => {
+            Sql::In { expr, target, negated, global: false } => {
                 (self.expr(expr, scope).and_then(|it| self.within(it, target, scope)), *negated)
             }
             Sql::Between { expr, negated, low, high } => {
@@ -150,7 +157,7 @@ impl Binder<'_> {
                 ("extract", vec![&made, expr])
             }
             Sql::Substring { expr, substring_from, substring_for, .. } => {
-                made = word("1".into());
+                made = Sql::value(ast::Value::Number("1".into(), false));
                 let start = substring_from.as_deref().unwrap_or(&made);
                 ("substr", [expr, start].into_iter().chain(substring_for.as_deref()).collect())
             }
@@ -170,6 +177,12 @@ impl Binder<'_> {
             _ => return Err(error::unsupported("this kind of expression")),
         };
         let args = self.exprs(args, scope)?;
+        let is_pattern = matches!(expr, Sql::Substring { shorthand: false, .. })
+            && args[1..].iter().all(|arg| arg.kind.widens_to(Type::Text));
+        error::refuse([(
+            is_pattern,
+            "substring with a pattern, or with a position of unknown type,",
+        )])?;
         self.apply(function, args)
     }
 
@@ -216,6 +229,13 @@ impl Binder<'_> {
             _ => None,
         };
         let text = text.ok_or_else(|| error::unsupported("this form of INTERVAL"))?;
+        // A unit after the string also truncates the value, unless that is a whole number of units.
+        let is_exact = match interval.leading_field {
+            None | Some(ast::DateTimeField::Second) => true,
+            Some(_) => text.trim_ascii().parse::<i64>().is_ok(),
+        };
+        let precision = interval.leading_precision.or(interval.fractional_seconds_precision);
+        error::refuse([(!is_exact || precision.is_some(), "this form of INTERVAL")])?;
         let unit = interval.leading_field.as_ref().map(ToString::to_string).unwrap_or_default();
         self.convert(Expr::constant(format!("{text} {unit}"), Type::Unknown), Type::Interval)
     }
@@ -244,6 +264,12 @@ impl Binder<'_> {
 
     fn like(&mut self, mut args: Vec<Expr>, ignores_case: bool) -> Result<Expr> {
         if ignores_case {
+            let has_no_case = |escape: &Expr| {
+                matches!(&escape.op, ExprKind::Constant(text)
+                    if !text.text().contains(|c: char| c.is_ascii_alphabetic()))
+            };
+            let is_safe = args.get(2).is_none_or(has_no_case);
+            error::refuse([(!is_safe, "ILIKE with an ESCAPE that may be a letter")])?;
             args = args
                 .into_iter()
                 .map(|arg| self.apply("lower", vec![arg]))
@@ -267,7 +293,7 @@ impl Binder<'_> {
         for arm in arms {
             let mut test = self.expr(&arm.condition, scope)?;
             if let Some(operand) = &operand {
-                let operand = self.copy(operand)?;
+                let operand = self.copy_operand(operand, "CASE")?;
                 test = self.compare(ExprKind::Compare(ComparisonOperator::Equal), operand, test)?;
             }
             args.push(self.boolean(test, "CASE/WHEN")?);

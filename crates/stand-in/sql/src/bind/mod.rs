@@ -9,6 +9,7 @@
 mod call;
 mod coerce;
 mod ddl;
+mod default;
 mod expr;
 mod group;
 mod operator;
@@ -17,13 +18,15 @@ mod select;
 mod source;
 mod write;
 
+use std::collections::HashMap;
+
 use jiff::tz::TimeZone;
 use snapdex_rows::{SqlState, Table, TableId, Transaction};
 use sqlparser::ast;
 
 use crate::error::{self, Result};
 use crate::expr::{EvalContext, Expr, ExprKind};
-use crate::function::FunctionContext;
+use crate::function::{FunctionContext, Volatility};
 use crate::plan::{InitPlan, Plan, PlanAction, Query, QuerySource};
 use crate::syntax::{Statement, qualified_name};
 use crate::value::Type;
@@ -32,6 +35,7 @@ use crate::value::Type;
 const MAX_DEPTH: usize = 128;
 
 /// `BETWEEN` and similar forms copy an operand, so nesting them could double a plan at each level.
+/// Each use of `DEFAULT` is a copy too.
 const MAX_COPIED_NODES: usize = 1 << 20;
 
 /// The parameter types that the client declared.
@@ -50,6 +54,8 @@ struct Binder<'a> {
     parameters: Option<Vec<Type>>,
     tables: Vec<(String, TableId)>,
     init_plans: Vec<InitPlan>,
+    /// The defaults that the statement has used, by the names of their columns.
+    defaults: HashMap<String, Expr>,
     depth: usize,
     copied_nodes: usize,
 }
@@ -61,19 +67,11 @@ pub(crate) fn bind(
     transaction: &Transaction,
     zone: &TimeZone,
 ) -> Result<Plan> {
-    let context = FunctionContext { zone: zone.clone(), began_micros: 0 };
-    let mut binder = Binder {
-        transaction,
-        env: EvalContext { parameters: Vec::new(), init_plans: Vec::new(), context },
-        parameters: match parameters {
-            ParameterTypes::None => None,
-            ParameterTypes::Declared(types) => Some(types.to_vec()),
-        },
-        tables: Vec::new(),
-        init_plans: Vec::new(),
-        depth: 0,
-        copied_nodes: 0,
+    let parameters = match parameters {
+        ParameterTypes::None => None,
+        ParameterTypes::Declared(types) => Some(types.to_vec()),
     };
+    let mut binder = Binder::new(transaction, parameters, zone.clone());
     let action = match statement {
         Statement::Tree(tree) => binder.statement(tree)?,
         Statement::CopyIn(copy) => PlanAction::CopyIn(binder.copy_in(copy)?),
@@ -82,7 +80,21 @@ pub(crate) fn bind(
     binder.finish(action)
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(transaction: &'a Transaction, parameters: Option<Vec<Type>>, zone: TimeZone) -> Self {
+        let context = FunctionContext { zone, began_micros: 0 };
+        Binder {
+            transaction,
+            env: EvalContext { parameters: Vec::new(), init_plans: Vec::new(), context },
+            parameters,
+            tables: Vec::new(),
+            init_plans: Vec::new(),
+            defaults: HashMap::new(),
+            depth: 0,
+            copied_nodes: 0,
+        }
+    }
+
     fn statement(&mut self, statement: &ast::Statement) -> Result<PlanAction> {
         use ast::Statement::{CreateIndex, CreateTable, Delete, Drop, Insert, Query, Update};
         Ok(match statement {
@@ -92,9 +104,14 @@ impl Binder<'_> {
             Delete(delete) => PlanAction::Write(self.delete(delete)?),
             CreateTable(create) => PlanAction::Define(self.create_table(create)?),
             CreateIndex(create) => PlanAction::Define(self.create_index(create)?),
-            Drop { object_type: ast::ObjectType::Table, names, if_exists, .. } => {
-                PlanAction::Define(ddl::drop_tables(names, *if_exists)?)
-            }
+            Drop {
+                object_type: ast::ObjectType::Table,
+                names,
+                if_exists,
+                purge: false,
+                table: None,
+                ..
+            } => PlanAction::Define(ddl::drop_tables(names, *if_exists)?),
             _ => return Err(error::unsupported("this kind of statement")),
         })
     }
@@ -138,11 +155,26 @@ impl Binder<'_> {
     }
 
     fn copy(&mut self, expr: &Expr) -> Result<Expr> {
-        self.copied_nodes += expr.nodes().count();
+        // The first node is paid for by the text that asks for the copy.
+        self.copied_nodes += expr.nodes().count() - 1;
         if self.copied_nodes > MAX_COPIED_NODES {
-            return Err(error::too_complex());
+            return Err(SqlState::STATEMENT_TOO_COMPLEX.because(format!(
+                "the operands and defaults that a statement repeats may have {MAX_COPIED_NODES} \
+                 terms in all"
+            )));
         }
         Ok(expr.clone())
+    }
+
+    /// Copies an operand that PostgreSQL would evaluate only once.
+    fn copy_operand(&mut self, operand: &Expr, of: &str) -> Result<Expr> {
+        let is_volatile = |node: &Expr| {
+            matches!(node.op, ExprKind::Call(_)) && node.volatility() == Volatility::Volatile
+        };
+        if operand.nodes().any(is_volatile) {
+            return Err(error::unsupported(format!("a volatile function as the operand of {of}")));
+        }
+        self.copy(operand)
     }
 }
 

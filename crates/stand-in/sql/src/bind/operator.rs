@@ -152,6 +152,8 @@ impl Binder<'_> {
     /// Binds `||`. If one operand is text, the other may be any scalar, and is converted to text.
     fn concatenate(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let kinds = [left.kind, right.kind];
+        let is_merge = kinds.contains(&Type::Jsonb) && kinds.contains(&Type::Unknown);
+        error::refuse([(is_merge, "joining values of jsonb")])?;
         let has_text = kinds.iter().any(|kind| kind.is_string() || *kind == Type::Unknown);
         if !has_text || kinds.iter().any(|kind| kind.element().is_some()) {
             return self.apply("||", vec![left, right]);

@@ -23,22 +23,29 @@ impl Binder<'_> {
     /// Binds a query. A column without a type of its own takes the type at the same ordinal in
     /// `hints`, or else is text.
     pub(super) fn query(&mut self, query: &ast::Query, hints: &[Field]) -> Result<Query> {
-        let is_foreign = query.for_clause.is_some() || query.settings.is_some();
+        let is_foreign = query.for_clause.is_some()
+            || query.settings.is_some()
+            || query.format_clause.is_some()
+            || !query.pipe_operators.is_empty();
         error::refuse([(query.with.is_some(), "WITH"), (is_foreign, "this clause of SELECT")])?;
         let (source, fields) = match &*query.body {
             SetExpr::Select(select) => return self.select(select, query, hints),
             SetExpr::Values(values) => self.values(values)?,
             SetExpr::Query(inner) => {
+                // PostgreSQL applies these clauses to the inner query, before its LIMIT.
+                let is_merged = is_limited(inner) && has_last_clauses(query);
+                error::refuse([(is_merged, "a clause after a LIMIT or OFFSET in brackets")])?;
                 let inner = self.inner_query(inner, hints)?;
                 let fields = inner.fields.clone();
                 (QuerySource::Query(Box::new(inner)), fields)
             }
             _ => return Err(error::unsupported("UNION, INTERSECT or EXCEPT")),
         };
+        error::refuse([(!query.locks.is_empty(), "FOR UPDATE after brackets or VALUES")])?;
         let scope = Scope::of(String::new(), fields.clone());
         let mut bound = Query::all_of(source, fields);
         self.last_clauses(&mut bound, query, &scope)?;
-        Ok(bound)
+        check(&bound).map(|()| bound)
     }
 
     pub(super) fn inner_query(&mut self, query: &ast::Query, hints: &[Field]) -> Result<Query> {
@@ -94,6 +101,11 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { expr, alias } => {
                     columns.push(self.column(expr, Some(name(alias)), scope, hint)?);
                 }
+                SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options)
+                    if *options != ast::WildcardAdditionalOptions::default() =>
+                {
+                    return Err(error::unsupported("an option after *"));
+                }
                 SelectItem::Wildcard(_) if scope.field(0).is_none() => {
                     return Err(error::syntax("SELECT * with no tables specified is not valid"));
                 }
@@ -145,13 +157,17 @@ impl Binder<'_> {
             Some(_) => return Err(error::syntax("write LIMIT count OFFSET start")),
         };
         if let Some(fetch) = &query.fetch {
-            error::refuse([(fetch.with_ties || fetch.percent, "this form of FETCH")])?;
+            error::refuse([
+                (fetch.with_ties || fetch.percent, "this form of FETCH"),
+                (limit.is_some(), "FETCH together with LIMIT"),
+            ])?;
             limit = fetch.quantity.as_ref();
             bound.limit = Some(Expr::constant(1, Type::Int8));
         }
         bound.limit = self.row_count(limit, "LIMIT")?.or(bound.limit.take());
         bound.offset = self.row_count(offset, "OFFSET")?;
-        bound.locking = query.locks.iter().try_fold(None, |_, lock| wait_policy(lock).map(Some))?;
+        error::refuse([(query.locks.len() > 1, "more than one FOR UPDATE")])?;
+        bound.locking = query.locks.first().map(|lock| wait_policy(lock, scope)).transpose()?;
         Ok(())
     }
 
@@ -184,6 +200,7 @@ impl Binder<'_> {
     /// Unlike ORDER BY, GROUP BY resolves a name to an input column in preference to an output
     /// column.
     fn group_key(&mut self, key: &ast::Expr, bound: &Query, scope: &Scope) -> Result<Expr> {
+        let key = without_brackets(key);
         let is_input = matches!(key, ast::Expr::Identifier(_)) && self.expr(key, scope).is_ok();
         let key = match if is_input { None } else { named_output(key, bound, "GROUP BY")? } {
             Some(output) => self.copy(&bound.outputs[output])?,
@@ -199,10 +216,14 @@ fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
         || select.prewhere.is_some()
         || !(select.lateral_views.is_empty() && select.connect_by.is_empty())
         || !(select.cluster_by.is_empty() && select.distribute_by.is_empty())
-        || !select.sort_by.is_empty();
+        || !select.sort_by.is_empty()
+        || select.top.is_some()
+        || select.exclude.is_some()
+        || select.value_table_mode.is_some();
     error::refuse([
         (matches!(select.distinct, Some(ast::Distinct::On(_))), "DISTINCT ON"),
         (select.into.is_some(), "SELECT INTO"),
+        (!select.named_window.is_empty(), "WINDOW"),
         (is_foreign, "this clause of SELECT"),
     ])?;
     match &select.group_by {
@@ -213,7 +234,34 @@ fn group_keys(select: &ast::Select) -> Result<&[ast::Expr]> {
     }
 }
 
-fn wait_policy(lock: &ast::LockClause) -> Result<LockWaitPolicy> {
+/// Whether a query has any of the clauses that may follow its body.
+pub(super) fn has_last_clauses(query: &ast::Query) -> bool {
+    query.order_by.is_some()
+        || query.limit_clause.is_some()
+        || query.fetch.is_some()
+        || !query.locks.is_empty()
+}
+
+/// Whether a query, or one that it only puts in brackets, returns just some of its rows.
+fn is_limited(query: &ast::Query) -> bool {
+    let mut levels = std::iter::successors(Some(query), |query| match &*query.body {
+        SetExpr::Query(inner) => Some(inner),
+        _ => None,
+    });
+    levels.any(|query| query.limit_clause.is_some() || query.fetch.is_some())
+}
+
+fn without_brackets(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+fn wait_policy(lock: &ast::LockClause, scope: &Scope) -> Result<LockWaitPolicy> {
+    if let Some(relation) = &lock.of {
+        scope.columns(Some(&qualified_name(relation).join("."))).map(drop)?;
+    }
     error::refuse([(lock.lock_type != ast::LockType::Update, "FOR SHARE")])?;
     Ok(match lock.nonblock {
         None => LockWaitPolicy::Wait,
@@ -222,7 +270,7 @@ fn wait_policy(lock: &ast::LockClause) -> Result<LockWaitPolicy> {
     })
 }
 
-fn check_width(columns: usize) -> Result<()> {
+pub(super) fn check_width(columns: usize) -> Result<()> {
     if columns > MAX_COLUMNS {
         return Err(SqlState::TOO_MANY_COLUMNS
             .because(format!("target lists can have at most {MAX_COLUMNS} entries")));
@@ -248,7 +296,7 @@ fn check(query: &Query) -> Result<()> {
 
 /// The output that `key` names by its number or its bare name, if it does.
 fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<usize>> {
-    match key {
+    match without_brackets(key) {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
             let ordinal = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
             ordinal.filter(|ordinal| *ordinal < query.fields.len()).map(Some).ok_or_else(|| {

@@ -5,6 +5,7 @@ use sqlparser::ast::{self, TableFactor};
 use super::call::undefined;
 use super::expr::without_aggregate;
 use super::scope::{self, Scope};
+use super::select::check_width;
 use super::{Binder, catalogue_name};
 use crate::error::{self, Result, SqlState};
 use crate::expr::Expr;
@@ -19,17 +20,16 @@ impl Binder<'_> {
             [only] if only.joins.is_empty() => &only.relation,
             _ => return Err(error::unsupported("a join")),
         };
+        error::refuse([(has_foreign_options(relation), "this option in FROM")])?;
         match relation {
-            TableFactor::Table { name, alias, args: None, sample: None, .. } => {
+            TableFactor::Table { name, alias, args: None, .. } => {
                 let (table, ordinal) = self.table(&qualified_name(name))?;
                 let schema = table.schema();
                 let mut scope = aliased(&schema.name, scope::fields(schema), alias)?;
                 scope.key = Some(schema.key);
                 Ok((QuerySource::Table(ordinal), scope))
             }
-            TableFactor::Table {
-                name, alias, args: Some(args), with_ordinality: false, ..
-            } => {
+            TableFactor::Table { name, alias, args: Some(args), .. } => {
                 let args = self.arguments(&args.args, &Scope::default())?;
                 self.row_function(&catalogue_name(name), args, alias)
             }
@@ -75,6 +75,7 @@ impl Binder<'_> {
 
     /// A VALUES list whose columns take their types from their own values.
     pub(super) fn values(&mut self, values: &ast::Values) -> Result<(QuerySource, Vec<Field>)> {
+        check_width(width(values)?)?;
         let mut rows = vec![Vec::new(); values.rows.len()];
         let mut fields = Vec::new();
         for ordinal in 0..width(values)? {
@@ -86,6 +87,34 @@ impl Binder<'_> {
             fields.push(Field::new(format!("column{}", ordinal + 1), kind));
         }
         Ok((QuerySource::Values(rows), fields))
+    }
+}
+
+/// Whether a source has an option from another dialect, such as `WITH (UPDLOCK)`.
+fn has_foreign_options(relation: &TableFactor) -> bool {
+    match relation {
+        TableFactor::Table {
+            args,
+            with_hints,
+            version,
+            with_ordinality,
+            partitions,
+            json_path,
+            sample,
+            index_directives,
+            name: _,
+            alias: _,
+            inheritance: _,
+        } => {
+            !(with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty())
+                || version.is_some()
+                || json_path.is_some()
+                || sample.is_some()
+                || *with_ordinality
+                || args.as_ref().is_some_and(|args| args.settings.is_some())
+        }
+        TableFactor::UNNEST { with_offset, .. } => *with_offset,
+        _ => false,
     }
 }
 
@@ -103,6 +132,8 @@ fn aliased(
     alias: &Option<ast::TableAlias>,
 ) -> Result<Scope> {
     let Some(alias) = alias else { return Ok(Scope::of(own_name.into(), fields)) };
+    let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
+    error::refuse([(has_types, "a type in a list of aliases")])?;
     if alias.columns.len() > fields.len() {
         return Err(SqlState::INVALID_COLUMN_REFERENCE.because(format!(
             "\"{}\" has only {} columns",

@@ -6,16 +6,24 @@ use sqlparser::ast::{self, AssignmentTarget, ConflictTarget, OnConflictAction, O
 use super::Binder;
 use super::expr::without_aggregate;
 use super::scope::{self, Scope, no_column};
+use super::select::has_last_clauses;
 use super::source::width;
 use crate::error::{self, Result, SqlState};
 use crate::expr::{Expr, ExprKind};
 use crate::plan::{ConflictAction, CopyIn, Field, Query, QuerySource, Update, Write, WriteKind};
 use crate::syntax::{self, name, qualified_name};
-use crate::value::Value;
 
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Write> {
-        let is_foreign = insert.or.is_some() || insert.overwrite || insert.output.is_some();
+        let is_foreign = insert.or.is_some()
+            || insert.overwrite
+            || insert.output.is_some()
+            || insert.ignore
+            || insert.by_name
+            || insert.priority.is_some()
+            || insert.partitioned.is_some()
+            || insert.insert_alias.is_some()
+            || !(insert.after_columns.is_empty() && insert.assignments.is_empty());
         let (ast::TableObject::TableName(table), false) = (&insert.table, is_foreign) else {
             return Err(error::unsupported("this form of INSERT"));
         };
@@ -103,7 +111,7 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let mut fields = target_fields(schema, targets);
         let is_plain =
-            query.with.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
+            query.with.is_none() && query.for_clause.is_none() && !has_last_clauses(query);
         let (SetExpr::Values(values), true) = (&*query.body, is_plain) else {
             return self.inner_query(query, &fields);
         };
@@ -145,16 +153,6 @@ impl Binder<'_> {
             return self.default(column);
         }
         let value = self.scalar(value, scope, "a new value")?;
-        self.assign(value, &scope::field(column))
-    }
-
-    pub(super) fn default(&mut self, column: &Column) -> Result<Expr> {
-        let value = match &column.default {
-            Some(text) => {
-                self.scalar(&*syntax::parse_expression(text)?, &Scope::default(), "DEFAULT")?
-            }
-            None => Expr::constant(Value::Null, scope::field(column).kind),
-        };
         self.assign(value, &scope::field(column))
     }
 
@@ -249,7 +247,8 @@ fn check_width(values: usize, targets: usize) -> Result<()> {
 /// The primary key is the only constraint that a row can conflict with.
 fn check_conflict_target(target: &ConflictTarget, schema: &Schema) -> Result<()> {
     match target {
-        ConflictTarget::Columns { columns, .. } => {
+        ConflictTarget::Columns { columns, predicate } => {
+            error::refuse([(predicate.is_some(), "a partial index")])?;
             if targets(schema, &columns.iter().map(name).collect::<Vec<_>>())? != [schema.key] {
                 return Err(SqlState::INVALID_COLUMN_REFERENCE.because(
                     "there is no unique or exclusion constraint matching the ON CONFLICT \

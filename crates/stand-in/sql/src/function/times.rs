@@ -23,19 +23,20 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok(time::checked(micros.map(|micros| micros as i64))?.into())
     }),
     function("timezone", &[Text, Timestamptz], Timestamp, |x, _| {
-        x[1].clone().cast(Timestamptz, Timestamp, &time::zone(x[0].text())?)
+        x[1].clone().cast(Timestamptz, Timestamp, &time::abbreviation_or_zone(x[0].text())?)
     }),
     function("timezone", &[Text, Timestamp], Timestamptz, |x, _| {
-        x[1].clone().cast(Timestamp, Timestamptz, &time::zone(x[0].text())?)
+        x[1].clone().cast(Timestamp, Timestamptz, &time::abbreviation_or_zone(x[0].text())?)
     }),
     function("date_trunc", &[Text, Timestamptz], Timestamptz, |x, at| truncate(x, &at.zone))
         .stable(),
     function("date_trunc", &[Text, Timestamp], Timestamp, |x, _| truncate(x, &TimeZone::UTC)),
     function("date_trunc", &[Text, Timestamptz, Text], Timestamptz, |x, _| {
-        truncate(x, &time::zone(x[2].text())?)
+        truncate(x, &time::abbreviation_or_zone(x[2].text())?)
     }),
     function("extract", &[Text, Timestamptz], Numeric, |x, at| extract(x, &at.zone)).stable(),
     function("extract", &[Text, Timestamp], Numeric, |x, _| extract(x, &TimeZone::UTC)),
+    function("extract", &[Text, Date], Numeric, |x, _| extract_from_date(x)),
     function("+", &[Date, Int4], Date, |x, _| add_days(x[0].int(), x[1].int())),
     function("-", &[Date, Int4], Date, |x, _| add_days(x[0].int(), -x[1].int())),
     function("-", &[Date, Date], Int4, |x, _| Ok(((x[0].int() - x[1].int()) / DAY).into())),
@@ -118,6 +119,18 @@ fn extract(x: &[Value], zone: &TimeZone) -> Result<Value> {
         _ => return Err(unknown_unit(&unit)),
     };
     Ok(BigDecimal::new(units.into(), scale).into())
+}
+
+fn extract_from_date(x: &[Value]) -> Result<Value> {
+    let unit = x[0].text().to_ascii_lowercase();
+    match unit.trim_end_matches('s') {
+        "epoch" => Ok(BigDecimal::from(x[1].int() / SECOND).into()),
+        "microsecond" | "millisecond" | "second" | "minute" | "hour" => {
+            Err(SqlState::FEATURE_NOT_SUPPORTED
+                .because(format!("unit \"{unit}\" not supported for type date")))
+        }
+        _ => extract(x, &TimeZone::UTC),
+    }
 }
 
 fn unknown_unit(unit: &str) -> Error {

@@ -31,28 +31,44 @@ impl Interval {
         let mut sum = Interval::default();
         while let Some(word) = words.next() {
             sum = match word {
-                "ago" => sum.times(-1.0)?,
+                "ago" if words.peek().is_none() => sum.times(-1.0)?,
                 _ if word.contains(':') => sum.plus(Self::clock(word).ok_or_else(malformed)?)?,
                 _ => {
                     let (count, unit) =
                         word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len()));
                     let unit = if unit.is_empty() { words.next().unwrap_or("s") } else { unit };
                     let unit = Self::unit(unit).ok_or_else(malformed)?;
-                    sum.plus(unit.times(count.parse().map_err(|_| malformed())?)?)?
+                    sum.plus(Self::quantity(count.parse().map_err(|_| malformed())?, unit)?)?
                 }
             };
         }
         Ok(sum)
     }
 
+    /// Parses `1:02` or `1:02:03.5`. With a fraction, two parts are minutes and seconds.
     fn clock(text: &str) -> Option<Interval> {
-        let mut micros = 0.0;
-        for (part, unit) in text.trim_start_matches('-').splitn(3, ':').zip([HOUR, MINUTE, SECOND])
-        {
-            micros += part.parse::<f64>().ok()? * unit as f64;
+        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let [hours, minutes, seconds] = match unsigned.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [minutes, seconds] if seconds.contains('.') => ["0", minutes, seconds],
+            [hours, minutes] => [hours, minutes, "0"],
+            [hours, minutes, seconds] => [hours, minutes, seconds],
+            _ => return None,
+        };
+        let minutes = minutes.parse::<u8>().ok().filter(|minutes| *minutes < 60)?;
+        let seconds =
+            seconds.parse::<f64>().ok().filter(|seconds| (0.0..61.0).contains(seconds))?;
+        let rest = i64::from(minutes) * MINUTE + (seconds * 1e6).round_ties_even() as i64;
+        let micros = i64::from(hours.parse::<u32>().ok()?).checked_mul(HOUR)?.checked_add(rest)?;
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        Some(Interval { micros: sign * micros, ..Interval::default() })
+    }
+
+    /// `count` of a unit. A fraction of a year is rounded to whole months.
+    fn quantity(count: f64, unit: Interval) -> Result<Interval> {
+        match unit.months {
+            12 => Interval { months: 1, ..unit }.times((count * 12.0).round_ties_even()),
+            _ => unit.times(count),
         }
-        let sign = if text.starts_with('-') { -1.0 } else { 1.0 };
-        Some(Interval { micros: (sign * micros).round() as i64, ..Interval::default() })
     }
 
     fn unit(name: &str) -> Option<Interval> {

@@ -140,14 +140,22 @@ fn take_element<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
     let is_quoted = rest.starts_with('"');
     let mut chars = rest[usize::from(is_quoted)..].chars();
     let mut item = String::new();
+    // Space at the end counts only if it is quoted or escaped.
+    let mut length = 0;
     while is_quoted || !(chars.as_str().is_empty() || chars.as_str().starts_with(',')) {
         match chars.next()? {
             '\\' => item.push(chars.next()?),
             '"' if is_quoted => break,
             '"' | '{' | '}' if !is_quoted => return None,
+            space if space.is_ascii_whitespace() && !is_quoted => {
+                item.push(space);
+                continue;
+            }
             other => item.push(other),
         }
+        length = item.len();
     }
+    item.truncate(length);
     *rest = chars.as_str().trim_ascii_start();
     Some(Cow::Owned(item))
 }

@@ -70,6 +70,24 @@ pub(crate) fn zone(name: &str) -> Result<TimeZone> {
     })
 }
 
+/// Like [`zone`], but an abbreviation is a fixed offset, even if a zone has the same name.
+/// PostgreSQL reads zones in this way everywhere except in the setting `TimeZone`.
+pub(crate) fn abbreviation_or_zone(name: &str) -> Result<TimeZone> {
+    const HOURS: [(&str, i8); 7] =
+        [("WET", 0), ("CET", 1), ("MET", 1), ("EET", 2), ("EST", -5), ("MST", -7), ("HST", -10)];
+    match HOURS.iter().find(|(abbreviation, _)| abbreviation.eq_ignore_ascii_case(name)) {
+        Some((_, hours)) => Ok(TimeZone::fixed(Offset::constant(*hours))),
+        None => zone(name),
+    }
+}
+
+/// Whether the text after a time is a word and an offset, such as `PM+03`, and the word may be
+/// something other than a zone's name.
+fn is_word_and_offset(text: &str) -> bool {
+    let (word, offset) = text.split_at(text.bytes().take_while(u8::is_ascii_alphabetic).count());
+    parse_offset(offset).is_some() && !["UTC", "GMT"].iter().any(|it| it.eq_ignore_ascii_case(word))
+}
+
 /// Reads `+05`, `-0530` or `+05:30:10` as seconds.
 fn parse_offset(text: &str) -> Option<i32> {
     let digits = text.strip_prefix(['+', '-'])?;
@@ -158,7 +176,7 @@ pub(crate) fn parse(text: &str, kind: Type, session_zone: &TimeZone) -> Result<i
     let Some(fields) = TimestampFields::read(text.trim_ascii()) else {
         return match text.trim_ascii().to_ascii_lowercase().as_str() {
             "epoch" => Ok(0),
-            "now" if kind == Type::Timestamptz => Ok(now()),
+            "now" => Err(error::unsupported("the string 'now' in place of now()")),
             "infinity" | "-infinity" => Err(error::unsupported("an infinite timestamp")),
             _ => Err(malformed()),
         };
@@ -172,7 +190,10 @@ pub(crate) fn parse(text: &str, kind: Type, session_zone: &TimeZone) -> Result<i
         Some(seconds) => checked(Some(local - i64::from(seconds) * SECOND)),
         None if fields.zone.is_empty() => to_instant(local, session_zone),
         None if fields.zone == "Z" => checked(Some(local)),
-        None => to_instant(local, &zone(fields.zone).map_err(|_| malformed())?),
+        None if is_word_and_offset(fields.zone) => {
+            return Err(error::unsupported(format!("\"{}\" after a time", fields.zone)));
+        }
+        None => to_instant(local, &abbreviation_or_zone(fields.zone).map_err(|_| malformed())?),
     };
     match kind {
         Type::Date => checked(Some(day)),

@@ -1,0 +1,14 @@
+# Seventeen expressions on the stand-in silently gave other values than PostgreSQL
+
+Harm: wrong answer
+State: fixed
+
+**How it showed.** `expressions_differ_silently_from_postgres`, such as `CET` in summer and `ORDER BY (1)`.
+
+**Cause.** Each was a rule of PostgreSQL that the binder or a parser of values did not have.
+
+**Fix.** Abbreviations of zones, `extract` from a date, brackets in `ORDER BY` and `GROUP BY`, the type of `nullif`, fractions in intervals and spaces in arrays now follow PostgreSQL. The others are refused with 0A000, and docs/sql.md lists them.
+
+**Test.** New lines in `times.sql` and `values.sql` of the parity corpus, and `expressions_that_would_differ_are_refused`.
+
+**Cost.** The refused forms, including `'now'`, no longer run.
