@@ -13,8 +13,10 @@ use crate::error::{Result, SqlState};
 /// The maximum number of sessions on one server.
 pub const MAX_SESSIONS: usize = 4096;
 
-#[derive(Default)]
-pub(crate) struct BackendRegistry(Mutex<BackendTable>);
+pub(crate) struct BackendRegistry {
+    table: Mutex<BackendTable>,
+    max_sessions: usize,
+}
 
 #[derive(Default)]
 struct BackendTable {
@@ -37,9 +39,13 @@ pub(crate) struct Backend {
 }
 
 impl BackendRegistry {
+    pub fn new(max_sessions: usize) -> BackendRegistry {
+        BackendRegistry { table: Mutex::default(), max_sessions }
+    }
+
     pub fn join(self: &Arc<Self>) -> Result<Backend> {
-        let mut register = self.0.lock();
-        if register.entries.len() >= MAX_SESSIONS {
+        let mut register = self.table.lock();
+        if register.entries.len() >= self.max_sessions {
             return Err(SqlState::TOO_MANY_CONNECTIONS.because("sorry, too many clients already"));
         }
         let mut pid = register.last_pid % i32::MAX + 1;
@@ -55,7 +61,7 @@ impl BackendRegistry {
     }
 
     pub fn cancel(&self, pid: i32, secret: i32) {
-        if let Some(entry) = self.0.lock().entries.get(&pid).filter(|it| it.secret == secret) {
+        if let Some(entry) = self.table.lock().entries.get(&pid).filter(|it| it.secret == secret) {
             entry.cancel.send_replace(());
         }
     }
@@ -77,7 +83,7 @@ impl Backend {
 
     /// The sessions that hold the lock that session `pid` is waiting for.
     pub fn blocking_pids(&self, pid: i32, database: &Database) -> Vec<i32> {
-        let entries = &self.all.0.lock().entries;
+        let entries = &self.all.table.lock().entries;
         let waiter = entries.get(&pid).and_then(|entry| *entry.owner.lock());
         let blockers = waiter.map(|waiter| database.blockers(waiter)).unwrap_or_default();
         let blocks =
@@ -88,6 +94,6 @@ impl Backend {
 
 impl Drop for Backend {
     fn drop(&mut self) {
-        self.all.0.lock().entries.remove(&self.pid);
+        self.all.table.lock().entries.remove(&self.pid);
     }
 }

@@ -7,12 +7,10 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use crate::error::{self, Result, SqlState};
+use crate::error::{self, Result};
 use crate::function::{ArithmeticOperator, Function, FunctionContext, Volatility};
 use crate::scheduling::count_work;
-use crate::value::{Type, TypeModifier, Value};
-
-const MAX_ROW_BYTES: usize = 256 << 20;
+use crate::value::{Type, TypeModifier, Value, collect_values};
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct Expr {
@@ -226,18 +224,7 @@ impl Expr {
 }
 
 pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &EvalContext) -> Result<Vec<Value>> {
-    let mut values = Vec::with_capacity(exprs.len());
-    let mut bytes = 0;
-    for expr in exprs {
-        let value = expr.eval(row, env)?;
-        bytes += value.size_bytes();
-        if bytes > MAX_ROW_BYTES {
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
-                .because(format!("a row or an array may take at most {MAX_ROW_BYTES} bytes")));
-        }
-        values.push(value);
-    }
-    count_work(bytes).map(|()| values)
+    collect_values(exprs.iter().map(|expr| expr.eval(row, env)))
 }
 
 /// The lesser or the greater value, according to `side`. NULL is ignored.

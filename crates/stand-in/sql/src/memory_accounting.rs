@@ -71,6 +71,10 @@ impl MemoryCharge {
         memory.hold_bytes(bytes).map(|()| memory)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn hold(&mut self, row: &[Value]) -> Result<()> {
         self.hold_bytes(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
     }

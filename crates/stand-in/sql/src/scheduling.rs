@@ -168,6 +168,16 @@ pub(crate) fn is_slice_full() -> bool {
     SLICE_BYTES.get() > MAX_FOREGROUND_BYTES
 }
 
+/// Runs `work` as one time slice on a blocking thread, so that [`count_work`] limits it there too.
+/// Returns its result and the amount of work that it counted.
+pub(crate) fn as_time_slice<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let outer_pool = POOL.replace(Some(ThreadPool::Background));
+    let outer_bytes = SLICE_BYTES.replace(0);
+    let result = work();
+    POOL.set(outer_pool);
+    (result, SLICE_BYTES.replace(outer_bytes))
+}
+
 /// Waits for the client. That is the only point at which a session returns to the foreground.
 pub(crate) async fn idle<F: Future>(waiting: F) -> F::Output {
     let mut waiting = std::pin::pin!(waiting);

@@ -18,12 +18,12 @@ use crate::settings::Settings;
 use crate::wire::{Connection, StartupRequest};
 use crate::{Host, memory_accounting, scheduling};
 
-/// The extra connections allow us to reject clients with an error, and to receive cancel requests.
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
+/// One in this many connections is never a session, so that we can reject clients with an error,
+/// and receive cancel requests. As many may be waiting to send their startup message. Beyond that,
+/// the oldest one is closed once its grace period is over.
+const CONNECTIONS_PER_SPARE: usize = 8;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-/// The limit on connections that have not sent a startup message. At the limit, the oldest one is
-/// closed once its grace period is over.
-const MAX_AWAITING_STARTUP: usize = 1024;
 const STARTUP_GRACE: Duration = Duration::from_millis(500);
 /// Accepting fails when the process is out of file descriptors, so an immediate retry is useless.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -34,34 +34,40 @@ pub struct SharedServerResources {
     pub background: Handle,
     /// The memory that sessions may hold, apart from their transactions' changes.
     pub memory: MemoryBudget,
+    /// How many file descriptors the connections may use.
+    pub max_files: usize,
 }
 
 impl Default for SharedServerResources {
-    /// The current runtime, and no limit on memory.
+    /// The current runtime, and no limit on memory or files.
     fn default() -> SharedServerResources {
         SharedServerResources {
             background: Handle::current(),
             memory: MemoryBudget::new(usize::MAX),
+            max_files: usize::MAX,
         }
     }
 }
 
 /// Serves clients until the future is dropped, which ends their sessions.
 pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: SharedServerResources) {
-    let backends = Arc::new(BackendRegistry::default());
+    let max_connections = resources.max_files.min(MAX_CONNECTIONS);
+    let spare_connections = max_connections.div_ceil(CONNECTIONS_PER_SPARE);
+    let max_sessions = MAX_SESSIONS.min(max_connections - spare_connections);
+    let backends = Arc::new(BackendRegistry::new(max_sessions));
     let mut connections = JoinSet::new();
     // For each recent connection: the end of its grace period, and a channel that closes when its
     // startup message has arrived. Dropping the receiver before then closes the connection.
     let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
     loop {
-        if recent.len() >= MAX_AWAITING_STARTUP
+        if recent.len() >= spare_connections
             && let Some((grace_end, startup_done)) = recent.pop_front()
         {
             let _ = timeout_at(grace_end, startup_done).await;
         }
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < max_connections => match accepted {
                 Ok((stream, _)) => {
                     let (awaiting_startup, startup_done) = oneshot::channel();
                     recent.push_back((Instant::now() + STARTUP_GRACE, startup_done));

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
@@ -75,11 +76,19 @@ impl SessionThreads {
 
     /// Serves SQL until the future is dropped.
     pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>, memory: MemoryBudget) {
-        let resources =
-            SharedServerResources { background: self.runtimes()[1].handle().clone(), memory };
+        let resources = SharedServerResources {
+            background: self.runtimes()[1].handle().clone(),
+            memory,
+            max_files: max_files(),
+        };
         self.handle().spawn(sample_queue());
         let _ = self.handle().spawn(snapdex_sql::serve(listener, host, resources)).await;
     }
+}
+
+/// Clients may take half of the limit on open files. The rest is for the log and for peers.
+fn max_files() -> usize {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize)
 }
 
 /// Measures how late a timer's task runs. A session whose socket has become readable is woken in the

@@ -16,12 +16,20 @@ use super::write::{StatementWriteProgress, new_row};
 use crate::error::{Result, SqlState};
 use crate::expr::EvalContext;
 use crate::plan::{ConflictAction, CopyIn};
+use crate::scheduling::as_time_slice;
 use crate::value::{Value, utf8};
 
 const END_MARKER: &[u8] = b"\\.";
 const BATCH_LINES: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
 const BATCHES_AHEAD: usize = 3;
+/// Defaults can make rows far larger than their lines. So a task stops after building this much,
+/// and the rest of its batch waits until its rows have been inserted.
+const MAX_TASK_BYTES: usize = 4 * BATCH_BYTES;
+
+type Lines = std::vec::IntoIter<(u64, BytesMut)>;
+/// Gives some rows, and the lines that it did not reach.
+type ParsingTask = JoinHandle<(Vec<Result<Row>>, Lines)>;
 
 /// A COPY in progress.
 pub(crate) struct CopyLoader {
@@ -30,7 +38,7 @@ pub(crate) struct CopyLoader {
     line_number: u64,
     has_met_end_marker: bool,
     batch: LineBatch,
-    ahead: VecDeque<JoinHandle<Vec<Result<Row>>>>,
+    ahead: VecDeque<ParsingTask>,
     progress: StatementWriteProgress,
 }
 
@@ -113,15 +121,18 @@ impl CopyLoader {
         executor: &mut StatementExecutor<'_>,
         ahead: usize,
     ) -> Result<()> {
-        let reader = self.reader.clone();
         let batch = std::mem::take(&mut self.batch);
-        self.ahead.push_back(tokio::task::spawn_blocking(move || reader.rows(&batch)));
+        self.ahead.push_back(self.start_parsing(batch.lines.into_iter()));
         while self.ahead.len() > ahead
-            && let Some(rows) = self.ahead.pop_front()
+            && let Some(parsing) = self.ahead.pop_front()
         {
-            let CopyRowParser { table, env, .. } = &*self.reader;
             let failed = |_| SqlState::INTERNAL_ERROR.because("COPY's reader did not finish");
-            for row in rows.await.map_err(failed)? {
+            let (rows, rest) = parsing.await.map_err(failed)?;
+            if rest.len() > 0 {
+                self.ahead.push_front(self.start_parsing(rest));
+            }
+            let CopyRowParser { table, env, .. } = &*self.reader;
+            for row in rows {
                 if let Some(row) = executor.insert(table, row?, &ConflictAction::Fail, env).await? {
                     executor.count(&mut self.progress, &row, &[], env).await?;
                 }
@@ -129,15 +140,27 @@ impl CopyLoader {
         }
         Ok(())
     }
+
+    fn start_parsing(&self, mut lines: Lines) -> ParsingTask {
+        let reader = self.reader.clone();
+        tokio::task::spawn_blocking(move || (reader.rows(&mut lines), lines))
+    }
 }
 
 impl CopyRowParser {
-    fn rows(&self, batch: &LineBatch) -> Vec<Result<Row>> {
-        let row = |(number, line): &(u64, BytesMut)| {
+    /// Parses lines until they end, or until [`MAX_TASK_BYTES`] have been built.
+    fn rows(&self, lines: &mut Lines) -> Vec<Result<Row>> {
+        let mut rows = Vec::with_capacity(lines.len());
+        let mut built_bytes = 0;
+        while built_bytes < MAX_TASK_BYTES
+            && let Some((number, line)) = lines.next()
+        {
+            let (row, work_bytes) = as_time_slice(|| self.row(&line));
+            built_bytes += work_bytes + row.as_ref().map_or(MAX_TASK_BYTES, Row::size_bytes);
             let ordinal = || format!("It is in line {number} of the input.");
-            self.row(line).map_err(|error| error.with_detail(ordinal()))
-        };
-        batch.lines.iter().map(row).collect()
+            rows.push(row.map_err(|error| error.with_detail(ordinal())));
+        }
+        rows
     }
 
     fn row(&self, line: &[u8]) -> Result<Row> {

@@ -43,10 +43,10 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("->>", &[Json, Int4], Text, |x, _| Ok(child(x).map(json::unquote).into())),
     function("->>", &[Jsonb, Text], Text, |x, _| Ok(child(x).map(json::unquote).into())),
     function("->>", &[Jsonb, Int4], Text, |x, _| Ok(child(x).map(json::unquote).into())),
-    function("#>", &[Json, PATH], Json, |x, _| Ok(descendant(x).into())),
-    function("#>", &[Jsonb, PATH], Jsonb, |x, _| Ok(descendant(x).into())),
-    function("#>>", &[Json, PATH], Text, |x, _| Ok(descendant(x).map(json::unquote).into())),
-    function("#>>", &[Jsonb, PATH], Text, |x, _| Ok(descendant(x).map(json::unquote).into())),
+    function("#>", &[Json, PATH], Json, |x, _| Ok(descendant(x)?.into())),
+    function("#>", &[Jsonb, PATH], Jsonb, |x, _| Ok(descendant(x)?.into())),
+    function("#>>", &[Json, PATH], Text, |x, _| Ok(descendant(x)?.map(json::unquote).into())),
+    function("#>>", &[Jsonb, PATH], Text, |x, _| Ok(descendant(x)?.map(json::unquote).into())),
 ];
 
 /// Whether each of `wanted` is in `array`. NULL never is.
@@ -65,6 +65,6 @@ fn child(x: &[Value]) -> Option<&str> {
     json::child(x[0].text(), &x[1])
 }
 
-fn descendant(x: &[Value]) -> Option<&str> {
+fn descendant(x: &[Value]) -> Result<Option<&str>> {
     json::descendant(x[0].text(), x[1].items())
 }

@@ -22,7 +22,7 @@ use crate::bind::ParameterTypes;
 use crate::error::{Error, Result, SqlState};
 use crate::memory_accounting::{self, MemoryCharge};
 use crate::settings::{SettingValues, Settings};
-use crate::syntax::{self, Statement};
+use crate::syntax::{self, CheckedStatement};
 use crate::wire::{Client, Connection, ReceivedMessage, Severity};
 use crate::{Leadership, NoticeSender, SnapshotPurpose, scheduling};
 use portal::{Portal, PreparedStatement};
@@ -98,6 +98,7 @@ impl<'a> Session<'a> {
                 self.client.receive(self.block.idle_timeout()).await?;
             if ends_exchange {
                 self.client.connection.has_committed = false;
+                self.client.discard_cancel_requests();
             }
             match kind {
                 // A client that pipelines may still be waiting for its replies.
@@ -217,7 +218,7 @@ impl<'a> Session<'a> {
 }
 
 /// Parses `text`. Returns the statements and the charge for their memory.
-async fn read(text: String) -> Result<(Vec<Statement>, MemoryCharge)> {
+async fn read(text: String) -> Result<(Vec<CheckedStatement>, MemoryCharge)> {
     scheduling::prepare_for(text.len() * WORK_BYTES_PER_TEXT_BYTE).await;
     let _permits = match text.len() {
         LONG_TEXT_BYTES..=syntax::MAX_TEXT_BYTES => {
@@ -226,5 +227,5 @@ async fn read(text: String) -> Result<(Vec<Statement>, MemoryCharge)> {
         _ => None,
     };
     let mut memory = MemoryCharge::default();
-    Ok((memory.hold_result(|| syntax::parse(&text))?, memory))
+    Ok((syntax::parse(&text, &mut memory)?, memory))
 }

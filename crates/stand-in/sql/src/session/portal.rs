@@ -18,7 +18,7 @@ use crate::execute::{CopyLoader, ResultRows, StatementExecutor, StatementOutcome
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{Field, Plan};
 use crate::settings;
-use crate::syntax::{SessionCommand, Statement};
+use crate::syntax::{CheckedStatement, SessionCommand, Statement};
 use crate::value::{Type, Value, WireFormat};
 use crate::wire::{Client, ReceivedMessage, data_row};
 
@@ -93,10 +93,12 @@ impl Portal {
 impl<'a> Session<'a> {
     pub(super) fn prepare(
         &mut self,
-        statement: Option<Statement>,
+        statement: Option<CheckedStatement>,
         parameters: ParameterTypes,
         mut memory: MemoryCharge,
     ) -> Result<PreparedStatement> {
+        let statement =
+            memory.hold_result(|| statement.map(|it| it.into_statement()).transpose())?;
         let (body, fields) = match statement {
             None => (StatementBody::Empty, None),
             Some(Statement::Command(SessionCommand::Show(name))) => {
@@ -118,8 +120,8 @@ impl<'a> Session<'a> {
                 let zone = &settings.now().zone;
                 let plan = memory
                     .hold_result(|| bind(&statement, parameters, &session_txn.transaction, zone))?;
-                let parameters = plan.parameters.clone();
-                let fields = plan.fields().map(Vec::from);
+                let (parameters, fields) = memory
+                    .hold_result(|| Ok((plan.parameters.clone(), plan.fields().map(Vec::from))))?;
                 let body = StatementBody::Planned(statement, Mutex::new(Arc::new(plan)));
                 return Ok(PreparedStatement { parameters, fields, body, _memory: memory });
             }
@@ -128,6 +130,7 @@ impl<'a> Session<'a> {
             ParameterTypes::Declared(types) => types.to_vec(),
             ParameterTypes::None => Vec::new(),
         };
+        memory.hold_bytes(size_of_val(&parameters[..]))?;
         Ok(PreparedStatement { parameters, fields, body, _memory: memory })
     }
 
@@ -140,7 +143,7 @@ impl<'a> Session<'a> {
         limit: Option<u64>,
         is_alone: bool,
     ) -> Result<Option<String>> {
-        self.client.begin_statement(self.block.settings.now().statement_timeout);
+        self.client.begin_statement(self.block.settings.now().statement_timeout)?;
         let (mut results, verb) = match std::mem::replace(&mut portal.stage, PortalState::Done) {
             PortalState::Bound(parameters) => match &portal.prepared.body {
                 StatementBody::Empty => return Ok(Some(String::new())),

@@ -7,12 +7,12 @@
 
 use std::ops::Deref;
 
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::token_cursor::unexpected;
+use super::work_limit::LimitedDialect;
 use crate::error::{self, Error, Result};
 
 const MAX_DEPTH: usize = 50_000;
@@ -21,6 +21,8 @@ const MAX_NESTING: usize = 200;
 const SHALLOW: usize = 100;
 /// Enough for the largest stack frame of the tree's recursive functions. Unused pages cost nothing.
 const STACK_BYTES_PER_LEVEL: usize = 16 << 10;
+/// The parser's outermost frames are larger, but they do not recur.
+const STACK_BASE_BYTES: usize = 4 << 20;
 
 /// A syntax tree that is safe to drop. Code that walks it must limit its own recursion.
 pub(crate) struct SyntaxTree<T> {
@@ -32,13 +34,16 @@ pub(crate) struct SyntaxTree<T> {
 impl<T> SyntaxTree<T> {
     pub(super) fn parse(
         tokens: Vec<TokenWithSpan>,
-        rule: fn(&mut Parser<'static>) -> Result<T, ParserError>,
+        rule: fn(&mut Parser) -> Result<T, ParserError>,
     ) -> Result<SyntaxTree<T>> {
         let depth = greatest_depth(&tokens).ok_or_else(error::too_complex)?;
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
+        let dialect = LimitedDialect::for_tokens(tokens.len());
+        let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING);
         let mut parser = parser.with_tokens_with_locations(tokens);
-        let root = with_stack_for(depth, || rule(&mut parser)).map_err(malformed)?;
-        let tree = SyntaxTree { root: Some(root), depth };
+        let parsed = with_stack_for(depth, || rule(&mut parser));
+        let tree = parsed.map(|root| SyntaxTree { root: Some(root), depth });
+        dialect.check()?;
+        let tree = tree.map_err(malformed)?;
         match &parser.peek_token_ref().token {
             Token::EOF => Ok(tree),
             token => Err(unexpected(token)),
@@ -70,7 +75,11 @@ pub(super) fn malformed(error: ParserError) -> Error {
 }
 
 fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
-    if depth <= SHALLOW { work() } else { stacker::grow(depth * STACK_BYTES_PER_LEVEL, work) }
+    if depth <= SHALLOW {
+        work()
+    } else {
+        stacker::grow(STACK_BASE_BYTES + depth * STACK_BYTES_PER_LEVEL, work)
+    }
 }
 
 /// The depth estimate for the tokens between one pair of brackets.

@@ -7,11 +7,11 @@ mod command;
 mod copy;
 mod depth_limit;
 mod token_cursor;
+mod work_limit;
 
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 pub(crate) use command::{SessionCommand, SettingAssignment};
@@ -20,15 +20,35 @@ pub(crate) use depth_limit::SyntaxTree;
 pub(crate) use token_cursor::{name, qualified_name};
 
 use crate::error::{self, Result, SqlState};
-use token_cursor::TokenCursor;
+use crate::memory_accounting::MemoryCharge;
+use token_cursor::{TokenCursor, unexpected};
 
 /// Tokens and trees take up to a few hundred times the space of their text.
 pub(crate) const MAX_TEXT_BYTES: usize = 16 << 20;
 const MAX_TOKENS: usize = 4_000_000;
 
-/// PostgreSQL statements that are rejected by their first keyword.
-const UNSUPPORTED: &str = "alter call close cluster comment declare do execute explain fetch grant \
-    listen load lock merge move notify prepare refresh reindex revoke table truncate unlisten";
+/// A tree takes about 13 kB, however short its statement is. So a script keeps only this many.
+const MAX_KEPT_TREES: usize = 16;
+
+/// How the statements that `sqlparser` may read begin. Some of its others contain statements, which
+/// it reads with no check on the stack.
+const PARSED: [&str; 10] = [
+    "select",
+    "values",
+    "with",
+    "insert",
+    "update",
+    "delete",
+    "create table",
+    "create unlogged table",
+    "create index",
+    "drop table",
+];
+
+/// The first keywords of PostgreSQL's other statements.
+const UNSUPPORTED: &str = "alter call checkpoint close cluster comment create declare do drop \
+    execute explain fetch grant import listen load lock merge move notify prepare reassign refresh \
+    reindex revoke security table truncate unlisten";
 
 pub(crate) enum Statement {
     Command(SessionCommand),
@@ -36,35 +56,65 @@ pub(crate) enum Statement {
     Tree(Box<SyntaxTree<ast::Statement>>),
 }
 
-/// Reads any number of statements. If one is malformed, none is returned.
-pub(crate) fn parse(text: &str) -> Result<Vec<Statement>> {
+/// A statement whose syntax is known to be valid.
+pub(crate) enum CheckedStatement {
+    Parsed(Statement),
+    Tokens(Vec<TokenWithSpan>),
+}
+
+impl CheckedStatement {
+    pub fn into_statement(self) -> Result<Statement> {
+        match self {
+            CheckedStatement::Parsed(statement) => Ok(statement),
+            CheckedStatement::Tokens(tokens) => statement(tokens),
+        }
+    }
+}
+
+/// Reads any number of statements, and charges them to `memory`. If one is malformed, none is
+/// returned.
+pub(crate) fn parse(text: &str, memory: &mut MemoryCharge) -> Result<Vec<CheckedStatement>> {
     let mut statements = Vec::new();
     let mut tokens = tokenize(text)?.into_iter();
     while tokens.len() > 0 {
-        let one: Vec<_> = tokens.by_ref().take_while(|t| t.token != Token::SemiColon).collect();
-        if !one.is_empty() {
-            statements.push(statement(one)?);
-        }
+        memory.hold_result(|| {
+            let one: Vec<_> = tokens.by_ref().take_while(|t| t.token != Token::SemiColon).collect();
+            if one.is_empty() {
+                return Ok(());
+            }
+            statements.push(if statements.len() < MAX_KEPT_TREES {
+                CheckedStatement::Parsed(statement(one)?)
+            } else {
+                statement(one.clone()).map(|_| CheckedStatement::Tokens(one))?
+            });
+            Ok(())
+        })?;
     }
     Ok(statements)
 }
 
 /// Reads one expression, such as a column's default.
 pub(crate) fn parse_expression(text: &str) -> Result<SyntaxTree<ast::Expr>> {
-    SyntaxTree::parse(tokenize(text)?, Parser::parse_expr)
+    SyntaxTree::parse(tokenize(text)?, |parser| parser.parse_expr())
 }
 
 fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let mut cursor = TokenCursor::new(&tokens);
+    let first = cursor.peek();
+    if *first == Token::LParen || PARSED.iter().any(|start| cursor.eat(start)) {
+        let tree = SyntaxTree::parse(tokens, |parser| parser.parse_statement())?;
+        return Ok(Statement::Tree(Box::new(tree)));
+    }
     if let Some(first) = UNSUPPORTED.split(' ').find(|first| cursor.eat(first)) {
-        return Err(error::unsupported(first.to_uppercase()));
+        let kind = if matches!(first, "create" | "drop") { "this kind of " } else { "" };
+        return Err(error::unsupported(format!("{kind}{}", first.to_uppercase())));
     }
     let statement = if cursor.eat("copy") {
         Statement::CopyIn(CopyIn::read(&mut cursor)?)
     } else if let Some(command) = SessionCommand::read(&mut cursor)? {
         Statement::Command(command)
     } else {
-        return Ok(Statement::Tree(Box::new(SyntaxTree::parse(tokens, Parser::parse_statement)?)));
+        return Err(unexpected(first));
     };
     cursor.expect_end().map(|()| statement)
 }
@@ -92,11 +142,16 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
 
 /// Rewrites the tokens that the parser would read differently from PostgreSQL.
 fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut normalised = Vec::with_capacity(tokens.len());
+    let mut normalised = Vec::<TokenWithSpan>::with_capacity(tokens.len());
     for TokenWithSpan { token, span } in tokens {
+        let is_qualified = normalised.last().is_some_and(|last| last.token == Token::Period);
         let mut push = |token| normalised.push(TokenWithSpan { token, span });
         match &token {
-            Token::Word(Word { keyword: Keyword::TOP | Keyword::DIRECTORY, value, .. }) => {
+            // In `pg_catalog.floor(…)`, the parser would try the keyword's own syntax first, and so
+            // read the arguments twice.
+            Token::Word(Word { keyword, value, quote_style: None })
+                if is_qualified || matches!(keyword, Keyword::TOP | Keyword::DIRECTORY) =>
+            {
                 let value = value.clone();
                 let keyword = Keyword::NoKeyword;
                 push(Token::Word(Word { value, quote_style: None, keyword }));
@@ -129,4 +184,17 @@ fn split_signs(operator: &str) -> Option<impl Iterator<Item = Token>> {
     };
     let sign = |sign| if sign == '-' { Token::Minus } else { Token::Plus };
     Some(first.into_iter().chain(operator[head.len()..].chars().map(sign)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parser_may_not_backtrack_for_long() {
+        // Without `normalise_tokens`, each level doubles the work.
+        let text = format!("SELECT {}1{}", "a.floor(".repeat(18), ")".repeat(18));
+        let tokens = Tokenizer::new(&PostgreSqlDialect {}, &text).tokenize_with_location().unwrap();
+        assert_eq!(statement(tokens).err().unwrap().state, SqlState::STATEMENT_TOO_COMPLEX);
+    }
 }

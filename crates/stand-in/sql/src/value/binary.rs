@@ -4,7 +4,7 @@ use bytes::{BufMut, BytesMut};
 use jiff::tz::TimeZone;
 
 use super::time::{self, DAY};
-use super::{Interval, Type, Value, numeric, take, utf8};
+use super::{Interval, Type, Value, collect_values, numeric, take, utf8};
 use crate::error::{self, Error, Result, SqlState};
 
 /// Binary times count from the year 2000.
@@ -127,7 +127,7 @@ fn read_array(bytes: &mut &[u8], element: Type, zone: &TimeZone) -> Result<Vec<V
         }
         Err(_) => Ok(Value::Null),
     };
-    (0..count).map(|_| item()).collect()
+    collect_values((0..count).map(|_| item()))
 }
 
 fn write_array(items: &[Value], element: Type, zone: &TimeZone, out: &mut BytesMut) {

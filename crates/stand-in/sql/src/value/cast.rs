@@ -5,7 +5,7 @@ use jiff::tz::TimeZone;
 use snapdex_rows::bigdecimal::BigDecimal;
 
 use super::time::{self, DAY};
-use super::{Type, TypeModifier, Value, numeric};
+use super::{Type, TypeModifier, Value, collect_values, numeric};
 use crate::error::{self, Result};
 
 impl Type {
@@ -27,7 +27,7 @@ impl Value {
             (Value::Array(items), Type::Array(to)) => {
                 let from = from.element().unwrap_or(from);
                 let items = items.iter().map(|item| item.clone().cast(from, *to, zone));
-                items.collect::<Result<Vec<_>>>()?.into()
+                collect_values(items)?.into()
             }
             (Value::Text(text), _) if from == Type::Jsonb && to.is_number() => {
                 Value::from(numeric::parse(text)?).cast(Type::Numeric, to, zone)?

@@ -8,13 +8,37 @@ use serde_json::value::RawValue;
 
 use super::Value;
 use crate::error::{Error, Result, SqlState};
+use crate::scheduling::count_work;
+
+/// Each value takes a few hundred bytes while a document is normalised.
+const MAX_JSONB_VALUES: usize = 2_000_000;
 
 pub(super) fn check(text: &str) -> Result<()> {
     serde_json::from_str::<&RawValue>(text).map(drop).map_err(malformed)
 }
 
 pub(super) fn normalise(text: &str) -> Result<String> {
+    if text.len() > MAX_JSONB_VALUES && count_values(text) > MAX_JSONB_VALUES {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+            .because(format!("a jsonb may hold at most {MAX_JSONB_VALUES} values; use json")));
+    }
     Ok(normal_form(&serde_json::from_str(text).map_err(malformed)?))
+}
+
+/// About how many values a document has: one for each comma or opening bracket outside a string.
+fn count_values(text: &str) -> usize {
+    let mut bytes = text.bytes();
+    let mut is_in_string = false;
+    let mut count = 0;
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' if !is_in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
 }
 
 /// The recursion is safe, because the JSON parser has limited the depth.
@@ -49,11 +73,18 @@ pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
 }
 
 /// Follows a path of text steps. In an array, a numeric step is an index.
-pub(crate) fn descendant<'a>(json: &'a str, path: &[Value]) -> Option<&'a str> {
-    path.iter().try_fold(json, |json, step| match step.text().parse() {
-        Ok(index) if json.trim_start().starts_with('[') => child(json, &Value::Int(index)),
-        _ => child(json, step),
-    })
+pub(crate) fn descendant<'a>(mut json: &'a str, path: &[Value]) -> Result<Option<&'a str>> {
+    for step in path {
+        // Each step reads all of what is left.
+        count_work(json.len())?;
+        let next = match step.text().parse() {
+            Ok(index) if json.trim_start().starts_with('[') => child(json, &Value::Int(index)),
+            _ => child(json, step),
+        };
+        let Some(next) = next else { return Ok(None) };
+        json = next;
+    }
+    Ok(Some(json))
 }
 
 /// A string without its quotes, NULL for `null`, and anything else unchanged.

@@ -28,6 +28,11 @@ pub(crate) use text::{parse_bool, utf8};
 pub(crate) use types::{CoercionContext, Type, TypeModifier};
 
 use crate::error::{Result, SqlState};
+use crate::scheduling::count_work;
+
+const MAX_ROW_BYTES: usize = 256 << 20;
+/// A client may claim any length for an array, so we reserve space for no more items than this.
+const MAX_RESERVED_VALUES: usize = 4096;
 
 /// One value, cheap to clone. Equality and order are those of sorting and grouping: NULL equals
 /// NULL and comes last, and NaN equals NaN and follows every number.
@@ -83,12 +88,33 @@ impl Value {
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()
             + match self {
-                Value::Numeric(_) => 2 * size_of::<BigDecimal>(),
+                // A byte for each digit covers both the number and its text.
+                Value::Numeric(number) => {
+                    let (units, scale) = number.as_bigint_and_scale();
+                    2 * size_of::<BigDecimal>()
+                        + (units.bits() / 3).max(scale.unsigned_abs()) as usize
+                }
                 Value::Text(text) if text.is_heap_allocated() => text.len(),
                 Value::Array(items) => items.iter().map(Value::size_bytes).sum(),
                 _ => 0,
             }
     }
+}
+
+/// Collects the values of a row or an array, and stops as soon as they are too large.
+pub(crate) fn collect_values(values: impl Iterator<Item = Result<Value>>) -> Result<Vec<Value>> {
+    let mut collected = Vec::with_capacity(values.size_hint().0.min(MAX_RESERVED_VALUES));
+    let mut bytes = 0;
+    for value in values {
+        let value = value?;
+        bytes += value.size_bytes();
+        if bytes > MAX_ROW_BYTES {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .because(format!("a row or an array may take at most {MAX_ROW_BYTES} bytes")));
+        }
+        collected.push(value);
+    }
+    count_work(bytes).map(|()| collected)
 }
 
 impl Ord for Value {

@@ -6,7 +6,7 @@ use std::num::IntErrorKind;
 
 use jiff::tz::TimeZone;
 
-use super::{Interval, Type, Value, json, numeric, time};
+use super::{Interval, Type, Value, collect_values, json, numeric, time};
 use crate::error::{self, Result, SqlState};
 
 /// Checks that bytes from a client are UTF-8 without a zero byte, as PostgreSQL's `text` requires.
@@ -116,17 +116,17 @@ fn parse_array(text: &str, element: Type, zone: &TimeZone) -> Result<Value> {
     if rest.starts_with('{') {
         return Err(error::unsupported("an array of more than one dimension"));
     }
-    let mut items = Vec::new();
-    while !rest.is_empty() {
-        if !items.is_empty() {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
+    let mut is_first = true;
+    let mut item = |rest: &mut &str| {
+        if !std::mem::take(&mut is_first) {
+            *rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
         }
-        items.push(match take_element(&mut rest).ok_or_else(malformed)? {
-            Cow::Borrowed(bare) if bare.eq_ignore_ascii_case("null") => Value::Null,
-            item => Value::parse(&item, element, zone)?,
-        });
-    }
-    Ok(items.into())
+        match take_element(rest).ok_or_else(malformed)? {
+            Cow::Borrowed(bare) if bare.eq_ignore_ascii_case("null") => Ok(Value::Null),
+            item => Value::parse(&item, element, zone),
+        }
+    };
+    Ok(collect_values(std::iter::from_fn(|| (!rest.is_empty()).then(|| item(&mut rest))))?.into())
 }
 
 /// Takes one element and the space after it. It is borrowed only if it had no quote or backslash.

@@ -117,10 +117,21 @@ impl<'a> Client<'a> {
         if self.connection.output.len() < FLUSH_BYTES { Ok(()) } else { self.flush().await }
     }
 
-    /// Starts the statement's timeout, and discards earlier cancel requests.
-    pub fn begin_statement(&mut self, timeout: Option<Duration>) {
-        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+    /// Discards the cancel requests so far. They were meant for an earlier exchange.
+    pub fn discard_cancel_requests(&mut self) {
         self.cancellations.mark_unchanged();
+    }
+
+    /// Starts the statement's timeout. It fails if an earlier statement of the same script or
+    /// pipeline finished without seeing a cancel request.
+    pub fn begin_statement(&mut self, timeout: Option<Duration>) -> Result<()> {
+        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.check_not_cancelled()
+    }
+
+    fn check_not_cancelled(&self) -> Result<()> {
+        let is_cancelled = self.cancellations.has_changed().unwrap_or(false);
+        if is_cancelled { Err(cancelled("user request")) } else { Ok(()) }
     }
 
     /// Runs part of a statement, and forwards its notices. It stops early on a cancel request, a
@@ -130,13 +141,9 @@ impl<'a> Client<'a> {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.check()?;
-        let cancelled =
-            |cause| SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"));
         let mut work = pin!(work);
         loop {
-            if self.cancellations.has_changed().unwrap_or(false) {
-                return Err(cancelled("user request"));
-            }
+            self.check_not_cancelled()?;
             if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                 return Err(cancelled("statement timeout"));
             }
@@ -174,6 +181,10 @@ impl<'a> Client<'a> {
             self.connection.report(Severity::Notice, &notice);
         }
     }
+}
+
+fn cancelled(cause: &str) -> Error {
+    SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"))
 }
 
 async fn until(deadline: Option<Instant>) {

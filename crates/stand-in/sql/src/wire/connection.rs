@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, Ready};
 use tokio::net::TcpStream;
 
 use crate::error::{Error, Result, SqlState};
@@ -18,6 +18,7 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const MAX_PLAUSIBLE_BYTES: usize = 1 << 30;
 /// How much is read ahead of a running statement, to see whether the client has gone.
 const READ_AHEAD_BYTES: usize = 1 << 20;
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BUFFER_BYTES: usize = 8 << 10;
 /// The message type, and a length that includes its own four bytes.
 const HEADER_BYTES: usize = 5;
@@ -130,7 +131,12 @@ impl Connection {
                 return error;
             }
         }
-        std::future::pending().await
+        // The socket stays readable while input waits in it, so we have to poll for its end.
+        let is_open = |ready: Ready| !ready.is_read_closed() && !ready.is_error();
+        while self.stream.ready(Interest::READABLE | Interest::ERROR).await.is_ok_and(is_open) {
+            tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+        }
+        gone()
     }
 
     pub fn send(&mut self, message: impl Message) {

@@ -107,6 +107,158 @@ async fn chains_and_nests_of_any_depth_get_an_answer_or_an_error() {
 }
 
 #[tokio::test]
+async fn statements_within_statements_do_not_overflow_the_stack() {
+    let session = Server::start().await.session().await;
+    for depth in [90, 100, 150, 1000] {
+        assert_eq!(session.run(&format!("{}SELECT 1", "DESCRIBE ".repeat(depth))).await, "42601");
+        let rules = "CREATE RULE r AS ON INSERT TO t DO ".repeat(depth);
+        assert_eq!(session.run(&format!("{rules}SELECT 1")).await, "0A000");
+    }
+}
+
+#[tokio::test]
+async fn deep_trees_are_not_printed() {
+    let session = Server::start().await.session().await;
+    let create = |default| format!("CREATE TABLE u (id int PRIMARY KEY, a text DEFAULT {default})");
+    for sql in [
+        format!("SELECT 1::table(a int{})", "[]".repeat(24_000)),
+        create(format!("NULL::text{}", "[]".repeat(24_000))),
+        create(format!("(SELECT 1 FROM t{})", " UNPIVOT(a FOR b IN (c))".repeat(8000))),
+    ] {
+        assert_eq!(session.run(&sql).await, "0A000");
+    }
+    let chain = create(format!("(random() > 2{})", " OR false".repeat(20_000)));
+    assert_eq!(
+        session.run(&format!("{chain}; INSERT INTO u VALUES (1) RETURNING a")).await,
+        "false"
+    );
+}
+
+#[tokio::test]
+async fn nested_calls_with_a_schema_are_parsed_once() {
+    let session = Server::start().await.session().await;
+    let sql = format!("SELECT {}1.5{}", "pg_catalog.floor(".repeat(50), ")".repeat(50));
+    assert_eq!(session.run(&sql).await, "1");
+}
+
+#[tokio::test]
+async fn a_list_of_values_has_no_more_columns_than_any_result() {
+    let session = Server::start().await.session().await;
+    assert_eq!(session.run(&format!("VALUES (1{})", ",1".repeat(1664))).await, "54011");
+}
+
+#[tokio::test]
+async fn uses_of_a_large_default_are_counted() {
+    let session = Server::start().await.session().await;
+    let default = format!("greatest(random(){})", ",1".repeat(2000));
+    session.run(&format!("CREATE TABLE u (id int PRIMARY KEY, a float8 DEFAULT {default})")).await;
+    let insert = |rows| {
+        let rows: Vec<_> = (0..rows).map(|key| format!("({key}, DEFAULT)")).collect();
+        format!("INSERT INTO u VALUES {}", rows.join(","))
+    };
+    assert_eq!(session.run(&insert(1000)).await, "54001");
+    assert_eq!(session.run(&insert(10)).await, "");
+}
+
+#[tokio::test]
+async fn each_step_of_a_json_path_counts_as_work() {
+    let session = Server::start().await.session().await;
+    let sql = "SELECT (repeat('[', 200) || '\"' || repeat('a', 10000000) || '\"' || repeat(']', 200))::json
+                      #> ARRAY(SELECT '0' FROM generate_series(1, 200)) IS NULL";
+    assert_eq!(session.run(sql).await, "54000");
+}
+
+#[tokio::test]
+async fn a_cast_builds_a_value_of_limited_size() {
+    let session = Server::start().await.session().await;
+    for value in [
+        "('[' || repeat('[[[[0]]]],', 500000) || '0]')::jsonb",
+        "('{' || repeat('1e-999,', 300000) || '1}')::numeric[]",
+        "ARRAY(SELECT '1e-999' FROM generate_series(1, 300000))::numeric[]",
+    ] {
+        assert_eq!(session.run(&format!("SELECT {value} IS NULL")).await, "54000", "{value}");
+    }
+}
+
+async fn server_with_memory(bytes: usize) -> Server {
+    let memory = MemoryBudget::new(bytes);
+    Server::start_with(SharedServerResources { memory, ..SharedServerResources::default() }).await
+}
+
+#[tokio::test]
+async fn a_long_script_does_not_hold_the_trees_of_all_its_statements() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    let script = "SELECT 1 WHERE false;".repeat(5000);
+    assert_eq!(session.run(&format!("{script} SELECT 2")).await, "2");
+    // Nothing runs if any statement is malformed.
+    assert_eq!(session.run(&format!("DELETE FROM t; COMMIT; {script} SELECT (")).await, "42601");
+    assert_eq!(session.run("SELECT count(*) FROM t").await, "2");
+}
+
+#[tokio::test]
+async fn parsing_stops_as_soon_as_it_takes_too_much_memory() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    let malformed_at_its_end = format!("SELECT {} )", "(SELECT 1),".repeat(20_000));
+    assert_eq!(session.run(&malformed_at_its_end).await, "53200");
+}
+
+#[tokio::test]
+async fn the_declared_types_of_parameters_are_charged() {
+    let session = server_with_memory(4 << 20).await.session().await;
+    let types = vec![tokio_postgres::types::Type::INT4; 30_000];
+    let mut prepared = Vec::new();
+    for _ in 0..20 {
+        prepared.push(session.0.prepare_typed("BEGIN", &types).await);
+    }
+    assert_eq!(prepared.pop().unwrap().err().unwrap().code().unwrap().code(), "53200");
+}
+
+#[tokio::test]
+async fn the_work_for_a_row_of_copy_is_limited() {
+    let server = Server::start().await;
+    let default = format!("0{}", " + octet_length(repeat('a', 50000000))".repeat(30));
+    let create =
+        format!("CREATE TABLE u (id int PRIMARY KEY, a bigint DEFAULT 0::bigint + {default})");
+    assert_eq!(server.session().await.run(&create).await, "");
+    let copy = [
+        pipeline(&["COPY u (id) FROM STDIN"]),
+        message(b'd', b"1\n"),
+        message(b'c', b""),
+        message(b'X', b""),
+    ];
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    stream.write_all(&copy.concat()).await.unwrap();
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert!(String::from_utf8_lossy(&reply).contains("54000"));
+}
+
+#[tokio::test]
+async fn a_batch_of_copy_whose_rows_are_large_is_loaded_in_parts() {
+    let session = Server::start().await.session().await;
+    session.run("CREATE TABLE u (id int PRIMARY KEY, a text DEFAULT repeat('a', 100000))").await;
+    let mut sink = std::pin::pin!(session.0.copy_in("COPY u (id) FROM STDIN").await.unwrap());
+    let lines: String = (1..=200).map(|key| format!("{key}\n")).collect();
+    futures::SinkExt::send(&mut sink, bytes::Bytes::from(lines)).await.unwrap();
+    assert_eq!(sink.finish().await.unwrap(), 200);
+    assert_eq!(session.run("SELECT sum(id) FROM u").await, "20100");
+}
+
+#[tokio::test]
+async fn a_client_that_dies_with_much_unread_input_frees_its_locks() {
+    let server = Server::start().await;
+    let holder = server.session().await;
+    holder.run("BEGIN; DELETE FROM t WHERE id = 2").await;
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    stream.write_all(&pipeline(&["DELETE FROM t"])).await.unwrap();
+    until(|| server.database.lock_waits() == 1).await;
+    stream.write_all(&message(b'd', &vec![0; (1 << 20) + 1000])).await.unwrap();
+    // The session reads ahead before it meets the end, since the input arrives in order.
+    stream.shutdown().await.unwrap();
+    until(|| server.database.lock_waits() == 0).await;
+}
+
+#[tokio::test]
 async fn huge_statements_and_values_fail_only_themselves() {
     let server = Server::start().await;
     let session = server.session().await;
@@ -175,6 +327,21 @@ async fn all_sessions_share_one_budget_which_spares_small_statements() {
     drop(silent);
     until(|| memory.reserved_bytes() == 0).await;
     assert_eq!(session.run(large).await.len(), 30_000_000);
+}
+
+#[tokio::test]
+async fn sessions_are_refused_before_they_use_up_the_files() {
+    let resources = SharedServerResources { max_files: 16, ..SharedServerResources::default() };
+    let server = Server::start_with(resources).await;
+    let mut sessions = Vec::new();
+    let refusal = loop {
+        match tokio_postgres::connect(&server.config(), tokio_postgres::NoTls).await {
+            Ok(session) => sessions.push(session),
+            Err(refusal) => break refusal,
+        }
+        assert!(sessions.len() <= 14);
+    };
+    assert_eq!(refusal.code().unwrap().code(), "53300");
 }
 
 #[tokio::test]
