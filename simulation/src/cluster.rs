@@ -107,6 +107,7 @@ impl Server {
                     dir,
                     sql,
                     listen,
+                    max_tables_bytes: Some(1 << 32),
                     max_changes_bytes,
                     session_memory_bytes: Some(1 << 30),
                 })

@@ -94,6 +94,7 @@ fn main() -> Result<()> {
         dir,
         sql,
         listen,
+        max_tables_bytes: None,
         max_changes_bytes: None,
         session_memory_bytes: None,
     };

@@ -69,6 +69,10 @@ pub struct StoreArguments {
     /// Where to accept SQL sessions
     #[arg(long, value_name = "HOST:PORT", required_unless_present = "config")]
     sql: Option<String>,
+    /// The memory that the tables may take. Beyond it, only deletions commit [default: half of the
+    /// machine's]
+    #[arg(long, value_name = "MIB")]
+    max_tables: Option<u32>,
     /// The memory that open transactions' changes may take [default: a quarter of the machine's]
     #[arg(long, value_name = "MIB")]
     max_changes: Option<u32>,
@@ -78,7 +82,7 @@ pub struct StoreArguments {
     session_memory: Option<u32>,
     /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It asks for
     /// no password, so it is only for trying things out
-    #[arg(long, conflicts_with = "max_changes")]
+    #[arg(long, conflicts_with_all = ["max_tables", "max_changes"])]
     postgres: bool,
     #[command(flatten)]
     member: MemberArguments,
@@ -196,8 +200,8 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
     if arguments.postgres {
         match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
     }
-    let [max_changes_bytes, session_memory_bytes] =
-        [arguments.max_changes, arguments.session_memory]
+    let [max_tables_bytes, max_changes_bytes, session_memory_bytes] =
+        [arguments.max_tables, arguments.max_changes, arguments.session_memory]
             .map(|limit| limit.map(|mebibytes| u64::from(mebibytes) << 20));
     let config = snapdex_store::Config {
         cluster,
@@ -205,6 +209,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
         dir,
         sql,
         listen,
+        max_tables_bytes,
         max_changes_bytes,
         session_memory_bytes,
     };

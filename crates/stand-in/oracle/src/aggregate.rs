@@ -13,7 +13,7 @@ use snapdex_schema::{ErrorKind, Mapping, Result};
 use crate::buckets::{self, BucketKey};
 use crate::matching::RowMatcher;
 use crate::metric::MetricState;
-use crate::values;
+use crate::{TableRows, values};
 
 /// How many buckets and aggregation states one search may hold. That is a few gigabytes.
 const MAX_HELD: usize = 24_000_000;
@@ -36,6 +36,7 @@ pub struct AggregationState {
 /// Adds rows to buckets, on any thread.
 pub struct BucketCounter<'a> {
     mapping: &'a Mapping,
+    rows: &'a dyn TableRows,
     held: AtomicUsize,
 }
 
@@ -60,8 +61,8 @@ impl Bucket {
 }
 
 impl<'a> BucketCounter<'a> {
-    pub fn new(mapping: &'a Mapping) -> Self {
-        BucketCounter { mapping, held: AtomicUsize::new(0) }
+    pub fn new(mapping: &'a Mapping, rows: &'a dyn TableRows) -> Self {
+        BucketCounter { mapping, rows, held: AtomicUsize::new(0) }
     }
 
     /// Counts a row in a bucket that has these sub-aggregations.
@@ -92,12 +93,13 @@ impl<'a> BucketCounter<'a> {
         if matches!(kind, AggregationKind::Composite(page) if state.buckets.len() > page.size) {
             state.buckets.pop_last();
         }
-        if state.buckets.len() > before
-            && self.held.fetch_add(1 + subs.len(), Ordering::Relaxed) > MAX_HELD
-        {
+        if state.buckets.len() == before {
+            return Ok(());
+        }
+        if self.held.fetch_add(1 + subs.len(), Ordering::Relaxed) > MAX_HELD {
             return Err(ErrorKind::Overloaded
                 .because("the scan would hold too many buckets in memory; narrow the query"));
         }
-        Ok(())
+        self.rows.may_continue()
     }
 }

@@ -43,6 +43,12 @@ pub trait TableRows: Sync {
     /// Passes each row of a chunk to `each`, with the mapping's fields. It may be called more than
     /// once for a chunk, and must give the same rows each time.
     fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
+
+    /// Called within [`visit`](Self::visit), before each row and after each new bucket. An error
+    /// ends the scan.
+    fn may_continue(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 impl TableRows for Vec<Row> {
@@ -74,7 +80,7 @@ pub fn scan(
         statistics = fold(rows, || statistics.clone(), add, TableStatistics::merge)?;
     }
 
-    let counter = BucketCounter::new(mapping);
+    let counter = BucketCounter::new(mapping, rows);
     let start = || (HitCollector::new(request, mapping), Bucket::new(&request.aggregations));
     let add = |(hits, all): &mut (HitCollector, Bucket), row| {
         let matcher = RowMatcher::new(&row, mapping);
@@ -117,7 +123,7 @@ fn fold<State: Send>(
         for chunk in (first_chunk..rows.chunks()).step_by(threads) {
             rows.visit(chunk, &mut |row| {
                 if outcome.is_ok() {
-                    outcome = add(&mut state, row);
+                    outcome = rows.may_continue().and_then(|()| add(&mut state, row));
                 }
             });
             outcome.clone()?;
@@ -130,4 +136,44 @@ fn fold<State: Send>(
     };
     let merged = (0..threads).into_par_iter().map(one_thread).try_reduce_with(both);
     merged.unwrap_or_else(|| Ok(start()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use snapdex_schema::{ErrorKind, Key};
+
+    use super::*;
+
+    /// One chunk of rows, whose reader gives up once this counter is not zero.
+    struct AbandonedRows(AtomicUsize);
+
+    impl TableRows for AbandonedRows {
+        fn chunks(&self) -> usize {
+            1
+        }
+
+        fn visit(&self, _: usize, each: &mut dyn FnMut(Row)) {
+            (0..100).for_each(|key| each(Row { key: Key::Int(key), values: Vec::new() }));
+        }
+
+        fn may_continue(&self) -> Result<()> {
+            match self.0.load(Relaxed) {
+                0 => Ok(()),
+                _ => Err(ErrorKind::Unavailable.because("abandoned")),
+            }
+        }
+    }
+
+    #[test]
+    fn an_abandoned_scan_stops_at_the_next_row() {
+        let rows = AbandonedRows(AtomicUsize::new(0));
+        let count = |(): &mut (), _| {
+            rows.0.fetch_add(1, Relaxed);
+            Ok(())
+        };
+        assert!(fold(&rows, || (), count, |(), ()| ()).is_err());
+        assert_eq!(rows.0.into_inner(), 1);
+    }
 }

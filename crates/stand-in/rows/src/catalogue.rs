@@ -116,6 +116,17 @@ impl Table {
 }
 
 impl CatalogueChange {
+    /// The approximate memory that it uses, with the name of its table.
+    pub fn size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        OVERHEAD_BYTES
+            + match self {
+                CatalogueChange::Create(_, schema) => schema.size_bytes(),
+                CatalogueChange::Attach(descriptor) => descriptor.as_ref().map_or(0, Bytes::len),
+                CatalogueChange::Drop | CatalogueChange::AddIndex(_) => 0,
+            }
+    }
+
     /// Returns `table` as it is after this change commits at `position`.
     pub fn apply(&self, table: Option<Table>, position: Position) -> Option<Table> {
         let amend = |change: &dyn Fn(&mut TableMetadata)| {

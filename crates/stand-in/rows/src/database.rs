@@ -98,6 +98,11 @@ impl Database {
         version_counts
     }
 
+    /// The approximate memory that the tables and their secondary indexes use.
+    pub fn size_bytes(&self) -> usize {
+        self.tables().iter().map(|table| table.heap.read().size_bytes()).sum()
+    }
+
     /// How many transactions are waiting for a lock.
     pub fn lock_waits(&self) -> usize {
         self.0.locks.read().wait_count()

@@ -50,7 +50,7 @@ pub use schema::{Column, Schema};
 pub use snapdex_schema::Key;
 pub use snapshot::{OpenSnapshot, Position, RetainedSnapshotPositions, Snapshot};
 pub use transaction::{
-    InsertOutcome, Isolation, OnConflict, RowLockOutcome, Savepoint, Transaction,
+    InsertOutcome, Isolation, OnConflict, RowLockOutcome, Savepoint, TableGrowth, Transaction,
 };
 pub use view::{RowIterator, RowSelection, TableView};
 pub use write_set::{CommandId, RowChange, RowChangeKind};

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use snapdex_schema::Key;
 use tokio::sync::Notify;
+use tokio::time::timeout_at;
 
 use crate::latch::Latch;
 use crate::partitioned_map::PartitionedHashMap;
@@ -75,6 +76,8 @@ pub(crate) struct HeldLocks {
     owner: LockOwner,
     held: Vec<(LockTag, LockMode)>,
     waited: Duration,
+    /// The longest that it waits for any one lock.
+    pub timeout: Option<Duration>,
 }
 
 /// An entry in a wait queue. Dropping it leaves the queue, or releases the lock if that was granted
@@ -100,7 +103,7 @@ impl LockRequest {
 
 impl HeldLocks {
     pub fn new(table: Arc<Latch<LockTable>>, owner: LockOwner) -> HeldLocks {
-        HeldLocks { table, owner, held: Vec::new(), waited: Duration::ZERO }
+        HeldLocks { table, owner, held: Vec::new(), waited: Duration::ZERO, timeout: None }
     }
 
     pub fn owner(&self) -> LockOwner {
@@ -148,6 +151,7 @@ impl HeldLocks {
             // The request is queued. If this future is dropped or gives up, the guard removes it.
             let queued = WaitQueueGuard { table: &self.table, name: &name, claim };
             let handovers = || self.table.write().waits.get(&self.owner).map(|wait| wait.handovers);
+            let deadline = self.timeout.map(|timeout| tokio::time::Instant::now() + timeout);
             // The entry in `waits` disappears when the lock is granted.
             while let Some(handovers) = handovers() {
                 if !wanted() {
@@ -155,7 +159,15 @@ impl HeldLocks {
                 }
                 self.table.write().keep_waiting(self.owner, handovers);
                 let began = Instant::now();
-                wake.notified().await;
+                match deadline {
+                    Some(deadline) => {
+                        timeout_at(deadline, wake.notified()).await.map_err(|_| {
+                            SqlState::LOCK_NOT_AVAILABLE
+                                .because("canceling statement due to lock timeout")
+                        })?
+                    }
+                    None => wake.notified().await,
+                }
                 self.waited += began.elapsed();
             }
             // The lock is ours now, so the guard must not release it.
@@ -218,7 +230,10 @@ impl LockTable {
             }
         }
         let wake = Arc::new(Notify::new());
-        self.queues.entry(name.clone()).or_default().push(claim);
+        // A holder that asks for more goes first, since those in the queue must wait for it anyway.
+        let is_upgrade = self.holders(name).any(|held| held.owner == claim.owner);
+        let queue = self.queues.entry(name.clone()).or_default();
+        queue.insert(if is_upgrade { 0 } else { queue.len() }, claim);
         let wait = LockWaiter {
             name: name.clone(),
             claim,
@@ -227,6 +242,9 @@ impl LockTable {
             considered: None,
         };
         self.waits.insert(claim.owner, wait);
+        if is_upgrade && self.is_free_for(name, claim) {
+            self.grant(claim.owner);
+        }
         self.break_cycles(claim.owner)?;
         Ok(Some(wake))
     }

@@ -46,6 +46,14 @@ impl Schema {
         self.columns.iter().position(|column| column.name == name)
     }
 
+    /// The approximate memory that the definition uses.
+    pub(crate) fn size_bytes(&self) -> usize {
+        let column_bytes = |Column { name, default, .. }: &Column| {
+            size_of::<Column>() + name.len() + default.as_ref().map_or(0, String::len)
+        };
+        self.columns.iter().map(column_bytes).sum()
+    }
+
     /// Checks a value for each column, rounds decimals, and packs them into a row.
     pub fn row(&self, mut values: Vec<Datum>) -> Result<Row> {
         if values.len() != self.columns.len() {

@@ -88,6 +88,10 @@ impl WriteSet {
         self.created_bytes + self.entries.len() * CHANGE_OVERHEAD_BYTES
     }
 
+    pub fn created_bytes(&self) -> usize {
+        self.created_bytes
+    }
+
     pub fn last_command(&self) -> Option<CommandId> {
         self.entries.last().map(|entry| entry.command)
     }

@@ -17,6 +17,7 @@ mod low_disk;
 mod replica;
 mod session_threads;
 mod store;
+mod table_budget;
 mod transaction;
 mod write_budget;
 
@@ -30,12 +31,12 @@ use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::{Cluster, DataFolder, Member, Network, Router, bind};
-use snapdex_runtime::memory::MemoryBudget;
 use tokio::net::TcpListener;
 
 use crate::replica::StoreReplica;
 pub use crate::session_threads::workers;
-use crate::store::Store;
+use crate::store::{MemoryBudgets, Store};
+use crate::table_budget::TableMemoryBudget;
 use crate::write_budget::WriteMemoryBudget;
 
 /// What a store needs to start.
@@ -51,6 +52,8 @@ pub struct Config {
     pub sql: String,
     /// The address to listen on for peers, if it differs from the address that they connect to.
     pub listen: Option<String>,
+    /// The memory for the committed tables. The default is half of the machine's.
+    pub max_tables_bytes: Option<u64>,
     /// The memory for the changes of open transactions. The default is a quarter of the machine's.
     pub max_changes_bytes: Option<u64>,
     /// The memory for everything else that sessions hold. The default is an eighth of the
@@ -61,8 +64,16 @@ pub struct Config {
 /// Runs a store on a multi-threaded runtime, until a fatal error. It returns `Ok` if the process
 /// should restart, because its disk failed and has recovered.
 pub async fn run(config: Config) -> Result<()> {
-    let Config { cluster, name, dir, sql, listen, max_changes_bytes, session_memory_bytes } =
-        config;
+    let Config {
+        cluster,
+        name,
+        dir,
+        sql,
+        listen,
+        max_tables_bytes,
+        max_changes_bytes,
+        session_memory_bytes,
+    } = config;
     cluster.check().map_err(|problem| anyhow!(problem))?;
     let member = cluster.stores.iter().find(|store| store.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
@@ -70,10 +81,11 @@ pub async fn run(config: Config) -> Result<()> {
     let sql_listener = bind(&sql).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
-    let memory = (
-        WriteMemoryBudget::new(max_changes_bytes),
-        session_threads::memory_budget(session_memory_bytes),
-    );
+    let memory = Arc::new(MemoryBudgets {
+        tables: TableMemoryBudget::new(max_tables_bytes),
+        changes: WriteMemoryBudget::new(max_changes_bytes),
+        sessions: session_threads::memory_budget(session_memory_bytes),
+    });
     disk.supervise(serve(&cluster, member, &folder, &disk, memory, peer_listener, sql_listener))
         .await
 }
@@ -83,7 +95,7 @@ async fn serve(
     member: &Member,
     folder: &DataFolder,
     disk: &DiskMonitor,
-    (write_budget, session_memory): (Arc<WriteMemoryBudget>, MemoryBudget),
+    memory: Arc<MemoryBudgets>,
     peer_listener: TcpListener,
     sql_listener: TcpListener,
 ) -> Result<()> {
@@ -99,7 +111,7 @@ async fn serve(
         StoreReplica::join(folder.path(), disk, &network, &consensus, cluster).await?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
-    let store = Arc::new(Store::new(member.id(), replica, network, write_budget));
+    let store = Arc::new(Store::new(member.id(), replica, network, memory.clone()));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),
@@ -116,7 +128,7 @@ async fn serve(
     parts.spawn(router.serve(peer_listener, cluster));
     parts.spawn(directory.run());
     parts.spawn(monitor.run(consensus));
-    parts.spawn(sessions.serve(sql_listener, store.clone(), session_memory));
+    parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().run_cleanup());

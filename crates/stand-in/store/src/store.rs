@@ -17,9 +17,11 @@ use snapdex_protocol::status::{
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
+use snapdex_runtime::memory::MemoryBudget;
 
 use crate::leader::{Leader, LeadershipLost, describe};
 use crate::replica::{LogOperation, RowVersionCleaner, StoreReplica};
+use crate::table_budget::TableMemoryBudget;
 use crate::transaction::StoreTransaction;
 use crate::write_budget::WriteMemoryBudget;
 
@@ -35,12 +37,19 @@ pub struct Store {
     replica: StoreReplica,
     cleaner: RowVersionCleaner,
     network: Network,
-    write_budget: Arc<WriteMemoryBudget>,
+    budgets: Arc<MemoryBudgets>,
     leader: RwLock<Option<Arc<Leader>>>,
 }
 
+/// How a store's memory is divided.
+pub struct MemoryBudgets {
+    pub tables: TableMemoryBudget,
+    pub changes: Arc<WriteMemoryBudget>,
+    pub sessions: MemoryBudget,
+}
+
 /// What SQL sessions use while this store leads.
-struct StoreLeadership(Arc<Leader>, Arc<WriteMemoryBudget>);
+struct StoreLeadership(Arc<Leader>, Arc<MemoryBudgets>);
 
 /// Ends the store's incarnation when it is dropped, including on cancellation or a panic.
 struct LeadershipGuard<'a>(&'a Store);
@@ -50,10 +59,10 @@ impl Store {
         me: MemberId,
         replica: StoreReplica,
         network: Network,
-        write_budget: Arc<WriteMemoryBudget>,
+        budgets: Arc<MemoryBudgets>,
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
-        Store { me, replica, cleaner, network, write_budget, leader: RwLock::default() }
+        Store { me, replica, cleaner, network, budgets, leader: RwLock::default() }
     }
 
     /// Cleans this store's rows, for ever.
@@ -83,6 +92,7 @@ impl Store {
         let leader =
             Arc::new(Leader::begin_incarnation(replica, term, network, self.clone()).await?);
         let _guard = LeadershipGuard(self);
+        self.budgets.tables.forget_size();
         *self.leader.write() = Some(leader.clone());
         leader.run().await;
         Ok(())
@@ -127,7 +137,7 @@ impl snapdex_sql::Host for Store {
         // try the new leader instead.
         match self.leader() {
             Ok(leader) if leader.confirm().await.is_ok() => {
-                Ok(Arc::new(StoreLeadership(leader, self.write_budget.clone())))
+                Ok(Arc::new(StoreLeadership(leader, self.budgets.clone())))
             }
             _ => Err(self.not_leader_error()),
         }
@@ -146,7 +156,7 @@ impl snapdex_sql::Leadership for StoreLeadership {
     }
 
     fn hooks(&self) -> Box<dyn snapdex_sql::TransactionHooks> {
-        Box::new(StoreTransaction::new(self.0.clone(), self.1.empty_reservation()))
+        Box::new(StoreTransaction::new(self.0.clone(), self.1.clone()))
     }
 }
 

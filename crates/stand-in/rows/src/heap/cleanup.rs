@@ -119,6 +119,7 @@ impl Heap {
             return self.cleanup_queue.held.entry(holder).or_default().push((until, slot));
         }
         let Some(past) = self.history.remove(&(slot, until)) else { return };
+        self.content_bytes -= past.row.size_bytes();
         self.secondaries.iter_mut().for_each(|secondary| secondary.remove(slot, &past.row));
         let newest = &self.slots[slot];
         if newest.row.is_none() && self.older(slot, Position(0)).next().is_none() {
@@ -133,7 +134,9 @@ impl Heap {
         let Some(slot) = self.slot(key).filter(is_unused) else { return };
         match key {
             Key::Int(key) => self.int_keys.remove(key),
-            Key::Text(key) => self.text_keys.remove(key),
+            Key::Text(key) => {
+                self.text_keys.remove(key).inspect(|_| self.content_bytes -= key.len())
+            }
         };
         self.slots[slot] = NewestVersion::default();
         self.free.push(slot);

@@ -31,6 +31,11 @@ use crate::{Position, Row, Schema, Version};
 
 const NEVER: Position = Position(u64::MAX);
 
+/// The approximate memory for a version apart from its row, and for a slot without one.
+pub(crate) const VERSION_OVERHEAD_BYTES: usize = 96;
+/// The approximate memory for a version in a secondary index, whose nodes may be half empty.
+pub(crate) const INDEX_ENTRY_BYTES: usize = 32;
+
 /// The latest state of a key: its row, or `None` if it was deleted, and the position of that
 /// change.
 #[derive(Default)]
@@ -67,18 +72,37 @@ pub(crate) struct Heap {
     secondaries: Vec<SecondaryIndex>,
     cleanup_queue: CleanupQueue,
     live: u64,
+    /// The size of the schema, of the rows of all versions, and of the text keys.
+    content_bytes: usize,
     pub last_written: Position,
     pub generated: GeneratedRows,
 }
 
 impl Heap {
     pub fn new(schema: &Schema) -> Heap {
-        Heap { generated: GeneratedRows::of(schema), ..Heap::default() }
+        Heap {
+            generated: GeneratedRows::of(schema),
+            content_bytes: schema.size_bytes(),
+            ..Heap::default()
+        }
     }
 
     /// How many rows there are now.
     pub fn live(&self) -> u64 {
         self.live + self.generated.live()
+    }
+
+    /// How many versions are stored, including ended ones that cleanup has not removed.
+    pub fn version_count(&self) -> usize {
+        self.live as usize + self.history.len()
+    }
+
+    /// The approximate memory that the table uses.
+    pub fn size_bytes(&self) -> usize {
+        let keys = self.int_keys.len() + self.text_keys.len();
+        self.content_bytes
+            + (keys + self.history.len() + self.redirects.len()) * VERSION_OVERHEAD_BYTES
+            + self.version_count() * self.secondaries.len() * INDEX_ENTRY_BYTES
     }
 
     pub fn slot_count(&self) -> u32 {
@@ -187,6 +211,7 @@ impl Heap {
         }
         let slot = self.store(key, NewestVersion { since, row: Some(row.clone()) });
         self.live += 1;
+        self.content_bytes += row.size_bytes();
         for secondary in &mut self.secondaries {
             secondary.add(slot, &row);
         }
@@ -213,7 +238,10 @@ impl Heap {
         let spare = self.free.last().copied().unwrap_or(RowSlot(self.slot_count()));
         let slot = match key {
             Key::Int(key) => *self.int_keys.entry(key).or_insert(spare),
-            Key::Text(key) => *self.text_keys.entry(key).or_insert(spare),
+            Key::Text(key) => *self.text_keys.entry(key).or_insert_with_key(|key| {
+                self.content_bytes += key.len();
+                spare
+            }),
         };
         if slot == spare && self.free.pop().is_none() {
             self.slots.grow();

@@ -3,6 +3,7 @@
 //! A transaction shares nothing with others except its locks. So dropping a transaction aborts it,
 //! and a savepoint is only a command number and a count of locks.
 
+mod growth;
 mod tables;
 mod writes;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
+pub use self::growth::TableGrowth;
 pub use self::writes::{InsertOutcome, OnConflict, RowLockOutcome};
 use crate::catalogue::CatalogueChange;
 use crate::commit_record::{CommitRecordBuilder, CommitRecordOperation};
@@ -22,6 +24,11 @@ use crate::{
     CommandId, CommitRecord, Database, Position, Result, RowChange, Snapshot, SqlState, Table,
     TableId, TableView,
 };
+
+/// The approximate memory for a lock, in the lock table and in its holder's list.
+const LOCK_BYTES: usize = 192;
+/// The size of a change includes the locks on its row and its key.
+const LOCKS_PER_CHANGE: usize = 2;
 
 /// An isolation level, as in PostgreSQL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,6 +58,8 @@ pub struct Transaction {
     has_begun: bool,
     command: CommandId,
     definitions: Vec<(CommandId, String, CatalogueChange)>,
+    /// The memory that `definitions` use.
+    definition_bytes: usize,
     writes: BTreeMap<TableId, (Table, Arc<RwLock<WriteSet>>)>,
     locks: HeldLocks,
 }
@@ -73,6 +82,7 @@ impl Transaction {
             has_begun: false,
             command: CommandId(0),
             definitions: Vec::new(),
+            definition_bytes: 0,
             writes: BTreeMap::new(),
             locks: database.new_locks(),
         }
@@ -86,6 +96,11 @@ impl Transaction {
     /// How long it has waited for other transactions' locks so far.
     pub fn lock_wait(&self) -> Duration {
         self.locks.waited()
+    }
+
+    /// Makes any later wait for a lock fail with 55P03 after this time.
+    pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
+        self.locks.timeout = timeout;
     }
 
     /// Its isolation level.
@@ -174,7 +189,11 @@ impl Transaction {
 
     /// Undoes the statements since `savepoint`, and frees the locks that they took.
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
-        self.definitions.retain(|(command, ..)| *command < savepoint.first_command);
+        while let Some((.., definition)) =
+            self.definitions.pop_if(|(command, ..)| *command >= savepoint.first_command)
+        {
+            self.definition_bytes -= definition.size_bytes();
+        }
         self.writes.retain(|_, (_, own)| {
             let mut own = own.write();
             own.roll_back(savepoint.first_command);
@@ -188,9 +207,16 @@ impl Transaction {
         !self.definitions.is_empty() || !self.writes.is_empty()
     }
 
-    /// The approximate memory that its changes use.
+    /// The approximate memory that its changes and its locks use.
     pub fn size_bytes(&self) -> usize {
-        self.writes.values().map(|(_, own)| own.read().size_bytes()).sum()
+        let mut bytes = self.definition_bytes;
+        let mut other_locks = self.locks.count();
+        for (_, own) in self.writes.values() {
+            let own = own.read();
+            bytes += own.size_bytes();
+            other_locks = other_locks.saturating_sub(own.len() * LOCKS_PER_CHANGE);
+        }
+        bytes + other_locks * LOCK_BYTES
     }
 
     /// Whether committing it would insert or update any row, and not only delete rows.

@@ -39,9 +39,15 @@ impl Transaction {
 
     /// Opens the table with this name. No other transaction can drop it until this one ends.
     pub async fn open(&mut self, name: &str) -> Result<Table> {
-        let table = self.lock_table(name, LockMode::Shared).await?.ok_or_else(|| {
+        self.lock_table(name, LockMode::Shared).await?.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
-        })?;
+        })
+    }
+
+    /// Like [`open`](Self::open), but the statement may get a new snapshot. So it must not have
+    /// read anything yet.
+    pub async fn open_before_reading(&mut self, name: &str) -> Result<Table> {
+        let table = self.open(name).await?;
         // PostgreSQL takes a statement's snapshot after its table locks, so one that waited while
         // a table was replaced finds the new table's rows.
         let is_older = self.snapshot().position() < table.metadata.created;
@@ -147,6 +153,7 @@ impl Transaction {
     }
 
     fn define(&mut self, name: &str, definition: CatalogueChange) {
+        self.definition_bytes += definition.size_bytes();
         self.definitions.push((self.command, name.into(), definition));
     }
 }

@@ -75,7 +75,7 @@ fn sorted(versions: impl Iterator<Item = Version>) -> Vec<(i64, i64)> {
 
 async fn statement(transaction: &mut Transaction) -> Result<Table> {
     transaction.begin_statement()?;
-    transaction.open("t").await
+    transaction.open_before_reading("t").await
 }
 
 fn select(transaction: &mut Transaction) -> Vec<(i64, i64)> {

@@ -3,7 +3,6 @@
 use snapdex_rows::{SecondaryIndexDefinition, Table};
 
 use super::StatementExecutor;
-use super::lock::within;
 use crate::error::{Result, SqlState};
 use crate::plan::DdlStatement;
 
@@ -14,7 +13,6 @@ impl StatementExecutor<'_> {
         tables: &[Table],
     ) -> Result<()> {
         let transaction = &mut self.session_txn.transaction;
-        let timeout = self.settings.lock_timeout;
         let ignore_if_optional =
             |result: Result<()>, state: SqlState, is_optional: bool| match result {
                 Err(error) if is_optional && error.state == state => {
@@ -27,12 +25,12 @@ impl StatementExecutor<'_> {
             };
         match definition {
             DdlStatement::CreateTable { schema, is_optional } => {
-                let created = within(timeout, transaction.create_table(schema.clone())).await;
+                let created = transaction.create_table(schema.clone()).await;
                 ignore_if_optional(created, SqlState::DUPLICATE_TABLE, *is_optional)
             }
             DdlStatement::DropTables { names, is_optional } => {
                 for name in names {
-                    let dropped = within(timeout, transaction.drop_table(name)).await;
+                    let dropped = transaction.drop_table(name).await;
                     ignore_if_optional(dropped, SqlState::UNDEFINED_TABLE, *is_optional)?;
                 }
                 Ok(())
@@ -44,8 +42,7 @@ impl StatementExecutor<'_> {
                     std::iter::once(stem.clone()).chain((1..).map(|n| format!("{stem}{n}")));
                 let name = name.clone().or_else(|| names.find(|it| !transaction.name_is_taken(it)));
                 let index = SecondaryIndexDefinition { name: name.unwrap_or_default(), column };
-                let created =
-                    within(timeout, transaction.create_index(&tables[table], index)).await;
+                let created = transaction.create_index(&tables[table], index).await;
                 ignore_if_optional(created, SqlState::DUPLICATE_TABLE, is_optional)
             }
         }

@@ -10,7 +10,7 @@ use snapdex_rows::Table;
 use super::StatementExecutor;
 use super::cursor::Cursor;
 use crate::error::{Result, SqlState};
-use crate::expr::{EvalContext, eval_all};
+use crate::expr::{EvalContext, ExprKind, eval_all};
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{InitPlan, Query, SessionFunction, SubqueryKind};
 use crate::value::Value;
@@ -24,6 +24,7 @@ impl StatementExecutor<'_> {
         env: &mut EvalContext,
         memory: &mut MemoryCharge,
     ) -> Result<()> {
+        self.open_searched_tables(all, env).await?;
         for init_plan in all {
             let value = match init_plan {
                 InitPlan::Value(expr) => expr.eval(&[], env)?,
@@ -39,6 +40,24 @@ impl StatementExecutor<'_> {
             memory.hold_bytes(value.size_bytes())?;
             scheduling::prepare_for(value.size_bytes()).await;
             env.init_plans.push(value);
+        }
+        Ok(())
+    }
+
+    /// Locks the tables that will be searched, so that a statement which has to wait while one is
+    /// replaced searches the new one. A name that comes from another init plan is not known yet.
+    async fn open_searched_tables(&mut self, all: &[InitPlan], env: &EvalContext) -> Result<()> {
+        for init_plan in all {
+            if let InitPlan::Call(SessionFunction::Search | SessionFunction::Scan, args) = init_plan
+                && !args[0].nodes().any(|node| matches!(node.op, ExprKind::InitPlan(_)))
+            {
+                let name = args[0].eval(&[], env)?;
+                match self.session_txn.transaction.open_before_reading(name.text()).await {
+                    Err(error) if error.state != SqlState::UNDEFINED_TABLE => return Err(error),
+                    // The call itself reports a table that does not exist.
+                    _ => {}
+                }
+            }
         }
         Ok(())
     }

@@ -4,8 +4,6 @@
 //! continues with the newest version, if that still passes its filter. PostgreSQL calls this
 //! recheck EvalPlanQual.
 
-use std::time::Duration;
-
 use futures::FutureExt;
 use snapdex_rows::{RowLockOutcome, Table, Version};
 
@@ -22,17 +20,6 @@ use crate::value::Value;
 
 /// A version, and the values of the columns that the statement uses.
 pub(super) type MatchedRow = (Version, Vec<Value>);
-
-/// Applies `lock_timeout` to a future that waits only for locks.
-pub(super) async fn within<T>(
-    timeout: Option<Duration>,
-    locking: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let Some(timeout) = timeout else { return locking.await };
-    tokio::time::timeout(timeout, locking).await.unwrap_or_else(|_| {
-        Err(SqlState::LOCK_NOT_AVAILABLE.because("canceling statement due to lock timeout"))
-    })
-}
 
 /// Returns the outcome if the lock needs no wait, and `None` otherwise. We never wait, so a
 /// deadlock also gives `None`.
@@ -68,7 +55,7 @@ impl StatementExecutor<'_> {
     ) -> Result<Option<MatchedRow>> {
         let locking = self.session_txn.transaction.lock(search.table, &version);
         let locked = match wait_policy {
-            LockWaitPolicy::Wait => within(self.settings.lock_timeout, locking).await?,
+            LockWaitPolicy::Wait => locking.await?,
             LockWaitPolicy::Skip => at_once(locking)?.unwrap_or(RowLockOutcome::Gone),
             LockWaitPolicy::Fail => at_once(locking)?.ok_or_else(|| {
                 let name = &search.table.schema().name;
@@ -109,7 +96,9 @@ impl StatementExecutor<'_> {
         let mut memory = MemoryCharge::default();
         let mut yield_check = YieldCheck::default();
         while limit_offset.is_open() {
-            yield_check.step().await;
+            if yield_check.step().await {
+                self.session_txn.hooks.advance(&self.session_txn.transaction).await?;
+            }
             let found = match &mut sorted {
                 Some(sorted) => sorted.next(),
                 None => search.next().await?,

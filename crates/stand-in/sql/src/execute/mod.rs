@@ -85,6 +85,7 @@ impl StatementExecutor<'_> {
                 plan.verb()
             )));
         }
+        transaction.set_lock_timeout(self.settings.lock_timeout);
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let ignores_snapshot = is_read_committed
             && matches!(plan.action, PlanAction::Query(_))
@@ -111,8 +112,7 @@ impl StatementExecutor<'_> {
     pub async fn open(&mut self, plan: &Plan) -> Result<Option<Vec<Table>>> {
         let mut tables = Vec::with_capacity(plan.tables.len());
         for (name, id) in &plan.tables {
-            let opening = self.session_txn.transaction.open(name);
-            let table = lock::within(self.settings.lock_timeout, opening).await?;
+            let table = self.session_txn.transaction.open_before_reading(name).await?;
             if table.id() != *id {
                 return Ok(None);
             }

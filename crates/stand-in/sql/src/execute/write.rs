@@ -5,7 +5,7 @@ use snapdex_rows::{InsertOutcome, OnConflict, Row, Table};
 
 use super::access_path::AccessPath;
 use super::cursor::Cursor;
-use super::lock::{FilteredScan, within};
+use super::lock::FilteredScan;
 use super::scan::{ColumnSet, TableScan, unpack_all};
 use super::yield_check::YieldCheck;
 use super::{ResultRows, StatementExecutor, StatementOutcome};
@@ -42,6 +42,9 @@ impl StatementExecutor<'_> {
                     let row = new_row(table, row, &values, env)?;
                     if let Some(row) = self.insert(table, row, conflict, env).await? {
                         self.count(&mut progress, &row, returning, env).await?;
+                    } else {
+                        // The conflicting row may have been locked.
+                        self.advance_after_batch(&mut progress).await?;
                     }
                 }
             }
@@ -72,14 +75,12 @@ impl StatementExecutor<'_> {
         env: &EvalContext,
     ) -> Result<Option<Row>> {
         let transaction = &mut self.session_txn.transaction;
-        let timeout = self.settings.lock_timeout;
         let on_conflict = match conflict {
             ConflictAction::Fail => OnConflict::Fail,
             ConflictAction::Skip => OnConflict::Skip,
             ConflictAction::Update(_) => OnConflict::Lock,
         };
-        let insertion =
-            within(timeout, transaction.insert(table, row.clone(), on_conflict)).await?;
+        let insertion = transaction.insert(table, row.clone(), on_conflict).await?;
         let InsertOutcome::Conflict(conflicting) = insertion else { return Ok(Some(row)) };
         let ConflictAction::Update(update) = conflict else { return Ok(None) };
         count_work(conflicting.row.size_bytes())?;
@@ -88,7 +89,7 @@ impl StatementExecutor<'_> {
             return Ok(None);
         }
         let row = updated_row(table, &conflicting.row, update, &both, env)?;
-        within(timeout, transaction.update(table, &conflicting, row.clone())).await?;
+        transaction.update(table, &conflicting, row.clone()).await?;
         Ok(Some(row))
     }
 
@@ -108,7 +109,6 @@ impl StatementExecutor<'_> {
         let scan =
             TableScan::new(table, self.session_txn.transaction.view(table), access, filter, used);
         let mut search = FilteredScan { table, scan, filter, env };
-        let timeout = self.settings.lock_timeout;
         while let Some(found) = search.next().await? {
             let Some((old, values)) = self.lock(&search, found, LockWaitPolicy::Wait).await? else {
                 continue;
@@ -117,11 +117,9 @@ impl StatementExecutor<'_> {
             let row = match update {
                 Some(update) => {
                     let new = updated_row(table, &old.row, update, &values, env)?;
-                    within(timeout, transaction.update(table, &old, new.clone()))
-                        .await
-                        .map(|()| new)
+                    transaction.update(table, &old, new.clone()).await.map(|()| new)
                 }
-                None => within(timeout, transaction.delete(table, &old)).await.map(|()| old.row),
+                None => transaction.delete(table, &old).await.map(|()| old.row),
             };
             self.count(progress, &row?, returning, env).await?;
         }
@@ -143,6 +141,10 @@ impl StatementExecutor<'_> {
             progress.memory.hold(&returned)?;
             progress.returned.push(returned);
         }
+        self.advance_after_batch(progress).await
+    }
+
+    async fn advance_after_batch(&mut self, progress: &mut StatementWriteProgress) -> Result<()> {
         if progress.yield_check.step_written().await {
             self.session_txn.hooks.advance(&self.session_txn.transaction).await?;
         }

@@ -2,6 +2,8 @@
 //! statement that failed to yield would hang these tests.
 
 use futures::StreamExt;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
 use crate::server::{Server, until};
@@ -22,6 +24,44 @@ async fn a_long_statement_gives_way_and_can_be_cancelled() {
     assert_eq!(outcome, "57014");
     assert_eq!(other.run("DELETE FROM t WHERE id = 1 RETURNING id").await, "1");
     assert_eq!(session.run("ROLLBACK; SELECT id FROM t").await, "2");
+}
+
+#[tokio::test]
+async fn a_request_to_cancel_stops_the_rest_of_a_script() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    server.is_flowing.send_replace(false);
+    // The request arrives during the first commit, which does not look for one.
+    let script = "DELETE FROM t WHERE id = 1; COMMIT; DELETE FROM t WHERE id = 2";
+    let (outcome, ()) = tokio::join!(session.run(script), async {
+        server.wait_for_event("commit").await;
+        let mut stream = TcpStream::connect(server.address).await.unwrap();
+        session.0.cancel_token().cancel_query_raw(&mut stream, NoTls).await.unwrap();
+        // The server closes the connection once it has passed the request on.
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        server.is_flowing.send_replace(true);
+    });
+    assert_eq!(outcome, "57014");
+    assert_eq!(session.run("SELECT id FROM t").await, "2");
+}
+
+#[tokio::test]
+async fn a_reader_that_drops_a_table_goes_ahead_of_those_that_wait_for_it() {
+    let server = Server::start().await;
+    let [first, reader, second] =
+        [server.session().await, server.session().await, server.session().await];
+    first.run("BEGIN; SELECT * FROM t").await;
+    reader.run("BEGIN; SELECT * FROM t").await;
+    let drop_table = "DROP TABLE IF EXISTS t; COMMIT";
+    let first_drop = async {
+        until(|| server.database.lock_waits() == 1).await;
+        assert_eq!(first.run(drop_table).await, "");
+    };
+    let end_of_reading = async {
+        until(|| server.database.lock_waits() == 2).await;
+        reader.run("COMMIT").await
+    };
+    assert_eq!(tokio::join!(second.run(drop_table), first_drop, end_of_reading).0, "");
 }
 
 /// The client releases the lock only when it has the replies, so they must not wait for the last one.

@@ -30,6 +30,7 @@ use tokio::time::timeout;
 use super::change_forwarder::ChangeForwarder;
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
 use crate::replica::LogOperation;
+use crate::table_budget::TableMemoryBudget;
 
 /// The maximum number of pieces of one commit in the queue. This limits how long it delays others.
 const PIECES_IN_FLIGHT: usize = 2;
@@ -63,6 +64,7 @@ struct CommitAwaitingDurability {
 /// Commits `transaction`, which has changes.
 pub async fn commit(
     leader: &Arc<Leader>,
+    table_budget: &TableMemoryBudget,
     forwarder: ChangeForwarder,
     transaction: Transaction,
 ) -> Result<()> {
@@ -71,6 +73,7 @@ pub async fn commit(
             "the stores' disks are nearly full; free some space, or delete rows or tables",
         ));
     }
+    let _room = table_budget.admit(&leader.database, &transaction)?;
     let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
     let mut pieces = block_if_large(is_large, || transaction.record()).pieces;
     // All pieces but the last are logged first. They have no effect until the last one commits

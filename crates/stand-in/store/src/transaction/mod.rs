@@ -21,6 +21,7 @@ use self::change_forwarder::ChangeForwarder;
 use self::index_build::IndexBuild;
 use self::tokens::TransactionTokens;
 use crate::leader::{Leader, LeadershipLost};
+use crate::store::MemoryBudgets;
 use crate::write_budget::WriteMemoryReservation;
 
 /// The store's hooks for one transaction. An abort drops the fields in order. Tokens must be closed
@@ -30,23 +31,30 @@ pub struct StoreTransaction {
     forwarder: ChangeForwarder,
     builds: Vec<IndexBuild>,
     memory: WriteMemoryReservation,
+    budgets: Arc<MemoryBudgets>,
     leader: Arc<Leader>,
     /// Whether the transaction used a snapshot for which leadership has not been confirmed.
     is_unconfirmed: bool,
 }
 
 impl StoreTransaction {
-    pub fn new(leader: Arc<Leader>, memory: WriteMemoryReservation) -> StoreTransaction {
+    pub fn new(leader: Arc<Leader>, budgets: Arc<MemoryBudgets>) -> StoreTransaction {
         let exports = TransactionTokens::new(leader.clone());
         let forwarder = ChangeForwarder::new(&leader);
         StoreTransaction {
             exports,
             forwarder,
             builds: Vec::new(),
-            memory,
+            memory: budgets.changes.empty_reservation(),
+            budgets,
             leader,
             is_unconfirmed: false,
         }
+    }
+
+    /// What the transaction holds of the budget for changes.
+    fn size_bytes(&self, transaction: &Transaction) -> usize {
+        transaction.size_bytes() + self.exports.size_bytes()
     }
 }
 
@@ -63,7 +71,7 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
     }
 
     async fn advance(&mut self, transaction: &Transaction) -> Result<()> {
-        self.memory.grow_to(transaction.size_bytes())?;
+        self.memory.grow_to(self.size_bytes(transaction))?;
         self.forwarder.catch_up(&self.leader, transaction).await
     }
 
@@ -77,7 +85,7 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
     fn rolled_back(&mut self, transaction: &Transaction, savepoint: Savepoint) {
         self.exports.close_from(Some(savepoint.first_command()));
         self.forwarder.rolled_back(transaction, savepoint);
-        self.memory.shrink_to(transaction.size_bytes());
+        self.memory.shrink_to(self.size_bytes(transaction));
         self.builds.retain(|build| build.command < savepoint.first_command());
     }
 
@@ -115,10 +123,20 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
     }
 
     async fn commit(self: Box<Self>, transaction: Transaction) -> Result<()> {
-        let StoreTransaction { exports, forwarder, builds, memory, leader, is_unconfirmed } = *self;
+        let StoreTransaction {
+            exports,
+            forwarder,
+            builds,
+            memory,
+            budgets,
+            leader,
+            is_unconfirmed,
+        } = *self;
         drop(exports);
         let outcome = if transaction.has_changes() {
-            CommitStage::Commit.time(commit::commit(&leader, forwarder, transaction)).await
+            CommitStage::Commit
+                .time(commit::commit(&leader, &budgets.tables, forwarder, transaction))
+                .await
         } else if is_unconfirmed {
             leader.confirm().await.map_err(Into::into)
         } else {

@@ -4,6 +4,7 @@ use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
+use snapdex_runtime::memory::AllocationMeter;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::NoticeSender;
 
@@ -118,7 +119,8 @@ impl StoreTransaction {
         let IndexDescriptor { definition, .. } =
             IndexDescriptor::of(&table).ok_or_else(|| no_index(name))?;
         let projection = Projection::new(table.schema(), &definition)?;
-        oracle_scan::answer(transaction.view(&table), projection, definition, body).await
+        let memory = self.budgets.sessions.empty_reservation();
+        oracle_scan::answer(transaction.view(&table), projection, definition, body, memory).await
     }
 
     pub(super) async fn snapshot(&mut self, transaction: &Transaction) -> Result<String> {
@@ -127,6 +129,7 @@ impl StoreTransaction {
         // can be used with.
         let snapshot = transaction.snapshot();
         self.forwarder.catch_up(&self.leader, transaction).await?;
+        let meter = AllocationMeter::start();
         let own_index = |table: &Table| {
             let entry = catalogue_entry(table)?;
             let build = self.own_build(entry.generation)?;
@@ -151,7 +154,10 @@ impl StoreTransaction {
             own_indexes,
             own_drops,
         };
-        Ok(self.exports.token(transaction.last_change(), export)?.to_string())
+        let export_bytes = meter.net_bytes().max(0) as usize;
+        let token = self.exports.token(transaction.last_change(), export, export_bytes)?;
+        self.memory.grow_to(self.size_bytes(transaction))?;
+        Ok(token.to_string())
     }
 
     /// Returns the generation and the position at which a search sees `table` as the statement

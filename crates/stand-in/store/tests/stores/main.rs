@@ -1,6 +1,8 @@
 //! Three stores and a search node in one process, each on a runtime of its own, driven over SQL.
 
 mod indexes;
+mod locks;
+mod memory;
 mod replication;
 mod tokens;
 
@@ -13,6 +15,10 @@ use snapdex_protocol::{Cluster, Member, Network, Request};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+/// It lets the stores measure their scans and tokens.
+#[global_allocator]
+static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
 
 const STORES: usize = 3;
 
@@ -32,6 +38,8 @@ struct TestCluster {
     _node: SimulatedProcess,
     cluster: Cluster,
     sql: [String; STORES],
+    /// Each of a store's memory budgets, or `None` for the defaults.
+    budget_bytes: Option<u64>,
     dir: TempDir,
 }
 
@@ -83,6 +91,10 @@ async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) 
 
 impl TestCluster {
     fn start() -> TestCluster {
+        TestCluster::with_budgets(None)
+    }
+
+    fn with_budgets(budget_bytes: Option<u64>) -> TestCluster {
         let member = |name: String| Member { name, address: address() };
         let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
         let cluster = Cluster {
@@ -109,7 +121,8 @@ impl TestCluster {
             }),
         );
         let sql = [(); STORES].map(|()| address());
-        let mut rig = TestCluster { stores: Default::default(), _node, cluster, sql, dir };
+        let mut rig =
+            TestCluster { stores: Default::default(), _node, cluster, sql, budget_bytes, dir };
         (0..STORES).for_each(|at| rig.start_store(at));
         rig
     }
@@ -135,8 +148,9 @@ impl TestCluster {
                 name: self.cluster.stores[at].name.clone(),
                 dir: self.store_dir(at),
                 sql: self.sql[at].clone(),
-                max_changes_bytes: None,
-                session_memory_bytes: None,
+                max_tables_bytes: self.budget_bytes,
+                max_changes_bytes: self.budget_bytes,
+                session_memory_bytes: self.budget_bytes,
                 listen: None,
             }),
         ));
