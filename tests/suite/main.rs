@@ -16,6 +16,7 @@ mod hosts;
 mod http;
 mod huge_transaction;
 mod lost_disks;
+mod map_histories;
 mod nodes;
 mod overload;
 mod postgres;

@@ -202,11 +202,15 @@ impl SharedLinkState {
 
             // This lock ensures that no generation is being added to the map while we decide.
             let not_adding = self.last_generation.lock().await;
-            let (map, unwanted) = self.split_map();
+            let (map, is_confirmed) = self.nodes.map.get_with_confirmation();
+            let (map, unwanted) = self.split_map(map);
             self.record_replication(&map, &reports);
             retention.update(&map, reports);
-            // An old copy of the map may lack a generation that does need the feed.
-            let is_current = self.indexes.lock().keys().all(|wanted| *wanted <= map.latest);
+            // An old copy of the map, or one of another history, may lack a generation that does
+            // need the feed.
+            let is_current = self.indexes.lock().keys().all(|wanted| {
+                map.routings.contains_key(wanted) || (is_confirmed && *wanted <= map.latest)
+            });
             let unneeded = retention.unneeded(&map, self.database.feed());
             drop(not_adding);
 
@@ -243,8 +247,8 @@ impl SharedLinkState {
     }
 
     /// Returns the cluster map without the unwanted generations, and those generations.
-    fn split_map(&self) -> (ClusterMap, Vec<Generation>) {
-        let mut map = Arc::unwrap_or_clone(self.nodes.map.get());
+    fn split_map(&self, map: Arc<ClusterMap>) -> (ClusterMap, Vec<Generation>) {
+        let mut map = Arc::unwrap_or_clone(map);
         let wanted = self.indexes.lock();
         let unwanted = map.routings.extract_if(.., |generation, _| {
             self.may_drop(*generation) && !wanted.contains_key(generation)

@@ -61,13 +61,14 @@ impl NodeClient {
     /// Asks the leader of the cluster map to make a change. Returns a map that includes the change.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
         let leader = LeaderClient::of(ReplicaGroup::Map);
+        let held = self.map.get().id();
         let map = timeout(PROGRESS_TIMEOUT, leader.call(self, change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
                  are down",
             )
         })?;
-        self.map.offer(map.clone());
+        self.map.offer_confirmed(&map, held, &self.network);
         Ok(map)
     }
 

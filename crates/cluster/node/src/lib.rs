@@ -186,7 +186,7 @@ async fn serve(
     let detector = FailureDetector::new(me, discovery.clone());
     let router = detector.routes(router, || false);
     let replicas = replica_runtime(resources.cores)?;
-    let following_map = discovery.saved.subscribe();
+    let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
@@ -195,7 +195,7 @@ async fn serve(
         Ok(())
     };
     parts.spawn(executor.spawn(serving_http));
-    parts.spawn(async move { shards.follow(following_map, replicas.handle()).await });
+    parts.spawn(async move { shards.follow(&following_map, replicas.handle()).await });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
         tokio::join!(

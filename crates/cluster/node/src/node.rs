@@ -12,8 +12,8 @@ use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, NotLeader, Ping,
-    SearchAtSnapshot, WatchMap,
+    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, MapOffer,
+    NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -91,10 +91,8 @@ impl Node {
         self.map_voter.member()?.change_roster(change).await
     }
 
-    async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<Arc<ClusterMap>> {
-        let mut map = self.coordinator.map.clone();
-        let later = timeout(LONG_POLL, map.wait_for(|map| map.full_version() > watch.after)).await;
-        Some(later.ok()?.ok()?.clone())
+    async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<MapOffer> {
+        timeout(LONG_POLL, self.map_voter.offer(&watch)).await.ok()
     }
 
     pub async fn report(self: Arc<Self>, GetNodeReport { expected }: GetNodeReport) -> NodeReport {

@@ -1,13 +1,10 @@
 //! Helpers for Raft groups, shared by the cluster map and the shards.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use snapdex_consensus::{Group, StartMode};
-use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::to_node::{LogEntryId, NotLeader};
-use tokio::sync::watch;
+use snapdex_protocol::{CachedMap, MemberId};
 
 /// Commits an entry, and returns its index and term. Entries here are idempotent, so an unknown
 /// outcome is treated like `NotLeader`. The entry is queued by this call, before the future is
@@ -31,27 +28,27 @@ pub fn origin(map: &ClusterMap, replica_group: ReplicaGroup) -> StartMode {
     map.memberships.get(&replica_group).cloned().map_or(StartMode::Unknown, StartMode::Joining)
 }
 
-/// Keeps the group's target members equal to the map's, until the map says that `me` has no
+/// Keeps the group's target members equal to the map's, until a confirmed map says that `me` has no
 /// replica. The map says that only after the group has committed a membership without `me`.
 pub async fn follow_target_members(
     group: &Group,
     replica_group: ReplicaGroup,
     me: MemberId,
-    mut maps: watch::Receiver<Arc<ClusterMap>>,
+    maps: &CachedMap,
 ) {
+    let mut changes = maps.subscribe();
     let mut told = Vec::new();
     loop {
-        let map = maps.borrow_and_update().clone();
-        if !map.member_nodes(replica_group).contains(&me) {
+        let (map, is_confirmed) = maps.get_with_confirmation();
+        if map.member_nodes(replica_group).contains(&me) {
+            let target = map.target_members(replica_group);
+            if target != told {
+                group.set_target_members(&target);
+                told = target;
+            }
+        } else if is_confirmed {
             return;
         }
-        let target = map.target_members(replica_group);
-        if target != told {
-            group.set_target_members(&target);
-            told = target;
-        }
-        if maps.changed().await.is_err() {
-            return;
-        }
+        let _ = changes.changed().await;
     }
 }

@@ -59,10 +59,10 @@ impl Message for AddressAnnouncement {
 pub struct NodeDiscovery {
     /// Its peers.
     pub network: Network,
-    /// The latest map that it has seen.
+    /// The map that it goes by.
     pub map: CachedMap,
-    /// The latest map that is saved on disk. Replicas are opened and deleted according to this one,
-    /// so that after a restart a map from before a replica was created never causes its deletion.
+    /// The same, once it is saved on disk. Replicas are opened and deleted according to this one, so
+    /// that after a restart they can be opened again although the map has no leader.
     pub saved: CachedMap,
     path: PathBuf,
 }
@@ -74,8 +74,8 @@ impl NodeDiscovery {
         let discovery = NodeDiscovery { network, map, saved, path: dir.join(FILE) };
         let known = Arc::new(NodeDiscovery::known_map(dir));
         discovery.update_peers(&ClusterMap::default(), &known);
-        discovery.map.offer(known.clone());
-        discovery.saved.offer(known);
+        discovery.map.offer_hint(known.clone());
+        discovery.saved.offer_hint(known);
         discovery
     }
 
@@ -148,7 +148,10 @@ impl NodeDiscovery {
     }
 
     fn update_peers(&self, last: &ClusterMap, map: &ClusterMap) {
-        let removed = last.roster.keys().filter(|node| !map.roster.contains_key(node));
+        // A node that a map of another history lacks has not been removed, and may have the live map.
+        let is_successor = !map.conflicts_with(last);
+        let removed =
+            last.roster.keys().filter(|node| is_successor && !map.roster.contains_key(node));
         removed.for_each(|&node| self.network.forget(node));
         for (node, entry) in &map.roster {
             learn(&self.network, &entry.info.member, map.moved.contains(node));
@@ -156,16 +159,18 @@ impl NodeDiscovery {
     }
 
     async fn keep_saving(&self) {
-        let mut maps = self.map.subscribe();
         loop {
-            let saved = self.saved.get().full_version();
-            let Ok(map) =
-                maps.wait_for(|map| map.full_version() > saved).await.map(|map| map.clone())
-            else {
-                return;
+            let (saved, was_confirmed) = self.saved.get_with_confirmation();
+            let has_changed = |map: &ClusterMap, is_confirmed| {
+                map.id() != saved.id() || is_confirmed != was_confirmed
             };
-            match block_in_place(|| state_file::write(&self.path, &*map)) {
-                Ok(()) => self.saved.offer(map),
+            let (map, is_confirmed) = self.map.wait_for(has_changed).await;
+            let written = match map.id() == saved.id() {
+                true => Ok(()),
+                false => block_in_place(|| state_file::write(&self.path, &*map)),
+            };
+            match written {
+                Ok(()) => self.saved.set(&map, is_confirmed),
                 Err(error) => {
                     tracing::warn!("{error}");
                     sleep(RETRY_PAUSE).await;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
-use crate::map::{ClusterMap, MapVersion};
+use crate::map::{ClusterMap, MapId};
 pub use crate::status::AppliedSerial;
 use crate::status::NodeReport;
 use crate::{MemberId, Message, requests};
@@ -19,7 +19,7 @@ pub const LONG_POLL: Duration = Duration::from_secs(1);
 requests! {
     AppendBatch = 20 => Result<AppendReply, NotLeader>;
     ChangeMap = 21 => Result<Arc<ClusterMap>, NotLeader>;
-    WatchMap = 22 => Option<Arc<ClusterMap>>;
+    WatchMap = 22 => Option<MapOffer>;
     GetNodeReport = 23 => NodeReport;
     SearchAtSnapshot = 24 => Result<String>;
     Ping = 39 => ();
@@ -90,11 +90,33 @@ pub enum ChangeMap {
     Drop(Vec<Generation>),
 }
 
-/// Waits for a later map than the caller's, up to [`LONG_POLL`].
+/// Waits for a map that the caller may have a use for, up to [`LONG_POLL`].
 #[derive(Serialize, Deserialize)]
 pub struct WatchMap {
     /// The map that the caller has.
-    pub after: MapVersion,
+    pub held: MapId,
+    /// Whether the map's leader has confirmed it to the caller.
+    pub is_confirmed: bool,
+}
+
+/// A node's map.
+#[derive(Serialize, Deserialize)]
+pub struct MapOffer {
+    /// The map.
+    pub map: Arc<ClusterMap>,
+    /// What speaks for it.
+    pub authority: MapAuthority,
+}
+
+/// How a node knows that its map is the live one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapAuthority {
+    /// It does not know.
+    Hint,
+    /// The map's leader has confirmed it to that node, at some time since the node started.
+    ConfirmedCopy,
+    /// The node leads the map's group, as a majority has confirmed since the request came.
+    Leader,
 }
 
 /// Asks a node how it and its replicas are.

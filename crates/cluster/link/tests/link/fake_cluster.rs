@@ -11,7 +11,8 @@ use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, AppliedSerial, CommitNotice, NotLeader, WatchMap,
+    AppendBatch, AppendReply, AppliedSerial, CommitNotice, MapAuthority, MapOffer, NotLeader,
+    WatchMap,
 };
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
@@ -117,9 +118,9 @@ fn node(
     delivered: mpsc::Sender<DeliveredBatch>,
 ) -> Router {
     Router::default()
-        .request_with(map, async |map, WatchMap { after }| match after < map.full_version() {
-            true => Some(map),
-            false => std::future::pending().await,
+        .request_with(map, async |map, watch: WatchMap| match watch.is_confirmed {
+            false => Some(MapOffer { map, authority: MapAuthority::Leader }),
+            true => std::future::pending().await,
         })
         .request(move |AppendBatch { shard, batch }| {
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());

@@ -31,7 +31,9 @@ const MAX_ROUND: Duration = Duration::from_millis(2500);
 pub async fn run(member: &MapGroupMember, me: MemberId) {
     let mut status = member.group.status();
     while status.wait_for(|status| status.leader == Some(me)).await.is_ok() {
-        lead(member).await;
+        if member.confirm().await.is_ok() {
+            lead(member).await;
+        }
         sleep(BUSY_PAUSE).await;
     }
 }

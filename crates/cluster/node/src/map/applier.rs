@@ -24,7 +24,16 @@ pub struct MapApplier {
     disk: DiskMonitor,
     saved: SavedMap,
     copy: CachedMap,
-    applied: watch::Sender<u64>,
+    applied: watch::Sender<AppliedMap>,
+}
+
+/// The state of the replica.
+#[derive(Clone)]
+pub struct AppliedMap {
+    /// The index of the last entry that has been applied.
+    pub index: u64,
+    /// The map as of that entry.
+    pub map: Arc<ClusterMap>,
 }
 
 /// What the file holds.
@@ -34,7 +43,7 @@ struct SavedMap {
     /// made outside the log.
     bootstrap_id: u32,
     applied: u64,
-    map: ClusterMap,
+    map: Arc<ClusterMap>,
 }
 
 impl MapApplier {
@@ -69,14 +78,14 @@ impl MapApplier {
         Ok(MapApplier {
             path,
             disk: disk.clone(),
-            applied: watch::Sender::new(saved.applied),
+            applied: watch::Sender::new(saved.state()),
             saved,
             copy,
         })
     }
 
     /// The map in the replica in `dir`, if there is an intact one.
-    pub fn peek(dir: &Path) -> Option<ClusterMap> {
+    pub fn peek(dir: &Path) -> Option<Arc<ClusterMap>> {
         Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
     }
 
@@ -92,8 +101,8 @@ impl MapApplier {
         }
     }
 
-    /// The index of the last entry that has been applied and offered.
-    pub fn subscribe(&self) -> watch::Receiver<u64> {
+    /// What has been applied and saved.
+    pub fn subscribe(&self) -> watch::Receiver<AppliedMap> {
         self.applied.subscribe()
     }
 
@@ -141,13 +150,18 @@ impl MapApplier {
     fn save(&self, group: &Group) -> Result<()> {
         block_in_place(|| state_file::write(&self.path, &self.saved))?;
         group.checkpointed(self.saved.applied);
-        self.copy.offer(Arc::new(self.saved.map.clone()));
-        self.applied.send_replace(self.saved.applied);
+        // In this order, an only voter never finds its own copy ahead of its replica.
+        self.applied.send_replace(self.saved.state());
+        self.copy.offer_hint(self.saved.map.clone());
         Ok(())
     }
 }
 
 impl SavedMap {
+    fn state(&self) -> AppliedMap {
+        AppliedMap { index: self.applied, map: self.map.clone() }
+    }
+
     /// An entry that is not a map is one of Raft's own.
     fn apply(&mut self, entry: &Entry) {
         self.applied = entry.index;

@@ -48,7 +48,7 @@ pub async fn bootstrap_if_new(discovery: &NodeDiscovery, me: MemberId) {
         match poll_members(&discovery.network).await {
             Ok(roll) if roll.nodes.first().is_some_and(|first| first.member.id() == me) => {
                 tracing::info!("no node has a map, so the cluster is new");
-                discovery.map.offer(Arc::new(first_map(roll)));
+                discovery.map.offer_hint(Arc::new(first_map(roll)));
             }
             Err(awaited) if Instant::now() >= next_warning => {
                 tracing::warn!("this node has no map, and waits for {}", awaited.join(", "));
@@ -107,6 +107,7 @@ fn first_map(BootstrapNodes { nodes, removed }: BootstrapNodes) -> ClusterMap {
     let entries = nodes.into_iter().map(|info| (info.member.id(), RosterEntry::new(info)));
     let mut map = ClusterMap { version: 1, roster: entries.collect(), ..ClusterMap::default() };
     (map.bootstrap_id, map.moved) = (rand::random(), removed);
+    map.begin_epoch(rand::random());
     map.map_voters = placement::place_map_voters(&map);
     map.memberships.insert(ReplicaGroup::Map, Membership::initial(&map.map_voters));
     map

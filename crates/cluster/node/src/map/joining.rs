@@ -82,13 +82,15 @@ pub async fn ask_leader(
         discovery.network.call(map_voter, change).await.ok().and_then(Result::ok).ok_or(())
     };
     loop {
-        let map_voters = discovery.map.get().member_nodes(ReplicaGroup::Map);
+        let held = discovery.map.get();
+        let map_voters = held.member_nodes(ReplicaGroup::Map);
         if !map_voters.is_empty()
             && let asking =
                 select_ok(map_voters.into_iter().map(|map_voter| Box::pin(ask(map_voter))))
             && let Ok(Ok((outcome, _))) = timeout(ATTEMPT, asking).await
         {
-            return outcome.inspect(|map| discovery.map.offer(map.clone()));
+            return outcome
+                .inspect(|map| discovery.map.offer_confirmed(map, held.id(), &discovery.network));
         }
         sleep(RETRY_PAUSE).await;
     }

@@ -3,6 +3,9 @@
 //! The map is small and changes rarely, so each log entry is a whole new map, and applying one
 //! needs no logic. The leader makes one change at a time, to the latest map.
 //!
+//! The leader is also the authority on which map is live (see `protocol/cached_map.rs`). It takes
+//! that map from the group's log, and never from this process's cached copy.
+//!
 //! The map lists its own voters. A node joins and leaves the group according to its copy of the
 //! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`).
 
@@ -15,6 +18,8 @@ mod stalled_copies;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
@@ -23,16 +28,20 @@ use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::GroupReport;
-use snapdex_protocol::to_node::NotLeader;
+use snapdex_protocol::to_node::{MapAuthority, MapOffer, NotLeader, WatchMap};
 use snapdex_protocol::{CachedMap, MemberId, Network};
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
-use self::applier::MapApplier;
+use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, stay_registered};
 use crate::raft_group_helpers;
+
+/// A leader that no majority has confirmed in this time offers its copy as any other node would.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Each bootstrap has its own Raft group. Otherwise, after all copies of the map were lost, an old
 /// disk could bring back a log with the same terms and indexes but different entries.
@@ -57,7 +66,11 @@ pub struct MapGroupMember {
     group: Group,
     network: Network,
     copy: CachedMap,
-    applied: watch::Receiver<u64>,
+    applied: watch::Receiver<AppliedMap>,
+    /// The map by which this member joined. The very first map is in no log, and is known only so.
+    first: Arc<ClusterMap>,
+    /// The last term in which this member began an epoch of the map, or 0.
+    epoch_term: AtomicU64,
     /// Held from reading the map until the next has been applied.
     editing: Mutex<()>,
 }
@@ -72,7 +85,7 @@ impl MapVoter {
     ) -> Self {
         // Offer the replica's map, so that a node whose cached copy is damaged does not bootstrap a
         // new cluster.
-        discovery.map.offer(Arc::new(MapApplier::peek(dir).unwrap_or_default()));
+        discovery.map.offer_hint(MapApplier::peek(dir).unwrap_or_default());
         MapVoter { me, dir: dir.into(), disk, consensus, discovery, member: RwLock::default() }
     }
 
@@ -85,12 +98,33 @@ impl MapVoter {
         Some(self.member().ok()?.group.report().await)
     }
 
+    /// Waits until this node has a map that answers `watch`.
+    pub async fn offer(&self, watch: &WatchMap) -> MapOffer {
+        let copy = &self.discovery.map;
+        let mut changes = copy.subscribe();
+        loop {
+            let (map, is_confirmed) = copy.get_with_confirmation();
+            let leader = self.member().ok().filter(|member| member.leader() == Some(self.me));
+            if let Some(leader) = leader
+                && watch.is_answered_by(&map, MapAuthority::Leader)
+                && let Ok(Ok(map)) = timeout(CONFIRMATION_TIMEOUT, leader.confirm()).await
+            {
+                return MapOffer { map, authority: MapAuthority::Leader };
+            }
+            let authority =
+                if is_confirmed { MapAuthority::ConfirmedCopy } else { MapAuthority::Hint };
+            if watch.is_answered_by(&map, authority) {
+                return MapOffer { map, authority };
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
     /// Joins and leaves the group as the map says. It ends only on an error.
     pub async fn follow(&self) -> Result<()> {
-        let mut maps = self.discovery.saved.subscribe();
-        let is_mine =
-            |map: &Arc<ClusterMap>| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
-        let mut map = maps.wait_for(|map| !map.is_placeholder()).await?.clone();
+        let maps = &self.discovery.saved;
+        let is_mine = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
+        let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
         loop {
             if let Some(old) =
                 MapApplier::bootstrap_id(&self.dir).filter(|&it| it != map.bootstrap_id)
@@ -102,12 +136,12 @@ impl MapVoter {
             }
             self.consensus.remove(group_id(map.bootstrap_id));
             MapApplier::delete(&self.dir)?;
-            map = maps.wait_for(is_mine).await?.clone();
+            (map, _) = maps.wait_for(|map, _| is_mine(map)).await;
         }
     }
 
-    /// Runs a member of the group, until the map removes this node or a map of another bootstrap
-    /// arrives.
+    /// Runs a member of the group, until the map removes this node, or its replica turns out to be
+    /// of an abandoned history.
     async fn keep(&self, map: &ClusterMap) -> Result<()> {
         let has_peers = map.map_voters != [self.me];
         let applier = MapApplier::open(
@@ -123,7 +157,7 @@ impl MapVoter {
             self.consensus.join(
                 group_id(map.bootstrap_id),
                 &map.target_members(ReplicaGroup::Map),
-                *applied.borrow(),
+                applied.borrow().index,
                 origin,
             )
         })?;
@@ -132,15 +166,25 @@ impl MapVoter {
             network: self.discovery.network.clone(),
             copy: self.discovery.map.clone(),
             applied,
+            first: Arc::new(map.clone()),
+            epoch_term: AtomicU64::new(0),
             editing: Mutex::default(),
         });
         *self.member.write() = Some(member.clone());
-        let maps = self.discovery.saved.subscribe();
-        let mut later = self.discovery.saved.subscribe();
-        let refounded =
-            async { drop(later.wait_for(|it| it.bootstrap_id != map.bootstrap_id).await) };
+        let maps = &self.discovery.saved;
+        let abandoned = maps.wait_for(|live, is_confirmed| {
+            let own = member.map_of(&member.applied.borrow());
+            // An only voter makes every change itself. If the map has gone on without it, its disk is
+            // old, and it may have elected itself since.
+            let is_left_behind =
+                own.member_nodes(ReplicaGroup::Map) == [self.me] && !own.descends_from(live.id());
+            live.bootstrap_id != map.bootstrap_id
+                || (is_confirmed && live.conflicts_with(&own))
+                || (is_left_behind && live.map_voters != [self.me])
+        });
         let outcome = tokio::select! {
-            () = refounded => Ok(()),
+            biased;
+            _ = abandoned => Ok(()),
             outcome = applier.run(&group, events) => outcome,
             () = allocator::run(&member, self.me) => Ok(()),
             () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
@@ -151,6 +195,15 @@ impl MapVoter {
 }
 
 impl MapGroupMember {
+    /// The live map, if this node leads.
+    async fn confirm(&self) -> Result<Arc<ClusterMap>, NotLeader> {
+        let (map, term) = self.read().await?;
+        if self.epoch_term.load(Relaxed) == term {
+            return self.expect_live(&map).map(|()| map);
+        }
+        Ok(self.edit(|_| ()).await?.1)
+    }
+
     /// Applies `change` to the map and commits the result, if this node leads. Returns the result
     /// of `change` and the new map.
     async fn edit<T>(
@@ -158,28 +211,52 @@ impl MapGroupMember {
         change: impl FnOnce(&mut ClusterMap) -> T,
     ) -> Result<(T, Arc<ClusterMap>), NotLeader> {
         let _editing = self.editing.lock().await;
-        let confirmed = self.group.read_index().await.map_err(|_| self.not_leader())?;
-        self.wait_until_applied(confirmed.index).await?;
+        let held = self.copy.get().id();
+        let (before, term) = self.read().await?;
 
-        let before = self.copy.get();
         let unchanged = ClusterMap { version: before.version + 1, ..ClusterMap::clone(&before) };
         let mut map = unchanged.clone();
+        if self.epoch_term.load(Relaxed) != term {
+            map.begin_epoch(rand::random());
+        }
         let outcome = block_in_place(|| change(&mut map));
-        assert!(
-            map.full_version() > before.full_version(),
-            "every cached copy must accept the new map"
-        );
+        let mut after = before;
         if map != unchanged {
             let entry = postcard::to_stdvec(&map).expect("plain data always encodes");
-            let proposed = self.group.propose(entry.into(), Some(confirmed.term)).await;
-            self.wait_until_applied(proposed.map_err(|_| self.not_leader())?).await?;
+            let proposed = self.group.propose(entry.into(), Some(term)).await;
+            after = self.map_at(proposed.map_err(|_| self.not_leader())?).await?;
+            self.epoch_term.store(term, Relaxed);
         }
-        Ok((outcome, self.copy.get()))
+        self.copy.offer_confirmed(&after, held, &self.network);
+        self.expect_live(&after)?;
+        Ok((outcome, after))
     }
 
-    async fn wait_until_applied(&self, index: u64) -> Result<(), NotLeader> {
+    /// The map with every change that was committed before the call, and this leader's term.
+    async fn read(&self) -> Result<(Arc<ClusterMap>, u64), NotLeader> {
+        let confirmed = self.group.read_index().await.map_err(|_| self.not_leader())?;
+        Ok((self.map_at(confirmed.index).await?, confirmed.term))
+    }
+
+    /// The map once the entry at `index` has been applied.
+    async fn map_at(&self, index: u64) -> Result<Arc<ClusterMap>, NotLeader> {
         let mut applied = self.applied.clone();
-        applied.wait_for(|&applied| applied >= index).await.map(drop).map_err(|_| self.not_leader())
+        let applied = applied.wait_for(|applied| applied.index >= index).await;
+        Ok(self.map_of(&*applied.map_err(|_| self.not_leader())?))
+    }
+
+    fn map_of(&self, applied: &AppliedMap) -> Arc<ClusterMap> {
+        if applied.map.is_placeholder() { self.first.clone() } else { applied.map.clone() }
+    }
+
+    /// Fails if this node itself goes by a map of another history, as an only voter with an old
+    /// disk does once it has heard of the live map.
+    fn expect_live(&self, map: &ClusterMap) -> Result<(), NotLeader> {
+        if self.copy.get().conflicts_with(map) { Err(NotLeader::default()) } else { Ok(()) }
+    }
+
+    fn leader(&self) -> Option<MemberId> {
+        self.group.status().borrow().leader
     }
 
     fn not_leader(&self) -> NotLeader {

@@ -1,8 +1,9 @@
 //! The replicas that this node holds.
 //!
 //! They follow the map: a replica is opened when the map gives it to this node, and deleted when
-//! it has been moved or its generation dropped. Each runs as a task of its own, on threads apart from
-//! the network's, so that applying a huge commit delays only the searches that need it.
+//! a confirmed map says that it has been moved or its generation dropped. Each runs as a task of its
+//! own, on threads apart from the network's, so that applying a huge commit delays only the searches
+//! that need it.
 
 mod driver;
 mod early_ack;
@@ -23,9 +24,9 @@ use parking_lot::RwLock;
 use snapdex_consensus::{Consensus, GroupId, StartMode};
 use snapdex_disk::DiskMonitor;
 use snapdex_mvcc::{Generation, ShardId};
-use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{BootId, ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::CleanupStatus;
+use snapdex_protocol::{CachedMap, MemberId};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
@@ -133,19 +134,16 @@ impl LocalReplicas {
 
     /// Opens and deletes replicas as the map changes, and runs them on `runtime`. It returns only
     /// when a replica fails for a reason other than its disk, and that stops the node.
-    pub async fn follow(
-        self: &Arc<Self>,
-        mut maps: watch::Receiver<Arc<ClusterMap>>,
-        runtime: &Handle,
-    ) -> Result<()> {
+    pub async fn follow(self: &Arc<Self>, maps: &CachedMap, runtime: &Handle) -> Result<()> {
         let mut running = HashSet::default();
         let mut tasks = JoinSet::new();
         let mut stored = self.stored();
+        let mut changes = maps.subscribe();
         loop {
-            let map = maps.borrow_and_update().clone();
+            let (map, is_confirmed) = maps.get_with_confirmation();
             let is_mine = |shard| map.member_nodes(ReplicaGroup::Shard(shard)).contains(&self.me);
             self.consensus.limit_copying(map.settings.copy_bytes_per_second);
-            for shard in stored.extract_if(.., |shard| shard.generation <= map.latest) {
+            for shard in stored.extract_if(.., |&mut shard| is_confirmed || is_mine(shard)) {
                 if !is_mine(shard) {
                     block_in_place(|| self.delete(shard));
                 }
@@ -159,7 +157,7 @@ impl LocalReplicas {
                 tasks.spawn_on(task, runtime);
             }
             tokio::select! {
-                changed = maps.changed() => changed?,
+                changed = changes.changed() => changed?,
                 Some(ended) = tasks.join_next() => drop(running.take(&ended??)),
             }
         }
@@ -171,7 +169,7 @@ impl LocalReplicas {
         self: Arc<Self>,
         shard: ShardId,
         map: Arc<ClusterMap>,
-        maps: watch::Receiver<Arc<ClusterMap>>,
+        maps: CachedMap,
     ) -> Result<()> {
         let routing = &map.routings[&shard.generation];
         let replica_group = ReplicaGroup::Shard(shard);
@@ -200,7 +198,7 @@ impl LocalReplicas {
 
         let services = ReplicaDependencies {
             me: self.me,
-            map: maps.clone(),
+            map: maps.subscribe(),
             database: self.database.clone(),
             disk: self.disk.clone(),
             job_pools: self.job_pools.clone(),
@@ -217,7 +215,7 @@ impl LocalReplicas {
 
         let stop = CancellationToken::new();
         let following = async {
-            raft_group_helpers::follow_target_members(&group, replica_group, self.me, maps).await;
+            raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps).await;
             stop.cancel();
             anyhow::Ok(())
         };
@@ -229,13 +227,12 @@ impl LocalReplicas {
 
     /// Keeps the files of a shard's only replica, which is unusable, until its generation is
     /// dropped.
-    async fn leave_closed(
-        &self,
-        shard: ShardId,
-        mut maps: watch::Receiver<Arc<ClusterMap>>,
-    ) -> Result<()> {
+    async fn leave_closed(&self, shard: ShardId, maps: CachedMap) -> Result<()> {
         tracing::error!("shard {shard} has no other copy; run `snapdex rebuild` for its index");
-        maps.wait_for(|map| map.has_dropped(shard.generation)).await?;
+        maps.wait_for(|map, is_confirmed| {
+            is_confirmed && !map.routings.contains_key(&shard.generation)
+        })
+        .await;
         block_in_place(|| self.delete(shard));
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! stale. A stale copy can delay a search but never make it wrong, because the database says which
 //! generation to search, and each replica proves that it is caught up.
 
+mod history;
 mod moves;
 mod roster;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, ShardId};
 use snapdex_schema::IndexDefinition;
 
+pub use self::history::{Epoch, MapId};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
 use crate::{Member, MemberId, Membership};
@@ -27,6 +29,8 @@ pub struct ClusterMap {
     /// A random id, chosen when the first map was made. If every copy is lost, the next first map
     /// has another.
     pub bootstrap_id: u32,
+    /// The latest epochs, oldest first, which tell this history of the map from any other.
+    pub epochs: Vec<Epoch>,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
     /// The generations that exist.
@@ -65,18 +69,7 @@ pub struct IndexRouting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootId(pub u64);
 
-/// Orders maps. If all the map's voters lose their disks, `version` starts again from 1. So the
-/// latest generation is compared first, and the next generation to be added puts the new map ahead
-/// of the old.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MapVersion(Generation, u64, u32);
-
 impl ClusterMap {
-    /// The value by which copies of the map are ordered.
-    pub fn full_version(&self) -> MapVersion {
-        MapVersion(self.latest, self.version, self.bootstrap_id)
-    }
-
     /// Whether this is the placeholder that a process has before it has seen a map.
     pub fn is_placeholder(&self) -> bool {
         self.version == 0
@@ -87,11 +80,6 @@ impl ClusterMap {
         let mut nodes: Vec<_> = self.roster.values().map(|node| node.info.member.clone()).collect();
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         nodes
-    }
-
-    /// Whether `generation` is gone permanently, as opposed to not added yet.
-    pub fn has_dropped(&self, generation: Generation) -> bool {
-        generation <= self.latest && !self.routings.contains_key(&generation)
     }
 }
 
