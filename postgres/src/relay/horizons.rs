@@ -33,8 +33,9 @@ impl MainThread {
         let open =
             self.holds.iter().map(|hold| hold.feed_snapshot.span()).chain(self.backends.spans());
         let open = open.chain(self.generations.spans());
-        let horizon =
-            Horizon::new(bounds.fold(last_change, Position::min), open).intersection(last);
+        let horizon = Horizon::new(bounds.fold(last_change, Position::min), open)
+            .intersection(last)
+            .limited(last);
         if horizon != *last {
             self.write_record(&WalRecord::Horizon(horizon));
         }

@@ -19,6 +19,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Position, Snapshot};
 
+/// Every replica copies the horizon and saves it in its manifests, so its size must not depend on
+/// how many snapshots clients open.
+const MAX_OPEN_SPANS: usize = 1024;
+
 /// The positions that an open or a future snapshot may look at. The default keeps them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
@@ -69,7 +73,10 @@ impl Horizon {
 
     /// Whether a replica that has cleaned up to this horizon can still answer at `snapshot`.
     pub fn keeps(&self, snapshot: &Snapshot) -> bool {
-        let span = snapshot.span();
+        self.keeps_span(snapshot.span())
+    }
+
+    fn keeps_span(&self, span: RangeInclusive<Position>) -> bool {
         *span.start() >= self.position
             || self
                 .first_reaching(*span.start())
@@ -99,6 +106,27 @@ impl Horizon {
         Horizon::new(self.position.max(other.position), shared)
     }
 
+    /// Fills the narrowest gaps until the number of spans is within the limit. That only keeps more
+    /// versions. But replicas may have cleaned up what the `previous` horizon gave up, so only gaps
+    /// that it keeps whole are filled. Those are enough, if it was within the limit itself.
+    pub fn limited(self, previous: &Horizon) -> Horizon {
+        self.limited_to(MAX_OPEN_SPANS, previous)
+    }
+
+    fn limited_to(self, max_spans: usize, previous: &Horizon) -> Horizon {
+        let excess = self.open.len().saturating_sub(max_spans);
+        if excess == 0 {
+            return self;
+        }
+        let next_starts = self.open[1..].iter().map(|span| *span.start()).chain([self.position]);
+        let gaps = self.open.iter().zip(next_starts).map(|(span, next)| *span.end()..=next);
+        let mut gaps = Vec::from_iter(gaps.filter(|gap| previous.keeps_span(gap.clone())));
+        // Filling the last gap holds back all later cleanup, so that is the last resort.
+        gaps.sort_by_key(|gap| (*gap.end() == self.position, gap.end().0 - gap.start().0));
+        gaps.truncate(excess);
+        Horizon::new(self.position, self.open.into_iter().chain(gaps))
+    }
+
     /// The first open span that does not end before `position`.
     fn first_reaching(&self, position: Position) -> Option<&RangeInclusive<Position>> {
         self.open.get(self.open.partition_point(|span| *span.end() < position))
@@ -125,6 +153,24 @@ mod tests {
                     assert_eq!(needs, (began..ended).any(is_kept), "{horizon:?} {began}..{ended}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_limited_horizon_keeps_all_that_is_open_and_nothing_that_was_given_up() {
+        const END: u64 = 9;
+        let horizon = |kept: u64| {
+            let open = (0..END).filter(|at| kept >> at & 1 == 1);
+            Horizon::new(Position(END), open.map(|at| Position(at)..=Position(at)))
+        };
+        let pairs = (0..1 << END).flat_map(|a| (0..1 << END).map(move |b| (a, b)));
+        for (before, open) in pairs.filter(|(before, open)| before & open == *open) {
+            let previous = horizon(before);
+            let limited = horizon(open).limited_to(2, &previous);
+            assert_eq!(limited.intersection(&horizon(open)), horizon(open));
+            assert_eq!(limited.intersection(&previous), limited);
+            assert!(limited.open.len() <= previous.open.len().max(2));
+            assert_eq!(horizon(open).limited_to(2, &limited), limited, "it must come to rest");
         }
     }
 

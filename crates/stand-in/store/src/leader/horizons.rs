@@ -135,6 +135,7 @@ fn next(
     let open = retained.open.iter().map(|open| Position(open.0));
     let open = open.filter(|open| last.horizon.keeps(&Snapshot::at(*open)));
     Horizon::new(position.max(last.horizon.position()), open.map(|open| open..=open))
+        .limited(&last.horizon)
 }
 
 #[cfg(test)]
@@ -142,6 +143,19 @@ mod tests {
     use snapdex_rows::{CommitRecord, Database};
 
     use super::*;
+
+    #[test]
+    fn a_horizon_stays_small_however_many_snapshots_are_open() {
+        let database = Database::new();
+        let open = Vec::from_iter((0..3000).map(|_| {
+            (0..2).for_each(|_| _ = database.apply(&CommitRecord::default()));
+            database.snapshot("a token")
+        }));
+        let last = CleanupState { last_change: Position(6000), ..CleanupState::default() };
+        let horizon = next(&last, &database.retained(), None);
+        assert_eq!(horizon.open().len(), 1024);
+        assert!((1..=open.len() as u64).all(|at| horizon.keeps(&Snapshot::at(Position(2 * at)))));
+    }
 
     #[test]
     fn a_horizon_keeps_what_is_held_takes_nothing_back_and_comes_to_rest() {
