@@ -73,17 +73,17 @@ pub fn parse_definition(
     mapping.sort = index_sort(settings, &mapping)?;
     let routing_column = settings.read("routing_column", text)?.unwrap_or(key_column);
     column(columns, routing_column)?;
-    let within = |name, least: u16, default| {
+    let within = |name, least: u16, most: u16, default| {
         let given = settings.read(name, count)?.unwrap_or(default);
         match u16::try_from(given) {
-            Ok(given) if (least..=MAX_SHARDS).contains(&given) => Ok(given),
-            _ => refuse!("[{name}] must be from {least} to {MAX_SHARDS}, not {given}"),
+            Ok(given) if (least..=most).contains(&given) => Ok(given),
+            _ => refuse!("[{name}] must be from {least} to {most}, not {given}"),
         }
     };
     Ok(IndexDefinition {
         name: table.to_owned(),
-        shards: within("number_of_shards", 1, 1)?,
-        replicas: within("number_of_replicas", 0, 2)?,
+        shards: within("number_of_shards", 1, MAX_SHARDS, 1)?,
+        replicas: within("number_of_replicas", 0, IndexDefinition::MAX_REPLICAS, 2)?,
         routing_column: routing_column.to_owned(),
         caches_counts: settings.read("requests.cache.enable", flag)?.unwrap_or(true),
         mapping,

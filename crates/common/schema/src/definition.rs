@@ -21,6 +21,17 @@ pub struct IndexDefinition {
     pub mapping: Mapping,
 }
 
+impl IndexDefinition {
+    /// A Raft group can have 64 members, and a move needs room for one more than the copies.
+    pub const MAX_REPLICAS: u16 = 62;
+
+    /// How many copies each shard should have, given nodes enough. A definition that an earlier
+    /// release accepted may ask for more than the limit.
+    pub fn copies(&self) -> usize {
+        usize::from(self.replicas.min(Self::MAX_REPLICAS)) + 1
+    }
+}
+
 /// The columns that an index holds, and how.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mapping {

@@ -86,7 +86,7 @@ impl ClusterModel {
         for routing in map.routings.values() {
             let shards =
                 routing.iter().map(|(shard, _)| placement(ReplicaGroup::Shard(shard))).collect();
-            model.add_index(usize::from(routing.definition.replicas) + 1, shards);
+            model.add_index(routing.definition.copies(), shards);
         }
         model
     }
@@ -144,9 +144,7 @@ impl ClusterModel {
 /// How many copies a group should have, given nodes enough.
 pub fn copies(map: &ClusterMap, replica_group: ReplicaGroup) -> usize {
     let ReplicaGroup::Shard(shard) = replica_group else { return MAP_VOTERS };
-    map.routings
-        .get(&shard.generation)
-        .map_or(0, |routing| usize::from(routing.definition.replicas) + 1)
+    map.routings.get(&shard.generation).map_or(0, |routing| routing.definition.copies())
 }
 
 fn hosts(map: &ClusterMap, node_reports: &NodeReports) -> Vec<NodeModel> {

@@ -39,7 +39,7 @@ pub fn place_generation(
         .flat_map(|index| &mut index.shards)
         .for_each(|placement| placement.is_free = false);
     let index = model.indexes.len();
-    let wanted = usize::from(definition.replicas) + 1;
+    let wanted = definition.copies();
     let ring = ring(&model, wanted);
     let copies = wanted.min(ring.len());
     let placement = |number: u16| {

@@ -471,3 +471,13 @@ fn the_nodes_of_a_new_index_are_equally_busy_and_share_the_work_of_one_that_is_d
         assert!(busiest < 1.12 && worst < 1.35);
     }
 }
+
+/// An earlier release accepted such a definition.
+#[test]
+fn a_shard_never_gets_more_copies_than_a_group_can_have_during_a_move() {
+    let mut world = SimulatedCluster::new(Membership::MAX_MEMBERS + 1, 0);
+    world.add_index(1, 100);
+    let (shard, nodes) = world.map.routings.values().flat_map(|it| it.iter()).next().unwrap();
+    assert_eq!(nodes.len(), Membership::MAX_MEMBERS - 1);
+    assert_eq!(cluster_model::copies(&world.map, ReplicaGroup::Shard(shard)), nodes.len());
+}

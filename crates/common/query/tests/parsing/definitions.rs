@@ -31,6 +31,7 @@ fn refusals_name_their_cause() {
         (json!({"aliases": {}}), "[aliases]"),
         (json!({"settings": {"number_of_shards": 0}}), "[number_of_shards]"),
         (json!({"settings": {"number_of_shards": 1025}}), "1024"),
+        (json!({"settings": {"number_of_replicas": 63}}), "from 0 to 62"),
         (json!({"settings": {"analysis": {"analyzer": {"a": 1}}}}), "analysis"),
         (json!({"settings": {"routing_column": "colour"}}), "[colour]"),
         (json!({"settings": {"sort.field": "stock"}}), "[stock]"),
