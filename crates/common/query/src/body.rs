@@ -125,9 +125,11 @@ impl Body {
         member(&self.members, name)
     }
 
-    fn source_with(&self, side: &str, patterns: Value) -> Value {
-        let mut source = match self.get("_source") {
-            Some(source @ Value::Object(_)) => source.clone(),
+    /// Takes `_source` out of the body, and sets one of its lists. It must not be copied, because a
+    /// URL may repeat the parameter thousands of times.
+    fn source_with(&mut self, side: &str, patterns: Value) -> Value {
+        let mut source = match self.members.get_mut("_source").map(Value::take) {
+            Some(source @ Value::Object(_)) => source,
             Some(includes @ (Value::Array(_) | Value::String(_))) => json!({"includes": includes}),
             _ => json!({}),
         };
@@ -161,5 +163,21 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
     match count.checked_mul(unit_nanos).map(Duration::from_nanos) {
         Some(duration) if duration <= MAX_DURATION => Ok(duration),
         _ => refuse!("[{text}] is longer than the limit of a hundred years"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A URL can repeat the parameter thousands of times, and the body's member can have megabytes.
+    #[test]
+    fn a_source_parameter_does_not_copy_the_bodys_source() {
+        let mut body = Body::parse(r#"{"_source": {"excludes": ["a", "b"]}}"#).unwrap();
+        let excludes =
+            |body: &Body| body.members["_source"]["excludes"].as_array().unwrap().as_ptr();
+        let before = excludes(&body);
+        body.set_parameter("_source", "c").unwrap();
+        assert_eq!(excludes(&body), before);
     }
 }

@@ -8,7 +8,7 @@ use snapdex_schema::{FieldId, FieldType, Mapping, Result};
 
 use crate::decimal::FlooredDecimal;
 use crate::format::{DateFormat, FormatKind, NumberFormat, Rounding, time_zone};
-use crate::limits::{MAX_AGGREGATIONS, MAX_CLAUSES};
+use crate::limits::{MAX_AGGREGATIONS, MAX_BODY_BYTES, MAX_CLAUSES};
 use crate::options::{JsonOptions, check_pattern, fits, flag, repeated, text};
 use crate::{Format, Scalar, ValuesSource};
 
@@ -18,6 +18,8 @@ pub struct ParseContext<'a> {
     pub typed_keys: bool,
     pub clauses: RequestItemLimit,
     pub aggregations: RequestItemLimit,
+    /// A `multi_match` copies or analyses its text for each of its fields.
+    pub multi_match_bytes: RequestItemLimit,
     now_micros: i64,
 }
 
@@ -67,6 +69,10 @@ impl<'a> ParseContext<'a> {
             typed_keys,
             clauses: count_limit("clauses", MAX_CLAUSES),
             aggregations: count_limit("aggregations", MAX_AGGREGATIONS),
+            multi_match_bytes: count_limit(
+                "bytes of text in [multi_match], counted once for each field",
+                MAX_BODY_BYTES,
+            ),
             now_micros,
         }
     }

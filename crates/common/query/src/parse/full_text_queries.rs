@@ -70,8 +70,11 @@ pub fn in_many_fields(context: &ParseContext, body: &Value, boost: f32) -> Resul
     let search = MatchOptions::new(options, phrase)?;
     let boost = boosted(options, boost)?;
 
+    let targets = targets(context, options.list("fields"))?;
+    context.multi_match_bytes.spend(text("query", search.text)?.len() * targets.len())?;
+
     let mut queries = Vec::new();
-    for target in targets(context, options.list("fields"))? {
+    for target in targets {
         let field = context.field(&context.mapping.field(target.field).name)?;
         let search = MatchOptions { lenient: search.lenient || !target.named, ..search };
         queries.push(search.in_field(context, &field, times(boost, target.boost)?)?);

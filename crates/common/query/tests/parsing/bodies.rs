@@ -77,6 +77,18 @@ fn limits_are_enforced() {
 }
 
 #[test]
+fn the_text_of_a_multi_match_counts_once_for_each_field() {
+    let search = |fields: &[&str], count| {
+        let query =
+            json!({"multi_match": {"query": "x".repeat(MAX_BODY_BYTES / 4), "fields": fields}});
+        request(&json!({"query": {"bool": {"should": vec![query; count]}}}).to_string()).map(drop)
+    };
+    assert_eq!(search(&["brand", "tags"], 2), Ok(()));
+    assert_refused(search(&["brand", "tags"], 3), "[multi_match]");
+    assert_refused(search(&["brand", "*s*", "price"], 1), "[multi_match]");
+}
+
+#[test]
 fn parameters_travel_in_the_body() {
     let mut body = Body::parse(r#"{"size": 5, "pit": {"id": "x", "keep_alive": "2m"}}"#).unwrap();
     for (name, value) in [
