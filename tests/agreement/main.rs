@@ -136,7 +136,8 @@ impl RandomIndex {
         {
             let metadata =
                 ResponseMetadata { index: "t", shards: 1, took: Duration::ZERO, pit_id: None };
-            let found = answer.map(|answer| answer.to_json(&request, mapping, &metadata));
+            let found =
+                answer.and_then(|answer| answer.to_json(&request, mapping, &metadata, &|_| Ok(())));
             let [found, expected] = [&found, &expected].map(|outcome| match outcome {
                 Ok(json) => json.as_str(),
                 Err(error) => error.kind.name(),

@@ -77,6 +77,21 @@ fn a_bad_search_is_400_or_22023_and_names_its_fault() -> Result<()> {
 }
 
 #[test]
+fn a_timeout_bounds_a_count_and_a_whole_msearch() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.kill("store-1")?;
+    let http = cluster.http(0);
+    let count = http.post("/shop/_count", r#"{"timeout": "50ms"}"#)?;
+    expect_error(count, 503, "within 50ms")?;
+
+    // If each few searches had their own time, the client would give up long before the end.
+    let reply = http.post("/shop/_msearch?timeout=2s", &"{}\n{}\n".repeat(1000))?.ok()?;
+    assert_eq!(reply["responses"][999]["status"], 503);
+    Ok(())
+}
+
+#[test]
 fn a_missing_index_is_404_or_42p01() -> Result<()> {
     let cluster = Cluster::start()?;
     let mut early = cluster.sql()?;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 use snapdex_tests::{Cluster, ProcessGroup, expect_same_answer, sqlstate, wait_for};
 
 use crate::sample_table;
@@ -86,4 +87,23 @@ fn a_store_refuses_bulk_changes_beyond_its_allowance_and_goes_on_with_small_ones
     second.run(&insert(100_000, 12_000))?;
     first.run(&format!("{}; COMMIT", insert(1000, 12_000)))?;
     cluster.verify("shop")
+}
+
+#[test]
+fn the_body_and_the_response_of_a_search_from_sql_are_charged() -> Result<()> {
+    let cluster =
+        Cluster::options().nodes(1).stores(1).env("SNAPDEX_REQUEST_MEMORY", "8").start()?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    // Parsing this allocates nothing, so only the text itself can be charged.
+    let padded = format!("{{{}}}", " ".repeat(3 << 20));
+    sample_table::expect_state(sql.search("shop", &padded), "53000")?;
+
+    // This response has 6 MB, nearly all of it names that are copied only as it is printed.
+    let name = |number: u32| format!("{number}{}", "\u{1}".repeat(250));
+    let subs = (0..20).map(|number| (name(number), json!({"max": {"field": "price"}})));
+    let ranges = json!({"range": {"field": "price", "ranges": vec![json!({}); 200]},
+        "aggs": Value::Object(subs.collect())});
+    let wordy = json!({"size": 0, "aggs": {"a": ranges}}).to_string();
+    sample_table::expect_state(sql.search("shop", &wordy), "53000")?;
+    sql.checked_search("shop", "{}").map(drop)
 }

@@ -61,7 +61,7 @@ impl Node {
                 shards.get(shard).inspect(|handle| handle.committed(logged));
             })
             .request(async |Ping| ())
-            .request_with(self, |node, search| node.executor.spawn(node.clone().search(search)))
+            .request_with(self, Node::queue_search)
     }
 
     /// The batch is proposed on the connection's own task, so that a stream's batches stay in
@@ -121,12 +121,30 @@ impl Node {
         }
     }
 
-    async fn search(self: Arc<Self>, search: SearchAtSnapshot) -> Result<String> {
+    /// The body is charged before it waits in the executor's queue. If there is no room, it is
+    /// dropped at once.
+    fn queue_search(
+        self: Arc<Self>,
+        search: SearchAtSnapshot,
+    ) -> impl Future<Output = Result<String>> {
+        let memory = self.coordinator.request_memory.reserve(search.body.len());
+        let charged = memory.map(|memory| (search, memory)).map_err(out_of_memory);
+        let node = self.clone();
+        self.executor.spawn(async move {
+            let searching = async {
+                let (search, _memory) = charged?;
+                node.search(search).await
+            };
+            node.metrics.count_search(searching).await
+        })
+    }
+
+    async fn search(&self, search: SearchAtSnapshot) -> Result<String> {
         let Coordinator { admission, request_memory, .. } = &*self.coordinator;
         let is_large = search.body.len() > MAX_SMALL_BODY_BYTES;
         let answering = pin!(self.answer_for_sql(search));
         let answering = request_memory.track(admission.track(offload_if(|| is_large, answering)));
-        self.metrics.count_search(async { answering.await.map_err(out_of_memory)? }).await
+        answering.await.map_err(out_of_memory)?
     }
 
     async fn answer_for_sql(&self, search: SearchAtSnapshot) -> Result<String> {

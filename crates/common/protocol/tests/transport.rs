@@ -234,3 +234,15 @@ async fn a_crowd_can_connect_before_anybody_is_accepted() {
     let crowd = futures::future::try_join_all((0..500).map(connect));
     tokio::time::timeout(std::time::Duration::from_secs(60), crowd).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_caller_learns_that_its_reply_was_too_large() {
+    let (listener, cluster) = listen().await;
+    let router = Router::default().request(|Echo(text)| async move { text.repeat(1 << 18) });
+    tokio::spawn(router.serve(listener, &cluster));
+    let network = Network::new(&cluster);
+
+    let reply = network.call(MemberId::of("a"), &Echo("x".repeat(1024))).await;
+    assert!(reply.map(drop).unwrap_err().is_reply_too_large());
+    assert!(!network.call(MemberId::of("a"), &Unserved).await.unwrap_err().is_reply_too_large());
+}

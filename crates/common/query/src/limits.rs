@@ -1,7 +1,11 @@
 //! What one request may ask for. Passing a limit is a 400.
 
+use snapdex_schema::{Error, ErrorKind};
+
 /// The size of a body.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The size of a response. It must fit a message between processes.
+pub const MAX_RESPONSE_BYTES: usize = 250 << 20;
 /// The JSON values in a body, at all levels. Each takes about a hundred bytes once it is parsed.
 pub const MAX_JSON_VALUES: usize = 5 * MAX_TERMS;
 /// How deep a body's objects and arrays may nest.
@@ -32,3 +36,12 @@ pub const MAX_SOURCE_NAMES: usize = 1024;
 pub const MAX_PATTERN_BYTES: usize = 255;
 /// A name, a `missing` or a sub-aggregation's `meta`, which a response may repeat in every bucket.
 pub const MAX_REPEATED_BYTES: usize = 255;
+
+/// The error for passing [`MAX_RESPONSE_BYTES`].
+pub fn response_too_large() -> Error {
+    ErrorKind::Invalid.because(format!(
+        "the response, or one node's part of it, would pass the limit of {} MiB; ask for fewer \
+         hits, fields or buckets at a time",
+        MAX_RESPONSE_BYTES >> 20
+    ))
+}

@@ -19,6 +19,10 @@ impl JsonWriter {
         JsonWriter(String::with_capacity(size_bytes))
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn finish(self) -> String {
         self.0
     }

@@ -26,6 +26,7 @@ mod values;
 
 use rayon::prelude::*;
 use snapdex_query::Request;
+use snapdex_query::limits::{MAX_RESPONSE_BYTES, response_too_large};
 use snapdex_schema::{Mapping, Result, Row};
 
 use crate::aggregate::{Bucket, BucketCounter};
@@ -106,7 +107,9 @@ pub fn scan(
         let aggregations = report.subs(JsonObject::default(), &request.aggregations, &all)?;
         response = response.with("aggregations", aggregations);
     }
-    Ok(response.to_string())
+    Some(response.to_string())
+        .filter(|it| it.len() <= MAX_RESPONSE_BYTES)
+        .ok_or_else(response_too_large)
 }
 
 /// Adds every row to one of a few states, a thread for each, and merges those.

@@ -21,14 +21,16 @@ const MAX_CONCURRENT_SEARCHES: usize = 8;
 pub async fn search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let timeout = call.take_duration("timeout")?;
     let body = parse(&node, &call.body, &call.parameters)?;
-    let response = respond(&node, call.index.as_deref(), &body, timeout).await?;
+    let deadline = deadline_of(&body, timeout)?;
+    let response = respond(&node, call.index.as_deref(), &body, deadline).await?;
     call.reply(response)
 }
 
 pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
-    let deadline = Deadline::after(call.take_duration("timeout")?);
+    let timeout = call.take_duration("timeout")?;
     let mut body = Body::parse(&call.body)?.into_count()?;
     set_parameters(&mut body, &call.parameters)?;
+    let deadline = deadline_of(&body, timeout)?;
     let search = node.coordinator.search(call.index.as_deref(), &body, deadline);
     let answered = node.metrics.count_search(search).await?;
     let count = answered.total;
@@ -36,7 +38,8 @@ pub async fn count(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Hand
     call.reply(json!({"count": count, "_shards": shards}).to_string())
 }
 
-/// The body is a header line and a body line for each search. Each succeeds or fails by itself.
+/// The body is a header line and a body line for each search. Each succeeds or fails by itself,
+/// but their timeouts all count from the start of the request.
 pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
     let began = Instant::now();
     let timeout = call.take_duration("timeout")?;
@@ -50,7 +53,8 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
             let searching = async {
                 let mut body = parse(node, &body, &call.parameters)?;
                 set_parameters(&mut body, &header.parameters)?;
-                respond(node, header.index.or(call.index.clone()).as_deref(), &body, timeout).await
+                let deadline = deadline_of(&body, timeout)?.having_spent(began.elapsed());
+                respond(node, header.index.or(call.index.clone()).as_deref(), &body, deadline).await
             };
             match searching.await {
                 Ok(json) => format!(r#"{},"status":200}}"#, &json[..json.len() - 1]),
@@ -70,13 +74,17 @@ pub async fn multi_search(State(node): State<Arc<Node>>, mut call: HttpRequest) 
     call.reply(json + "]}")
 }
 
+/// The URL's `timeout` wins over the body's.
+fn deadline_of(body: &Body, timeout: Option<Duration>) -> Result<Deadline> {
+    Ok(Deadline::after(timeout.or(body.timeout()?)))
+}
+
 async fn respond(
     node: &Node,
     index: Option<&str>,
     body: &Body,
-    timeout: Option<Duration>,
+    deadline: Deadline,
 ) -> Result<String> {
-    let deadline = Deadline::after(timeout.or(body.timeout()?));
     // The future has some kilobytes, and each function that took it by value would copy them.
     let searching = pin!(node.coordinator.search(index, body, deadline));
     Ok(node.metrics.count_search(searching).await?.json)

@@ -13,20 +13,31 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub struct Deadline {
     began: Instant,
     timeout: Duration,
+    /// How much of the timeout had gone before it began.
+    spent: Duration,
 }
 
 impl Deadline {
     /// A deadline `timeout` from now, or the default.
     pub fn after(timeout: Option<Duration>) -> Self {
         let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(MAX_TIMEOUT);
-        Deadline { began: Instant::now(), timeout }
+        Deadline { began: Instant::now(), timeout, spent: Duration::ZERO }
+    }
+
+    /// The same for one of several searches, which has already waited `spent` for its turn.
+    pub fn having_spent(self, spent: Duration) -> Self {
+        Deadline { spent, ..self }
     }
 
     /// The deadline of a request that began `age` ago on another node, and has `remaining` to go.
     pub fn resume(age: Duration, remaining: Duration) -> Self {
         let now = Instant::now();
         let began = now.checked_sub(age).unwrap_or(now);
-        Deadline { began, timeout: (now - began) + remaining.min(MAX_TIMEOUT) }
+        Deadline {
+            began,
+            timeout: (now - began) + remaining.min(MAX_TIMEOUT),
+            spent: Duration::ZERO,
+        }
     }
 
     pub fn remaining(self) -> Duration {
@@ -34,7 +45,7 @@ impl Deadline {
     }
 
     pub fn instant(self) -> Instant {
-        self.began + self.timeout
+        self.began + self.timeout.saturating_sub(self.spent)
     }
 
     pub fn has_passed(self) -> bool {

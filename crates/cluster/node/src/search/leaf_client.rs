@@ -8,6 +8,7 @@ use prometheus_client::metrics::counter::Counter;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Message, Network};
+use snapdex_query::limits::response_too_large;
 use tokio::time::{sleep, timeout};
 
 use super::leaf::Leaf;
@@ -82,7 +83,10 @@ impl LeafClient {
         };
         let reply = self.network.call(node, &remote).await;
         std::mem::forget(cancel);
-        let (response, report) = reply.map_err(|_| LeafError::Behind(remote.request.shards))?;
+        let (response, report) = reply.map_err(|error| match error.is_reply_too_large() {
+            true => LeafError::Failed(response_too_large()),
+            false => LeafError::Behind(remote.request.shards),
+        })?;
         self.loads.record(node, report);
         response
     }

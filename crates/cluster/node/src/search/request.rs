@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::map::IndexRouting;
 use snapdex_query::{Body, Request};
 use snapdex_schema::{Mapping, Result};
-use snapdex_search::{IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult};
+use snapdex_search::{
+    IndexCacheHandle, LeafSearch, ResponseMetadata, SearchCaches, SearchResult, YieldCheck,
+};
 use snapdex_segment::View;
 
 use super::Deadline;
@@ -64,19 +66,24 @@ impl ParsedIndexRequest {
             self.mapping(),
             views,
             self.cache(),
-            permit,
+            permit.clone(),
         );
-        Ok(self.print(&answer?))
+        self.print(&answer?, &|_| permit.check())
     }
 
-    pub fn print(&self, answer: &SearchResult) -> Response {
+    /// `check` is given the size of a large response as it grows, and stops it by failing.
+    pub fn print(
+        &self,
+        answer: &SearchResult,
+        check: &dyn Fn(usize) -> Result<()>,
+    ) -> Result<Response> {
         let index = &self.routing.definition.name;
         let shards = self.routing.definition.shards;
         let took = self.deadline.age();
         let pit_id = self.pit_id.as_deref();
         let envelope = ResponseMetadata { index, shards, took, pit_id };
-        let json = answer.to_json(&self.parsed, self.mapping(), &envelope);
-        Response { total: answer.total(), shards, json }
+        let json = answer.to_json(&self.parsed, self.mapping(), &envelope, check)?;
+        Ok(Response { total: answer.total(), shards, json })
     }
 
     fn cache(&self) -> IndexCacheHandle<'_> {

@@ -3,6 +3,7 @@
 //! Shards that other nodes took over stay with those nodes for the later rounds. If no node can
 //! take them over, the search starts again with a new selection.
 
+use std::cell::RefCell;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::attempts::{self, LeafAssignment};
 use super::leaf_messages::{LeafError, LeafResponse, LeafWork};
+use super::out_of_memory;
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::replica_selection::SelectedNode;
@@ -130,7 +132,11 @@ async fn run_round(
     partials.append(&mut added);
     Ok(match root_search.absorb(partials)? {
         RoundOutcome::NextRound(next) => Continue(next),
-        RoundOutcome::Done(answer) => Break(plan.request.print(&answer)),
+        RoundOutcome::Done(answer) => {
+            let memory = RefCell::new(plan.leaves.local.scheduler.memory().empty_reservation());
+            let charge = |size_bytes| memory.borrow_mut().resize(size_bytes).map_err(out_of_memory);
+            Break(plan.request.print(&answer, &charge)?)
+        }
     })
 }
 

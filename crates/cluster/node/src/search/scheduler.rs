@@ -92,6 +92,7 @@ struct SearchJob {
 }
 
 /// A running search's permission to use a core.
+#[derive(Clone)]
 pub struct CorePermit(Rc<CorePermitState>);
 
 struct CorePermitState {

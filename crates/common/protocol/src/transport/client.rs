@@ -36,6 +36,13 @@ pub struct CallError {
     reason: String,
 }
 
+impl CallError {
+    /// Whether the peer had a reply that was too large to send. Asking again would not help.
+    pub fn is_reply_too_large(&self) -> bool {
+        self.reason == frame::REPLY_TOO_LARGE
+    }
+}
+
 /// This process's connections to the members of its cluster.
 #[derive(Clone)]
 pub struct Network {

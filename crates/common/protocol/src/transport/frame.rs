@@ -19,6 +19,8 @@ use super::outbox::Outbox;
 const PREFIX_BYTES: usize = 8;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The reason that is sent in place of a reply that does not fit a frame.
+pub const REPLY_TOO_LARGE: &str = "the reply is too large to send";
 const READ_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

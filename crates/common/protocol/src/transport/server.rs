@@ -245,7 +245,7 @@ impl Router {
                 tokio::spawn(async move {
                     match std::panic::AssertUnwindSafe(replying).catch_unwind().await {
                         Ok(Some(reply)) => replies.push(&reply),
-                        Ok(None) => replies.refuse(method, call, "the reply is too large to send"),
+                        Ok(None) => replies.refuse(method, call, frame::REPLY_TOO_LARGE),
                         Err(_) => replies.refuse(method, call, "it failed; see its log"),
                     }
                     drop(slot);

@@ -220,7 +220,7 @@ impl SearchRunner<'_> {
         cost.search = cpu_time() - start - cost.parse;
         let metadata =
             ResponseMetadata { index: table::NAME, shards: 1, took: Duration::ZERO, pit_id: None };
-        let response = answer.to_json(&request, self.mapping, &metadata);
+        let response = answer.to_json(&request, self.mapping, &metadata, &|_| Ok(())).unwrap();
         cost.print = cpu_time() - start - cost.search - cost.parse;
         response.hash(&mut self.digest);
         let (read, faults) = disk_reads();

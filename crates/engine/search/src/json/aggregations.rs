@@ -8,6 +8,7 @@ use snapdex_query::{
 };
 use snapdex_schema::{FieldType, Mapping};
 
+use super::size_guard::SizeGuard;
 use crate::histogram_steps::{key_of, key_type};
 use crate::json_writer::{JsonWriter, metric_value_text, number_text};
 use crate::metric_state::MetricValue;
@@ -24,8 +25,9 @@ pub(super) fn write_all(
     states: &[AggregationReduceState],
     aggregations: &[Aggregation],
     mapping: &Mapping,
+    guard: &SizeGuard,
 ) {
-    write_level(json, states, aggregations, mapping, &HistogramKeyCache::default());
+    write_level(json, states, aggregations, mapping, &HistogramKeyCache::default(), guard);
 }
 
 fn write_level(
@@ -34,10 +36,12 @@ fn write_level(
     of: &[Aggregation],
     mapping: &Mapping,
     keys: &HistogramKeyCache,
+    guard: &SizeGuard,
 ) {
     for (state, aggregation) in states.iter().zip(of) {
-        json.name(&aggregation.name)
-            .object(|json| AggregationWriter { state, aggregation, mapping, keys }.write(json));
+        json.name(&aggregation.name).object(|json| {
+            AggregationWriter { state, aggregation, mapping, keys, guard }.write(json)
+        });
     }
 }
 
@@ -69,6 +73,7 @@ struct AggregationWriter<'a> {
     aggregation: &'a Aggregation,
     mapping: &'a Mapping,
     keys: &'a HistogramKeyCache,
+    guard: &'a SizeGuard<'a>,
 }
 
 impl AggregationWriter<'_> {
@@ -218,6 +223,9 @@ impl AggregationWriter<'_> {
     ) {
         let write_each = |json: &mut JsonWriter| {
             for (at, bucket) in self.state.buckets().iter().enumerate() {
+                if !self.guard.allows(json.size_bytes()) {
+                    break;
+                }
                 if let Some(name) = &names {
                     json.name(&name(at, bucket));
                 }
@@ -236,7 +244,14 @@ impl AggregationWriter<'_> {
     fn contents(self, json: &mut JsonWriter, bucket: &Bucket) {
         json.name("doc_count").integer(bucket.count);
         if !bucket.subs.is_empty() {
-            write_level(json, &bucket.subs, &self.aggregation.subs, self.mapping, self.keys);
+            write_level(
+                json,
+                &bucket.subs,
+                &self.aggregation.subs,
+                self.mapping,
+                self.keys,
+                self.guard,
+            );
         }
     }
 }

@@ -2,5 +2,6 @@
 
 mod aggregations;
 mod response;
+mod size_guard;
 
 pub use response::{ResponseMetadata, SearchResult};

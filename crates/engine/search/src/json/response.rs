@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use snapdex_query::limits::MAX_RESPONSE_BYTES;
 use snapdex_query::{Request, SortBy, SortKey};
-use snapdex_schema::Mapping;
+use snapdex_schema::{Mapping, Result};
 use snapdex_segment::number_to_double;
 
 use super::aggregations::write_all;
+use super::size_guard::SizeGuard;
 use crate::json_writer::{JsonWriter, number_text, score_text};
 use crate::messages::{Hit, TopHits};
 use crate::ordered_key::DecodedValue;
@@ -39,14 +41,18 @@ impl SearchResult {
     }
 
     /// The `_search` response. The request and the mapping must be those that were searched with.
+    /// `check` is given its size after about every megabyte, and stops it by failing.
     pub fn to_json(
         &self,
         request: &Request,
         mapping: &Mapping,
         metadata: &ResponseMetadata,
-    ) -> String {
+        check: &dyn Fn(usize) -> Result<()>,
+    ) -> Result<String> {
+        let guard = SizeGuard::new(check);
         let hits_bytes: usize = self.hits.best.iter().map(|hit| hit.source.len() + 128).sum();
-        let mut json = JsonWriter::with_capacity(hits_bytes + 256 + 1024 * self.states.len());
+        let expected_bytes = hits_bytes + 256 + 1024 * self.states.len();
+        let mut json = JsonWriter::with_capacity(expected_bytes.min(MAX_RESPONSE_BYTES));
         json.object(|json| {
             if let Some(pit_id) = metadata.pit_id {
                 json.name("pit_id").string(pit_id);
@@ -58,20 +64,31 @@ impl SearchResult {
                 metadata.shards
             ));
             json.name("hits")
-                .object(|json| self.write_hits(json, request, mapping, metadata.index));
+                .object(|json| self.write_hits(json, request, mapping, metadata.index, &guard));
             if !request.aggregations.is_empty() {
-                json.name("aggregations")
-                    .object(|json| write_all(json, &self.states, &request.aggregations, mapping));
+                json.name("aggregations").object(|json| {
+                    write_all(json, &self.states, &request.aggregations, mapping, &guard)
+                });
             }
         });
-        json.finish()
+        guard.finish(json.finish())
     }
 
-    fn write_hits(&self, json: &mut JsonWriter, request: &Request, mapping: &Mapping, index: &str) {
+    fn write_hits(
+        &self,
+        json: &mut JsonWriter,
+        request: &Request,
+        mapping: &Mapping,
+        index: &str,
+        guard: &SizeGuard,
+    ) {
         json.name("total").raw(format_args!(r#"{{"value":{},"relation":"eq"}}"#, self.total()));
         write_score(json.name("max_score"), self.hits.max_score);
         json.name("hits").array(|json| {
             for hit in &self.hits.best {
+                if !guard.allows(json.size_bytes()) {
+                    break;
+                }
                 json.object(|json| write_hit(json, hit, request, mapping, index));
             }
         });

@@ -67,6 +67,17 @@ fn many_metrics_in_many_buckets_are_refused() {
 }
 
 #[test]
+fn a_response_beyond_the_limit_is_refused() {
+    let name = Value::Text("n".repeat(1 << 20));
+    let layout = layout(&[row_with(1, "name", name)], &[]);
+    let ranges = json!({"range": {"field": "count", "missing": 0, "ranges": vec![json!({}); 260]},
+        "aggs": {"names": {"terms": {"field": "name"}}}});
+    let request = layout.request(&json!({"size": 0, "aggs": {"a": ranges}}).to_string()).unwrap();
+    let error = layout.answer(&request).map(|json| json.len()).unwrap_err();
+    assert!(error.kind == ErrorKind::Invalid && error.reason.contains("250 MiB"), "{error}");
+}
+
+#[test]
 fn a_composite_of_arrays_does_not_try_every_combination() {
     let tags = Value::Texts((10..60).map(|tag| Some(tag.to_string())).collect());
     let layout = layout(&[row_with(1, "tags", tags.clone()), row_with(2, "tags", tags)], &[]);

@@ -107,7 +107,7 @@ impl TestIndex {
             self.caches.of_index(0, true),
             deadline,
         )?;
-        Ok(self.print(&answer, request))
+        self.print(&answer, request)
     }
 
     /// The oracle's response for the visible rows.
@@ -158,17 +158,21 @@ impl TestIndex {
             match root.absorb(responses)? {
                 RoundOutcome::NextRound(next) => round = next,
                 RoundOutcome::Done(answer) => {
-                    return Ok(SearchOutcome { json: self.print(&answer, request), rounds, asked });
+                    return Ok(SearchOutcome {
+                        json: self.print(&answer, request)?,
+                        rounds,
+                        asked,
+                    });
                 }
             }
         }
         panic!("the rounds do not end");
     }
 
-    fn print(&self, answer: &SearchResult, request: &Request) -> String {
+    fn print(&self, answer: &SearchResult, request: &Request) -> Result<String> {
         let metadata =
             ResponseMetadata { index: "things", shards: 1, took: Duration::ZERO, pit_id: None };
-        answer.to_json(request, &self.mapping, &metadata)
+        answer.to_json(request, &self.mapping, &metadata, &|_| Ok(()))
     }
 }
 
