@@ -37,7 +37,7 @@ use snapdex_mvcc::IncarnationStart;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
-use snapdex_protocol::{Cluster, Network, Router, bind};
+use snapdex_protocol::{Cluster, Network, Router, bind, essential};
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
 use tokio::net::UnixListener;
@@ -195,10 +195,10 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let monitor = FailureDetector::new(me.id(), directory.clone());
     let router =
         monitor.routes(router, || true).request(async |CheckDisk| disk_space::report().await);
-    runtime.spawn(monitor.run(()));
-    runtime.spawn(router.request(async |VouchForSurvivors| ()).serve(peers, cluster));
-    runtime.spawn(directory.run());
-    runtime.spawn(accept(relay.clone(), backends));
+    runtime.spawn(essential(monitor.run(())));
+    runtime.spawn(essential(router.request(async |VouchForSurvivors| ()).serve(peers, cluster)));
+    runtime.spawn(essential(directory.run()));
+    runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation_start.incarnation));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
     main_thread.run(&queue)

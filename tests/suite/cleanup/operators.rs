@@ -2,7 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use serde_json::json;
+use snapdex_tests::{DiskBehavior, FaultShim};
+
 use super::*;
+use crate::sample_table;
 
 #[test]
 fn an_operator_can_find_the_pin_that_holds_cleanup_back_and_release_it() -> Result<()> {
@@ -87,8 +91,35 @@ fn a_cleanup_comes_to_an_end_while_writes_go_on() -> Result<()> {
 }
 
 #[test]
+fn an_operator_may_vouch_when_every_member_answers_but_a_group_waits() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().stores(1).demo(100)).start()?;
+    cluster.nodes().iter().try_for_each(|node| machines.set_disk(&node.name, DiskBehavior::Low))?;
+    wait_for("the shards to have no leaders", || {
+        let vouched = cluster.http(0).post("/_vouch", "")?.ok()?;
+        ensure!(vouched["absent"] == json!([]), "{vouched}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_drain_is_refused_if_an_earlier_drain_needs_that_node() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().nodes(4).stores(1)).start()?;
+    // This keeps the shard away from the node, both when it is placed and when it has to move.
+    machines.set_disk("node-4", DiskBehavior::Low)?;
+    sample_table::wait_for_disk(&cluster, "node-4", "low")?;
+    sample_table::create(&cluster, 2)?;
+    run(&cluster, &["drain", "node-1", "--no-wait"])?;
+    let refusal = run(&cluster, &["drain", "node-4", "--no-wait"]).expect_err("two would be left");
+    assert!(refusal.to_string().contains("only 2 nodes would serve"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn survivors_of_a_full_restart_go_on_once_an_operator_vouches_for_them() -> Result<()> {
     let cluster = Cluster::options().demo(ROWS).start()?;
+    cluster.wait_for_green()?;
     let needless = run(&cluster, &["vouch"]).expect_err("nobody is missing");
     assert!(needless.to_string().contains("every member answers"), "{needless}");
     cluster.sql()?.run("DELETE FROM listings WHERE id = 1")?;

@@ -9,7 +9,7 @@ use snapdex_mvcc::{Generation, Incarnation, Serial, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{NodeReport, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, SearchAtSnapshot};
-use snapdex_protocol::{MemberId, Network};
+use snapdex_protocol::{MemberId, Network, essential};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -177,7 +177,8 @@ impl Link {
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.runtime.spawn(self.0.stopped.child_token().run_until_cancelled_owned(task));
+        let task = self.0.stopped.child_token().run_until_cancelled_owned(task);
+        self.0.runtime.spawn(essential(task));
     }
 }
 

@@ -20,7 +20,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
-    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, requests,
+    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, essential, requests,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
@@ -88,7 +88,7 @@ impl DatabaseClient {
             needs_relay: AtomicBool::new(false),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
-        requests.spawn(fetch_snapshots_in_batches(stores.clone(), waiters));
+        requests.spawn(essential(fetch_snapshots_in_batches(stores.clone(), waiters)));
         DatabaseClient { stores, waiting }
     }
 

@@ -10,6 +10,7 @@ mod cached_map;
 mod cluster;
 mod data_folder;
 pub mod discovery;
+mod essential_task;
 pub mod failure_detector;
 pub mod fitness;
 pub mod latency;
@@ -32,6 +33,7 @@ pub use atomic_file::{
 pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};
+pub use essential_task::essential;
 pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;

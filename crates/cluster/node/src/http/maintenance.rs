@@ -1,6 +1,6 @@
 //! The maintenance endpoints, by which an operator asks any node to act on the whole cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +8,10 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
 use snapdex_protocol::maintenance::VouchForSurvivors;
+use snapdex_protocol::status::{NodeReport, StoreReport};
 use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::to_node::GetNodeReport;
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, MemberId};
 use snapdex_schema::ErrorKind;
 
 use super::request::{HandlerResult, HttpRequest};
@@ -61,7 +62,7 @@ pub async fn set_cleanup(State(node): State<Arc<Node>>, mut call: HttpRequest) -
     call.reply(json!({"automatic": automatic}).to_string())
 }
 
-/// The declaration lasts until each process restarts, so it is refused when no member is missing.
+/// The declaration lasts until each process restarts, so it is refused unless something is waited for.
 pub async fn vouch(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
@@ -72,8 +73,10 @@ pub async fn vouch(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerR
         network.call_all(&cluster.stores, &GetStoreReport, TIMEOUT),
         network.call_all(&cluster.nodes, &report, TIMEOUT)
     );
-    if stores.len() + nodes.len() == members.len() {
-        Err(ErrorKind::Invalid.because("every member answers, so there is no need to vouch"))?;
+    if stores.len() + nodes.len() == members.len() && is_every_group_led(&stores, &nodes) {
+        let reason =
+            "every member answers and every group has a leader, so there is no need to vouch";
+        Err(ErrorKind::Invalid.because(reason))?;
     }
     let told = network.call_all(&members, &VouchForSurvivors, TIMEOUT).await;
     let names = |was_told| {
@@ -81,6 +84,18 @@ pub async fn vouch(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerR
         those.map(|member| &member.name).collect::<Vec<_>>()
     };
     call.reply(json!({"vouched_for": names(true), "absent": names(false)}).to_string())
+}
+
+/// A process may answer although its member of some group does not, and that group then waits.
+fn is_every_group_led(
+    stores: &HashMap<MemberId, StoreReport>,
+    nodes: &HashMap<MemberId, NodeReport>,
+) -> bool {
+    let replicas = || nodes.values().flat_map(|node| &node.replicas);
+    let led: HashSet<_> = replicas().filter(|it| it.group.leading).map(|it| it.shard).collect();
+    stores.values().any(|store| store.group.leading)
+        && nodes.values().flat_map(|node| &node.map).any(|group| group.leading)
+        && replicas().all(|replica| led.contains(&replica.shard))
 }
 
 fn members(cluster: &Cluster) -> Vec<Member> {

@@ -138,9 +138,14 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> 
         other != id && node.desired_state == DesiredNodeState::Serving && !node.is_away
     };
     let others = map.roster.iter().filter(is_other).count();
+    // A shard needs this node if it is here, or may have to come here from a node that is draining.
+    let is_leaving = |node: &MemberId| {
+        let entry = map.roster.get(node);
+        *node == id || entry.is_some_and(|entry| entry.desired_state == DesiredNodeState::Draining)
+    };
     let shards = map.routings.values().flat_map(|routing| {
-        let held = routing.shards.iter().filter(|replica_nodes| replica_nodes.contains(&id));
-        held.map(|replica_nodes| (replica_nodes.len(), &routing.definition.name))
+        let moving = routing.shards.iter().filter(|nodes| nodes.iter().any(is_leaving));
+        moving.map(|replica_nodes| (replica_nodes.len(), &routing.definition.name))
     });
     let most_copies = shards.max();
     let Some(node) = map.roster.get_mut(&id) else {

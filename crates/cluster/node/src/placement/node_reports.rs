@@ -114,14 +114,39 @@ impl NodeReports {
         part: &GroupReport,
         at: Option<Position>,
     ) {
+        let has_failed = self.bad_disks.get(&node) == Some(&DiskState::Failed);
         let group = self.groups.entry(replica_group).or_default();
         if part.membership.index > group.membership.index {
             group.membership = part.membership.clone();
         }
-        group.settled = group.settled.max((part.term, part.settled));
+        // A node whose disk failed as it stood for election keeps a term that nobody else has heard of.
+        if !has_failed {
+            group.settled = group.settled.max((part.term, part.settled));
+        }
         if part.leading {
             group.leader = Some(node);
         }
         group.in_sync.extend(at.filter(|_| part.voting).map(|position| (node, position)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_term_of_a_node_whose_disk_has_failed_unsettles_no_group() {
+        let is_settled = |disk| {
+            let mut reports = NodeReports::default();
+            let leader =
+                GroupReport { term: 1, leading: true, settled: true, ..Default::default() };
+            let candidate = GroupReport { term: 2, ..Default::default() };
+            reports.bad_disks.insert(MemberId::of("candidate"), disk);
+            reports.note(ReplicaGroup::Map, MemberId::of("leader"), &leader, None);
+            reports.note(ReplicaGroup::Map, MemberId::of("candidate"), &candidate, None);
+            reports.is_settled(ReplicaGroup::Map)
+        };
+        assert!(is_settled(DiskState::Failed));
+        assert!(!is_settled(DiskState::Low));
     }
 }

@@ -21,7 +21,7 @@ use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
 use super::{Channel, Message, Request, handshake};
-use crate::{Cluster, Member, MemberId};
+use crate::{Cluster, Member, MemberId, essential};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
@@ -266,7 +266,7 @@ impl Peer {
     }
 
     fn outbox(&self) -> &Outbox {
-        self.0.started.call_once(|| drop(self.0.runtime.spawn(keep_connected(self))));
+        self.0.started.call_once(|| drop(self.0.runtime.spawn(essential(keep_connected(self)))));
         &self.0.outbox
     }
 }
