@@ -143,6 +143,14 @@ impl<'a> Tuple<'a> {
                 .then(|| (*slot.cast::<pg_sys::HeapTupleTableSlot>()).tuple.as_ref().copied());
             let mut tuple = stored.flatten().unwrap_or_default();
             tuple.t_self = (*slot).tts_tid;
+            // `INSERT … SELECT` can store another table's row as it is, in that table's slot. If the
+            // row is short, its last columns have this table's defaults and not the slot's.
+            let is_short = |header: &pg_sys::HeapTupleHeaderData| {
+                i32::from(header.t_infomask2 & pg_sys::HEAP_NATTS_MASK as u16) < count
+            };
+            if tuple.t_data.as_ref().is_some_and(is_short) {
+                return Some(Tuple::of(table, tuple, None));
+            }
             Some(Tuple { table, tuple, datums, nulls, buffer: None })
         }
     }
