@@ -48,7 +48,7 @@ pub fn before_writing(id: TableId) {
 pub fn from_executor(ChangedRow { table, cid, old, new }: ChangedRow) {
     with_session(|session| {
         let captures = session.captures(table.id())?;
-        session.transaction.captured_counts.count(table, old.is_some(), new.is_some());
+        session.transaction.captured_counts.count(table.id(), old.is_some(), new.is_some());
         send(session, table, &captures, cid, old, new)
     })
     .or_raise();
@@ -58,7 +58,9 @@ pub fn from_executor(ChangedRow { table, cid, old, new }: ChangedRow) {
 pub fn stored(table: TableId, old: Option<Tid>, new: Option<Tid>) {
     let table = Table::open(table, LockMode::Held).expect("it is being written");
     let captures = with_session(|session| session.captures(table.id())).or_raise();
-    with_session(|it| it.transaction.captured_counts.count(&table, old.is_some(), new.is_some()));
+    with_session(|it| {
+        it.transaction.captured_counts.count(table.id(), old.is_some(), new.is_some())
+    });
     if !captures.is_empty() {
         let (old, ended_by) = old.map(|tid| table.ended(tid)).unzip();
         let (new, made_by) = new.map(|tid| table.made(tid)).unzip();

@@ -269,7 +269,7 @@ fn lock_for_build(id: TableId, name: &str, check: impl Fn(&Table)) -> Table {
         );
     }
     // A row that is yet to be captured would be in the backfill, and then be sent again.
-    with_session(|session| session.transaction.captured_counts.expect_all(&table));
+    with_session(|session| session.transaction.captured_counts.expect_all_before_build(&table));
     check(&table);
     triggers::install(&table);
     table

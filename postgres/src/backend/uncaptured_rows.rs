@@ -28,18 +28,10 @@ impl CapturedRowTotals {
     }
 
     /// Counts a change that ended a version, began one, or did both.
-    pub fn count(&mut self, table: &Table, has_old: bool, has_new: bool) {
-        // PostgreSQL may not have counted this row, so another write may have overtaken it. If the
-        // setting is on again by now, the counts differ and the commit is refused instead.
-        if !ChangedRowCounts::are_kept_for(table) {
-            refuse!(
-                NOT_SUPPORTED,
-                "cannot turn track_counts off in a statement that writes \"{}\"",
-                table.name()
-            );
-        }
-        let totals = self.totals(table.id());
-        totals.added += i64::from(has_new) - i64::from(has_old);
+    pub fn count(&mut self, table: TableId, has_old: bool, has_new: bool) {
+        let totals = self.totals(table);
+        totals.inserted += i64::from(has_new && !has_old);
+        totals.deleted += i64::from(has_old && !has_new);
         totals.updated += i64::from(has_old && has_new);
     }
 
@@ -54,23 +46,32 @@ impl CapturedRowTotals {
         }
     }
 
-    /// Whether every change to the table has been captured.
+    /// Whether every change to an indexed table has been captured. No user's code runs between a
+    /// delete and its capture there, so a pending delete cannot hide a pending insert.
     pub fn has_all(&self, table: TableId) -> bool {
-        let last = self.0.get(&table).and_then(|totals| totals.last());
-        ChangedRowCounts::of(table) == last.map(|(_, totals)| *totals).unwrap_or_default()
-    }
-
-    /// The watched tables whose captured changes differ from those that PostgreSQL has counted.
-    pub fn mismatched_tables(&self) -> impl Iterator<Item = TableId> {
-        self.0.keys().copied().filter(|&id| !self.has_all(id) && id.is_locked(LockMode::Write))
+        ChangedRowCounts::of(table).has_same_net_effect(self.so_far(table))
     }
 
     /// As [`CapturedRowTotals::expect_all`], for every table that the transaction has written.
     pub fn expect_all_tables(&self) {
-        for id in self.mismatched_tables() {
+        for &id in self.0.keys().filter(|&&id| !self.has_all(id) && id.is_locked(LockMode::Write)) {
             if let Some(table) = Table::open(id, LockMode::Held) {
                 self.expect_all(&table);
             }
+        }
+    }
+
+    /// As [`CapturedRowTotals::expect_all`], for a table that may have no index yet. Its owner's
+    /// code can then run before a delete is captured too, so each kind of change must agree. That
+    /// is asked only while a statement has the table open, since no change is pending otherwise.
+    pub fn expect_all_before_build(&self, table: &Table) {
+        self.expect_all(table);
+        if table.is_in_use() && ChangedRowCounts::of(table.id()) != self.so_far(table.id()) {
+            refuse!(
+                NOT_SUPPORTED,
+                "cannot index \"{}\" from a statement that is writing it; do that afterwards",
+                table.name()
+            );
         }
     }
 
@@ -88,6 +89,11 @@ impl CapturedRowTotals {
                 table.name()
             );
         }
+    }
+
+    fn so_far(&self, table: TableId) -> ChangedRowCounts {
+        let last = self.0.get(&table).and_then(|totals| totals.last());
+        last.map(|(_, totals)| *totals).unwrap_or_default()
     }
 
     fn totals(&mut self, table: TableId) -> &mut ChangedRowCounts {

@@ -18,10 +18,7 @@ use crate::pg::{ChangedRowCounts, LockMode, Snapshot, Table, TableId};
 
 /// Fails if the committing transaction has changed an indexed table without capturing the change.
 pub fn before_commit() {
-    // PostgreSQL does not list a table if it has counted none of the rows that were written to it.
-    let mut tables = ChangedRowCounts::written_tables();
-    with_session(|session| tables.extend(session.transaction.captured_counts.mismatched_tables()));
-    for id in tables {
+    for id in ChangedRowCounts::written_tables() {
         if !triggers::are_in_catalogue(id) {
             continue;
         }

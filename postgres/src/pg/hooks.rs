@@ -209,7 +209,7 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
     // No hook precedes the rows that logical replication applies, but each of its workers commits a
     // transaction while it starts.
     if event == XACT_EVENT_PRE_COMMIT && transaction::is_replication_worker() {
-        ChangedRowCounts::keep_by_default();
+        ChangedRowCounts::keep_always();
     }
     (installed().hooks.ending)(match event {
         XACT_EVENT_PRE_COMMIT => TransactionEvent::BeforeCommit,

@@ -3,7 +3,7 @@
 //! The heap counts a row as it stores it, before any other code can run.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys;
 
@@ -24,22 +24,22 @@ unsafe extern "C-unwind" {
 }
 
 thread_local! {
-    /// Whether [`ChangedRowCounts::keep_by_default`] has been called.
-    static IS_DEFAULT: Cell<bool> = const { Cell::new(false) };
+    /// Whether [`ChangedRowCounts::keep_always`] has been called.
+    static IS_FORCED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Changes to one table since the transaction began or last truncated it, without those that were
 /// rolled back.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct ChangedRowCounts {
-    /// Inserts less deletes. An `ON CONFLICT` that loses a race makes one of each, and fires no
-    /// trigger for either.
-    pub added: i64,
+    pub inserted: i64,
+    pub deleted: i64,
     pub updated: i64,
 }
 
 impl ChangedRowCounts {
-    /// Rows that were changed while `track_counts` was off are left out.
+    /// Rows are left out if they were changed with `track_counts` off, before this process first
+    /// wrote an indexed table.
     pub fn of(table: TableId) -> ChangedRowCounts {
         let mut counts = ChangedRowCounts::default();
         // SAFETY: the entry is this process's own, and has a list of the open subtransactions that
@@ -48,7 +48,8 @@ impl ChangedRowCounts {
             let entry = pg_sys::find_tabstat_entry(table.oid()).as_ref();
             let mut next = entry.and_then(|entry| entry.trans.as_ref());
             while let Some(level) = next {
-                counts.added += level.tuples_inserted - level.tuples_deleted;
+                counts.inserted += level.tuples_inserted;
+                counts.deleted += level.tuples_deleted;
                 counts.updated += level.tuples_updated;
                 next = level.upper.as_ref().filter(|_| !level.truncdropped);
             }
@@ -76,38 +77,38 @@ impl ChangedRowCounts {
         tables
     }
 
-    /// Whether the changes that are made to the table just now are counted.
-    pub fn are_kept_for(table: &Table) -> bool {
-        table.relation().pgstat_enabled
+    /// Whether they are equal but for pairs of an insert and a delete. An `ON CONFLICT` that loses a
+    /// race makes such a pair, and fires no trigger for either.
+    pub fn has_same_net_effect(self, other: ChangedRowCounts) -> bool {
+        self.inserted - self.deleted == other.inserted - other.deleted
+            && self.updated == other.updated
     }
 
-    /// Makes sure that the table's changes are counted, by turning `track_counts` on if need be.
+    /// Makes sure that the table's changes are counted from now on.
     pub fn keep_for(table: &Table) {
-        ChangedRowCounts::keep_by_default();
-        if !ChangedRowCounts::are_kept_for(table) {
-            // This is `SET LOCAL`, in case a superuser has turned it off for the session.
-            track_counts(pg_sys::GucSource::PGC_S_SESSION, pg_sys::GucAction::GUC_ACTION_LOCAL);
+        ChangedRowCounts::keep_always();
+        if !table.relation().pgstat_enabled {
             // PostgreSQL looks at the setting whenever a table is opened.
             drop(Table::open(table.id(), LockMode::Held));
         }
     }
 
-    /// Makes `on` this process's default for `track_counts`. Neither a reload of the configuration
-    /// nor `RESET ALL`, which any role may run in the middle of a statement, then turns it off.
-    pub fn keep_by_default() {
-        if !IS_DEFAULT.get() {
-            track_counts(pg_sys::GucSource::PGC_S_OVERRIDE, pg_sys::GucAction::GUC_ACTION_SET);
-            IS_DEFAULT.set(true);
+    /// Makes this process count from now on, whatever `track_counts` is set to. The setting is
+    /// given a variable of its own, so no `SET`, rollback or reload reaches the one that is obeyed.
+    pub fn keep_always() {
+        if IS_FORCED.get() {
+            return;
         }
-    }
-}
-
-fn track_counts(source: pg_sys::GucSource::Type, action: pg_sys::GucAction::Type) {
-    let context = pg_sys::GucContext::PGC_SUSET;
-    // SAFETY: we are in a transaction, and both strings are copied.
-    unsafe {
-        let name = c"track_counts".as_ptr();
-        let value = c"on".as_ptr();
-        pg_sys::set_config_option(name, value, context, source, action, true, 0, false);
+        // SAFETY: the list has that many settings, and this one is a boolean. They are this
+        // process's own.
+        unsafe {
+            let count = pg_sys::GetNumConfigOptions() as usize;
+            let all = std::slice::from_raw_parts(pg_sys::get_guc_variables(), count);
+            let setting = all.iter().find(|&&it| CStr::from_ptr((*it).name) == c"track_counts");
+            let setting = setting.expect("PostgreSQL has it").cast::<pg_sys::config_bool>();
+            (*setting).variable = Box::leak(Box::new(pg_sys::pgstat_track_counts));
+            pg_sys::pgstat_track_counts = true;
+        }
+        IS_FORCED.set(true);
     }
 }

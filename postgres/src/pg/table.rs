@@ -214,6 +214,11 @@ impl Table {
         }
     }
 
+    /// Whether a running statement or an open cursor has it open too.
+    pub fn is_in_use(&self) -> bool {
+        self.relation().rd_refcnt > 1
+    }
+
     pub fn pages(&self) -> u32 {
         assert!(self.is_heap());
         // SAFETY: a heap has storage.
