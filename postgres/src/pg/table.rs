@@ -1,12 +1,13 @@
 //! Tables: finding, locking, describing and reading them.
 
+use std::ffi::{CStr, c_char};
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
 use super::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
-use super::{CommandId, Snapshot, c_string, string, triggers};
+use super::{CommandId, Snapshot, c_string, elements, string, triggers};
 
 unsafe extern "C-unwind" {
     fn has_superclass(table: Oid) -> bool;
@@ -52,25 +53,19 @@ pub struct HeapScan<'a> {
 }
 
 impl TableId {
-    /// The table with just this name on the search path, or else the one that SQL would mean by it.
+    /// The table that SQL would mean by a qualified or quoted name. Any other text is a table's own
+    /// name on the search path, and so is one whose dots follow no schema's name.
     pub fn find(name: &str) -> Option<TableId> {
         let text = c_string(name);
-        // SAFETY: the name outlives the calls, which raise an error if it is malformed.
+        // SAFETY: the name outlives the calls, and the parsed one is PostgreSQL's own.
         let oid = unsafe {
-            match pg_sys::RelnameGetRelid(text.as_ptr()) {
-                Oid::INVALID if name.contains(['.', '"']) => {
-                    let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
-                    let name = pg_sys::makeRangeVarFromNameList(parts);
-                    let flags = pg_sys::RVROption::RVR_MISSING_OK;
-                    pg_sys::RangeVarGetRelidExtended(
-                        name,
-                        LockMode::Held as _,
-                        flags,
-                        None,
-                        null_mut(),
-                    )
-                }
-                oid => oid,
+            if is_qualified_or_quoted(name) {
+                let parts = pg_sys::stringToQualifiedNameList(text.as_ptr());
+                let name = pg_sys::makeRangeVarFromNameList(parts);
+                let flags = pg_sys::RVROption::RVR_MISSING_OK;
+                pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
+            } else {
+                pg_sys::RelnameGetRelid(text.as_ptr())
             }
         };
         (oid != Oid::INVALID).then(|| TableId(oid.to_u32()))
@@ -127,6 +122,30 @@ impl TableId {
             locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
             ..Default::default()
         }
+    }
+}
+
+/// Whether SQL reads the text as a quoted name, or as a name in a schema that exists. A table that
+/// is called `shop.items` must then not stand in for the one in `shop`, even if that one is missing.
+fn is_qualified_or_quoted(name: &str) -> bool {
+    let mut parts = null_mut();
+    // SAFETY: only a copy of the name is split, into a list of strings.
+    unsafe {
+        let is_schema = |schema| {
+            pg_sys::get_namespace_oid(schema, true) != Oid::INVALID
+                || CStr::from_ptr(schema) == c"pg_temp"
+        };
+        name.contains(['.', '"'])
+            && pg_sys::SplitIdentifierString(
+                pg_sys::pstrdup(c_string(name).as_ptr()),
+                b'.' as _,
+                &mut parts,
+            )
+            && match elements::<c_char>(parts)[..] {
+                [_] => name.trim_start().starts_with('"'),
+                [schema, _] | [_, schema, _] => is_schema(schema),
+                _ => false,
+            }
     }
 }
 
