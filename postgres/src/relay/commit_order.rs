@@ -38,6 +38,8 @@ pub struct CommitOrder {
     highest_forgotten: Xid,
     /// Lower ids that were seen running since, and so are known not to be among those.
     survivors: BTreeSet<Xid>,
+    /// Commits of earlier incarnations that may not have been visible when this one began.
+    inherited: BTreeSet<Xid>,
     has_committed: fn(Xid) -> bool,
 }
 
@@ -49,10 +51,12 @@ struct CommitEntry {
 }
 
 impl CommitOrder {
-    /// Begins after commits whose ids go up to `highest`.
+    /// Begins after commits whose ids go up to `highest`. Only the `inherited` ones among them can
+    /// still be running.
     pub fn new(
         incarnation_start: IncarnationStart,
         highest: Xid,
+        inherited: BTreeSet<Xid>,
         has_committed: fn(Xid) -> bool,
     ) -> CommitOrder {
         CommitOrder {
@@ -62,6 +66,7 @@ impl CommitOrder {
             start: incarnation_start.nonce.since,
             highest_forgotten: highest,
             survivors: BTreeSet::new(),
+            inherited,
             has_committed,
         }
     }
@@ -80,13 +85,23 @@ impl CommitOrder {
         pg_snapshot: &PgSnapshot,
         latest: &PgSnapshot,
     ) -> Result<Snapshot> {
+        // Every snapshot of the feed has the commits of earlier incarnations.
+        if latest.xmax <= self.highest_forgotten
+            || latest.running.iter().any(|xid| self.inherited.contains(xid))
+        {
+            return Err(ErrorKind::Unavailable.because(
+                "a commit from before the Snapdex relay started is not visible yet; it may be \
+                 waiting for a synchronous standby",
+            ));
+        }
         // A commit that the snapshot leaves out must still be known, or we could not exclude it.
         let may_be_forgotten = |&xid: &Xid| {
-            xid <= self.highest_forgotten
-                && latest.includes(xid)
-                && !self.positions.contains_key(&xid)
-                && !self.survivors.contains(&xid)
-                && (self.has_committed)(xid)
+            self.inherited.contains(&xid)
+                || (xid <= self.highest_forgotten
+                    && latest.includes(xid)
+                    && !self.positions.contains_key(&xid)
+                    && !self.survivors.contains(&xid)
+                    && (self.has_committed)(xid))
         };
         if pg_snapshot.xmax <= self.highest_forgotten
             || pg_snapshot.running.iter().any(may_be_forgotten)
@@ -188,7 +203,7 @@ mod tests {
         fn a_placed_snapshot_includes_the_commits_that_postgresql_shows_it(
             steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
         ) {
-            let mut commit_order = CommitOrder::new(IncarnationStart::default(), Xid(0), |_| true);
+            let mut commit_order = CommitOrder::new(IncarnationStart::default(), Xid(0), BTreeSet::new(), |_| true);
             let mut next = 1;
             let mut xmax = Xid(1);
             let mut head = Position(0);
@@ -236,7 +251,9 @@ mod tests {
     #[test]
     fn a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused() {
         let mut commit_order =
-            CommitOrder::new(IncarnationStart::default(), Xid(10), |xid| xid != Xid(9));
+            CommitOrder::new(IncarnationStart::default(), Xid(10), BTreeSet::new(), |xid| {
+                xid != Xid(9)
+            });
         let at = |xmax, running: &[u64]| PgSnapshot {
             xmin: Xid(1),
             xmax: Xid(xmax),

@@ -75,6 +75,7 @@ impl MainThread {
         let commit_order = CommitOrder::new(
             log.wal_state.incarnation_start,
             log.wal_state.highest,
+            log.wal_state.unseen_commits.clone(),
             transaction::has_committed,
         );
         let (generations, holds, backends, held_by, latest) = Default::default();
@@ -300,6 +301,7 @@ impl MainThread {
     fn maintain(&mut self) {
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
+        self.log.wal_state.unseen_commits.retain(|&xid| !self.latest.includes(xid));
         spool::sweep(|xid| self.latest.includes(xid));
         self.request_catalogue_read();
         self.holds.sweep();

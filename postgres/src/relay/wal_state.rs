@@ -7,7 +7,7 @@
 //!
 //! A checkpoint, in the file `snapdex/feed`, says where to begin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,9 @@ pub struct WalReplayState {
     pub last_change: Position,
     /// The highest id of any such commit.
     pub highest: Xid,
+    /// The prepared transactions whose commits are in the feed, and may not be visible yet. A
+    /// subscription commits them without a fence, so the next incarnation does not wait for that.
+    pub unseen_commits: BTreeSet<Xid>,
     /// The generations that have received every change since they were created. No other may serve,
     /// whatever the catalogue says, because its rows can come back from a copy of the database.
     pub capturing: BTreeMap<Generation, DatabaseId>,
@@ -166,7 +169,7 @@ impl WalReplayState {
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {
-        let Some(PendingCommit { commit, .. }) = self.pending_commits.remove(&xid) else {
+        let Some(PendingCommit { commit, is_prepared }) = self.pending_commits.remove(&xid) else {
             return Ok(None);
         };
         if commit.writer.incarnation != self.incarnation_start.incarnation {
@@ -175,6 +178,7 @@ impl WalReplayState {
                 xid.0
             ));
         }
+        self.unseen_commits.extend(is_prepared.then_some(xid));
         (self.last_change, self.highest) = (self.next(), self.highest.max(xid));
         Ok(Some(FeedEvent::Commit(commit)))
     }

@@ -9,8 +9,8 @@ mod vacuum;
 mod wal;
 mod wraparound;
 
-use anyhow::Result;
-use snapdex_tests::{Cluster, Sql, sqlstate};
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, Sql, sqlstate, wait_for};
 
 const BODY: &str = r#"{"settings": {"number_of_shards": 3},
     "mappings": {"properties": {"name": {"type": "text"}, "price": {"type": "long"}}}}"#;
@@ -28,6 +28,28 @@ fn with_items(rows: u64) -> Result<(Cluster, Sql)> {
 
 fn create_index(sql: &mut Sql) -> Result<()> {
     sql.run(&format!("SELECT snapdex.create_index('items', '{BODY}')")).map(drop)
+}
+
+fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
+    cluster.sql()?.run(&format!("ALTER SYSTEM SET {setting}"))?;
+    cluster.kill("store-1")?;
+    cluster.restart("store-1")
+}
+
+/// Repeats a query until it returns true.
+fn wait_until(sql: &mut Sql, query: &str) -> Result<()> {
+    wait_for(query, || {
+        ensure!(sql.value(query)? == "t", "it is false");
+        Ok(())
+    })
+}
+
+/// Ends the relay alone, and waits until the next one has taken the slot.
+fn restart_relay(sql: &mut Sql) -> Result<()> {
+    let slot = "FROM pg_replication_slots WHERE slot_name = 'snapdex'";
+    let relay = sql.value(&format!("SELECT active_pid {slot}"))?;
+    sql.run(&format!("SELECT pg_terminate_backend({relay})"))?;
+    wait_until(sql, &format!("SELECT active AND active_pid <> {relay} {slot}"))
 }
 
 #[track_caller]

@@ -1,9 +1,9 @@
 //! Logical replication writes rows with no statement, in a worker and with ordinary triggers off.
 
 use anyhow::{Result, ensure};
-use snapdex_tests::{Cluster, wait_for};
+use snapdex_tests::{Sql, wait_for};
 
-use super::{create_index, with_items};
+use super::{assert_fails, create_index, restart_relay, restart_with, wait_until, with_items};
 
 #[test]
 fn a_subscriber_indexes_what_it_is_sent() -> Result<()> {
@@ -51,12 +51,6 @@ const SLY_INDEX: &str = "
     END $$;
     CREATE INDEX sly ON items (sly(price))";
 
-fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
-    cluster.sql()?.run(&format!("ALTER SYSTEM SET {setting}"))?;
-    cluster.kill("store-1")?;
-    cluster.restart("store-1")
-}
-
 #[test]
 fn a_subscriber_without_track_counts_refuses_a_write_from_an_index_expression() -> Result<()> {
     let (source, _) = with_items(0)?;
@@ -103,5 +97,52 @@ fn reset_all_does_not_turn_track_counts_off_in_a_statement() -> Result<()> {
     assert!(outcome.is_err(), "the write from the index expression was not refused");
     assert_eq!(sql.value("SELECT is_called FROM attempts")?, "t");
     cluster.verify("items")?;
+    Ok(())
+}
+
+/// A two-phase subscription commits without a fence, so a new relay does not wait for it.
+#[test]
+fn a_commit_that_waits_for_a_standby_is_not_shown_by_the_next_relay() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    create_index(&mut sql)?;
+    sql.run("CREATE DATABASE source")?;
+    sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
+    sql.run("ALTER SYSTEM SET synchronous_standby_names = 'away'")?;
+    restart_with(&cluster, "wal_level = logical")?;
+    let mut sql = cluster.sql()?;
+    let source = format!("{} dbname=source", cluster.connection_string());
+    let mut publisher = Sql::connect(&source)?;
+    publisher.run("CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint)")?;
+    publisher.run("CREATE PUBLICATION shop FOR TABLE items")?;
+    publisher.run("SELECT pg_create_logical_replication_slot('shop', 'pgoutput', false, true)")?;
+    sql.run(&format!(
+        "CREATE SUBSCRIPTION shop CONNECTION '{source}' PUBLICATION shop \
+         WITH (create_slot = false, copy_data = false, two_phase = true)"
+    ))?;
+    publisher.run("BEGIN; INSERT INTO items VALUES (1, 'apple', 10); PREPARE TRANSACTION 'p'")?;
+    wait_until(&mut sql, "SELECT count(*) = 2 FROM pg_prepared_xacts")?;
+    sql.run("ALTER SUBSCRIPTION shop SET (synchronous_commit = on)")?;
+    publisher.run("COMMIT PREPARED 'p'")?;
+    wait_until(&mut sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")?;
+    // Snapshots now list the waiting transaction, since a later one has ended.
+    sql.run("CREATE TABLE later ()")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
+
+    restart_relay(&mut sql)?;
+    let mut early = cluster.sql()?;
+    early.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+    assert_fails(
+        early.run("SAVEPOINT a; SELECT snapdex.search('items', '{}')"),
+        "57014",
+        "standby",
+    );
+    sql.run("INSERT INTO items VALUES (2, 'pear', 20)")?;
+
+    sql.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    sql.run("SELECT pg_reload_conf()")?;
+    wait_until(&mut sql, "SELECT count(*) = 2 FROM items")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 2);
+    early.run("ROLLBACK TO a")?;
+    assert_fails(early.search("items", "{}"), "72000", "too old");
     Ok(())
 }
