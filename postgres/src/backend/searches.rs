@@ -7,7 +7,7 @@ use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
-use super::connection::{has_relay, short_timeout};
+use super::connection::{has_relay, shared, short_timeout};
 use super::session::BackendSession;
 use super::{command_numbering, expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
@@ -103,11 +103,17 @@ pub fn import(token: &str) {
             "a transaction that takes a token's snapshot must be REPEATABLE READ"
         );
     }
-    let find = |session: &mut BackendSession| -> Result<(PgSnapshot, Option<i32>)> {
+    let mut holder = None;
+    let mut find = |session: &mut BackendSession| -> Result<(PgSnapshot, Option<i32>)> {
         session.transaction.has_holds = true;
-        session.connection()?.call(Call::Import(token.into(), BackendTransaction::current()))
+        let connection = session.connection()?;
+        holder = Some(connection.incarnation());
+        connection.call(Call::Import(token.into(), BackendTransaction::current()))
     };
-    match pg::import_snapshot(|| with_session(find).or_raise()) {
+    match pg::import_snapshot(|| with_session(&mut find).or_raise()) {
+        // A relay clears its incarnation before its slot lets `VACUUM` go on. So if it is still
+        // serving now that our `xmin` is set, the snapshot's rows have been kept throughout.
+        Ok(()) if shared().incarnation() != holder => raise(Token::not_open_error()),
         // This backend's own `xmin` now holds `VACUUM` back, so the relay need not.
         Ok(()) => with_session(|session| session.tell(&Request::Release)),
         Err(ImportError::ExporterEnded) => raise(Token::not_open_error()),

@@ -158,7 +158,7 @@ impl Drop for Snapshot {
 
 /// Makes the snapshot that `find` returns the transaction's. `find` also returns the pid of the
 /// backend that keeps `VACUUM` behind the snapshot's `xmin`. With none, the relay's slot must do so
-/// until this returns.
+/// until this returns, and the caller must check afterwards that it did.
 pub fn import_snapshot(
     find: impl FnOnce() -> (PgSnapshot, Option<i32>),
 ) -> Result<(), ImportError> {

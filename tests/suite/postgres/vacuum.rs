@@ -1,12 +1,14 @@
 //! `VACUUM` beside an index: what a token keeps it away from, and what `VACUUM FULL` must not disturb.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::{fs, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Sql, wait_for};
 
-use super::{create_index, with_items};
+use super::{assert_fails, create_index, restart_relay, wait_until, with_items};
 
 #[test]
 fn a_token_holds_vacuum_back_in_its_own_database_only() -> Result<()> {
@@ -24,7 +26,7 @@ fn a_token_holds_vacuum_back_in_its_own_database_only() -> Result<()> {
     wait_for("VACUUM to empty a table of another database", || {
         other.run("VACUUM junk")?;
         let size = other.value("SELECT pg_relation_size('junk')")?;
-        anyhow::ensure!(size == "0", "it has {size} bytes");
+        ensure!(size == "0", "it has {size} bytes");
         Ok(())
     })?;
 
@@ -36,6 +38,46 @@ fn a_token_holds_vacuum_back_in_its_own_database_only() -> Result<()> {
     stranger.run("RESET ROLE")?;
     stranger.run("VACUUM items")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
+/// The backend is delayed between the relay's answer and setting its own `xmin`. The relay's exit
+/// frees `VACUUM` meanwhile.
+#[test]
+fn a_pin_is_not_imported_if_the_relay_exits_during_the_import() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let pin = cluster.http(0).pin("items")?;
+    sql.run("DELETE FROM items")?;
+    let mut importer = cluster.sql()?;
+    let backend = Pid::from_raw(importer.value("SELECT pg_backend_pid()")?.parse()?);
+    importer.search("items", "{}")?;
+    importer.run("SET snapdex.timeout = '10min'")?;
+    importer.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
+
+    let relay = Pid::from_raw(cluster.relay_pid()?);
+    kill(relay, Signal::SIGSTOP)?;
+    let import = thread::spawn(move || importer.run(&format!("SET TRANSACTION SNAPSHOT '{pin}'")));
+    let activity = format!("FROM pg_stat_activity WHERE pid = {backend}");
+    wait_until(
+        &mut sql,
+        &format!("SELECT wait_event IS NOT DISTINCT FROM 'Extension' {activity}"),
+    )?;
+    wait_for("the backend to send its request, and sleep", || {
+        ensure!(fs::read_to_string(format!("/proc/{backend}/status"))?.contains("(sleeping)"));
+        Ok(())
+    })?;
+    kill(backend, Signal::SIGSTOP)?;
+    kill(relay, Signal::SIGCONT)?;
+    wait_for("the relay to answer", || {
+        ensure!(cluster.status()?.to_string().contains(&format!("a token of backend {backend}")));
+        Ok(())
+    })?;
+
+    restart_relay(&mut sql)?;
+    sql.run("VACUUM items")?;
+    kill(backend, Signal::SIGCONT)?;
+    assert_fails(import.join().expect("the importer panicked"), "72000", "");
     Ok(())
 }
 
