@@ -28,4 +28,8 @@ pub enum WalRecord {
     CaptureStarted(Generation, DatabaseId),
     /// These generations get no more changes, and so must never serve again.
     CaptureStopped(Vec<Generation>),
+    /// The checkpoint with this nonce was made from the WAL before here.
+    Checkpoint {
+        nonce: u64,
+    },
 }

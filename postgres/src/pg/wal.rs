@@ -101,6 +101,11 @@ pub fn write(wal_record: &WalRecord) -> Lsn {
     // SAFETY: the bytes outlive the insertion. It raises an error during recovery.
     unsafe {
         pg_sys::XLogBeginInsert();
+        // An idle server would otherwise answer each of the relay's checkpoints with a record of its
+        // own, which makes another checkpoint due.
+        if matches!(wal_record, WalRecord::Checkpoint { .. }) {
+            pg_sys::XLogSetRecordFlags(pg_sys::XLOG_MARK_UNIMPORTANT as u8);
+        }
         pg_sys::XLogRegisterData(bytes.as_mut_ptr().cast(), bytes.len() as _);
         Lsn(pg_sys::XLogInsert(RmgrIds::RM_XLOG_ID as u8, pg_sys::XLOG_NOOP as u8))
     }

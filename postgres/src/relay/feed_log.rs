@@ -1,8 +1,11 @@
 //! The relay's durable state: a checkpoint, and the WAL since, which its slot keeps.
 //!
-//! If either is missing, or they are from another timeline, there may be commits that the cluster
-//! has and this server has not, or the reverse. The relay then begins a new feed, in which every
-//! index is stale until it has been rebuilt.
+//! If either is missing, or they are from different histories, there may be commits that the
+//! cluster has and this server has not, or the reverse. The relay then begins a new feed, in which
+//! every index is stale until it has been rebuilt.
+//!
+//! Timelines and positions in the WAL can repeat, as after `pg_resetwal`. So each checkpoint has a
+//! nonce, which is flushed to the WAL before the file is written, and recovery must find it there.
 
 use std::io;
 use std::path::Path;
@@ -18,12 +21,14 @@ use tokio::runtime::Handle;
 use super::wal_state::{Checkpoint, ClusterOwnership, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::pg::ReplicationSlot;
-use crate::pg::wal::{self, Lsn, WalReader};
+use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
 /// It has the number of its format.
-const FILE: &str = "snapdex/feed-2";
+const FILE: &str = "snapdex/feed-3";
+/// A checkpoint in the format before has no nonce, so nothing ties it to this WAL.
+const OLD_FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct DurableFeedLog {
@@ -31,10 +36,10 @@ pub struct DurableFeedLog {
     pub feed: Arc<CommitFeed>,
     pub slot: ReplicationSlot,
     reader: WalReader,
-    /// Where the last checkpoint was begun, and when.
+    /// Where the last checkpoint's own record ends, and when it was begun.
     checkpointed: (Lsn, Instant),
-    /// Receives the result of writing that checkpoint.
-    writing: Option<Receiver<io::Result<()>>>,
+    /// Receives that checkpoint's position once it has been written.
+    writing: Option<Receiver<io::Result<Lsn>>>,
 }
 
 impl DurableFeedLog {
@@ -64,9 +69,12 @@ impl DurableFeedLog {
         };
         let checkpointed = (Lsn::default(), Instant::now());
         let mut log = DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
-        wal::flush(wal::write(&WalRecord::Incarnation { random: random()? }));
+        let nonce = random()?;
+        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce }));
         log.read(|_, _| {});
-        state_file::write(Path::new(FILE), &log.checkpoint())?;
+        assert_eq!(log.wal_state.incarnation_start.nonce.random, nonce, "the WAL was not read");
+        state_file::write(Path::new(FILE), &log.begin_checkpoint()?)?;
+        _ = std::fs::remove_file(OLD_FILE);
         Ok(log)
     }
 
@@ -75,7 +83,9 @@ impl DurableFeedLog {
     /// begins a new feed.
     pub fn read(&mut self, committed: impl FnMut(&FeedRecord, Xid)) -> bool {
         let before = self.reader.position();
-        if let Err(problem) = read(&mut self.reader, &mut self.wal_state, &self.feed, committed) {
+        if let Err(problem) =
+            read(&mut self.reader, &mut self.wal_state, &self.feed, committed, |_| {})
+        {
             pgrx::error!("the Snapdex relay cannot go on: {problem}");
         }
         self.reader.position() > before
@@ -83,28 +93,38 @@ impl DurableFeedLog {
 
     /// Writes a checkpoint periodically, on another thread, and then releases the WAL before it.
     pub fn checkpoint_if_due(&mut self, runtime: &Handle) {
-        let (lsn, began) = self.checkpointed;
         match self.writing.as_ref().map(Receiver::try_recv) {
             Some(Err(TryRecvError::Empty)) => return,
-            Some(Ok(Ok(()))) => self.slot.advance(lsn),
+            Some(Ok(Ok(lsn))) => self.slot.advance(lsn),
             Some(Ok(Err(error))) => pgrx::warning!("{error}"),
             Some(Err(TryRecvError::Disconnected)) | None => {}
         }
         self.writing = None;
-        if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > lsn {
-            let checkpoint = self.checkpoint();
+        let (end, began) = self.checkpointed;
+        if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > end {
+            let checkpoint = self.begin_checkpoint();
             let (done, writing) = mpsc::channel();
-            (self.checkpointed, self.writing) = ((checkpoint.lsn, Instant::now()), Some(writing));
-            let write = move || done.send(state_file::write(Path::new(FILE), &checkpoint));
+            self.writing = Some(writing);
+            let write = |it: Checkpoint| state_file::write(Path::new(FILE), &it).map(|()| it.lsn);
+            let write = move || done.send(checkpoint.and_then(write));
             // A thread that this one started would take PostgreSQL's signals.
             runtime.spawn(async { tokio::task::spawn_blocking(write).await });
         }
     }
 
-    fn checkpoint(&self) -> Checkpoint {
-        let timeline = wal::timeline();
-        let lsn = self.reader.position();
-        Checkpoint { timeline, lsn, wal_state: self.wal_state.clone(), feed: self.feed.image() }
+    /// Returns a checkpoint to write, whose nonce is on disk in the WAL.
+    fn begin_checkpoint(&mut self) -> io::Result<Checkpoint> {
+        let nonce = random()?;
+        let end = wal::write(&WalRecord::Checkpoint { nonce });
+        wal::flush(end);
+        self.checkpointed = (end, Instant::now());
+        Ok(Checkpoint {
+            timeline: wal::timeline(),
+            lsn: self.reader.position(),
+            nonce,
+            wal_state: self.wal_state.clone(),
+            feed: self.feed.image(),
+        })
     }
 }
 
@@ -129,6 +149,9 @@ fn recover(
         read => read?,
     };
     Ok(match checkpoint {
+        None if Path::new(OLD_FILE).exists() => {
+            Err("it was built by an earlier version of Snapdex".into())
+        }
         None => Err(format!("the file {FILE} is missing or damaged")),
         Some(it) if it.timeline != wal::timeline() => {
             Err("this server was promoted or restored".into())
@@ -136,22 +159,35 @@ fn recover(
         Some(it) if !slot.is_some_and(|slot| slot.keeps(it.lsn)) => {
             Err("the replication slot \"snapdex\" was lost, or this server is a copy".into())
         }
-        Some(Checkpoint { lsn, mut wal_state, feed: image, .. }) => {
+        Some(Checkpoint { lsn, nonce, mut wal_state, feed: image, .. }) => {
             feed.restore(image);
             let mut reader = WalReader::new(lsn);
-            read(&mut reader, &mut wal_state, feed, |_, _| {}).map(|()| (wal_state, reader))
+            let mut is_same_wal = false;
+            let check = |found| is_same_wal |= found == nonce;
+            match read(&mut reader, &mut wal_state, feed, |_, _| {}, check) {
+                Ok(()) if is_same_wal => Ok((wal_state, reader)),
+                Ok(()) => Err("the WAL was reset or cut short, or this server is a copy".into()),
+                Err(problem) => Err(problem),
+            }
         }
     })
 }
 
+/// Calls `committed` for each commit, and `checkpointed` with the nonce of each checkpoint.
 fn read(
     reader: &mut WalReader,
     wal_state: &mut WalReplayState,
     feed: &CommitFeed,
     mut committed: impl FnMut(&FeedRecord, Xid),
+    mut checkpointed: impl FnMut(u64),
 ) -> Result<(), String> {
     let mut records = Vec::new();
-    reader.read(|record| wal_state.apply(record).map(|record| records.extend(record)))?;
+    reader.read(|record| {
+        if let DecodedRecord::Snapdex(WalRecord::Checkpoint { nonce }) = record {
+            checkpointed(nonce);
+        }
+        wal_state.apply(record).map(|record| records.extend(record))
+    })?;
     for record in &records {
         if let FeedEvent::Commit(commit) = &record.event {
             committed(record, Xid(commit.writer.id));

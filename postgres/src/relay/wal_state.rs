@@ -69,6 +69,8 @@ pub struct Checkpoint {
     pub timeline: Timeline,
     /// Everything before this is in it.
     pub lsn: Lsn,
+    /// The WAL that it was made from has a [`WalRecord::Checkpoint`] with this nonce after `lsn`.
+    pub nonce: u64,
     pub wal_state: WalReplayState,
     pub feed: CommitFeedImage,
 }
@@ -163,6 +165,7 @@ impl WalReplayState {
             WalRecord::CaptureStopped(stopped) => {
                 self.capturing.retain(|it, _| !stopped.contains(it))
             }
+            WalRecord::Checkpoint { .. } => {}
             WalRecord::StartOver => return Err("snapdex.start_over was called".into()),
         }
         Ok(None)
