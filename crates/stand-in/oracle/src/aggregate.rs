@@ -74,7 +74,7 @@ impl<'a> BucketCounter<'a> {
                     state.metric_state.add(metric.kind, value);
                 }
             }
-            for bucket_key in buckets::of(row, &sub.kind, self.mapping)? {
+            for bucket_key in buckets::of(row, &sub.kind, self.mapping) {
                 self.add_to(state, sub, bucket_key, row)?;
             }
         }

@@ -30,11 +30,7 @@ pub fn too_many() -> Error {
 }
 
 /// The buckets of an aggregation that a row belongs in, each once.
-pub fn of(
-    matcher: &RowMatcher,
-    kind: &AggregationKind,
-    mapping: &Mapping,
-) -> Result<Vec<BucketKey>> {
+pub fn of(matcher: &RowMatcher, kind: &AggregationKind, mapping: &Mapping) -> Vec<BucketKey> {
     fn places(belongs: impl Iterator<Item = bool>) -> Vec<BucketKey> {
         belongs
             .enumerate()
@@ -43,7 +39,7 @@ pub fn of(
             .collect()
     }
     let row = matcher.row;
-    Ok(match kind {
+    match kind {
         AggregationKind::Metric(_) => Vec::new(),
         AggregationKind::Filter(query) => places([matcher.matches(query)].into_iter()),
         AggregationKind::Filters(filters) => {
@@ -62,28 +58,26 @@ pub fn of(
                 .map(BucketKey::Value)
                 .collect()
         }
-        AggregationKind::Composite(composite) => combinations(row, composite, mapping)?,
-    })
+        AggregationKind::Composite(composite) => combinations(row, composite, mapping),
+    }
 }
 
-fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Result<Vec<BucketKey>> {
+/// A row's first combinations of values after `after`. Its later ones cannot be on the page.
+fn combinations(row: &Row, composite: &Composite, mapping: &Mapping) -> Vec<BucketKey> {
+    let after = composite.sources.iter().zip(composite.after.clone().unwrap_or_default());
+    let after: Vec<OrderedValue> = after.map(|(source, value)| ranked(source, value)).collect();
     let mut keys = vec![Vec::new()];
     for source in &composite.sources {
-        let parts = parts(row, source, mapping);
-        if keys.len() * parts.len() > MAX_BUCKETS {
-            return Err(too_many());
-        }
-        let longer = |key: &Vec<OrderedValue>| -> Vec<Vec<OrderedValue>> {
-            parts.iter().map(|part| key.iter().chain([part]).cloned().collect()).collect()
-        };
-        keys = keys.iter().flat_map(longer).collect();
+        let mut parts = parts(row, source, mapping);
+        parts.sort();
+        let longer = keys.iter().flat_map(|key: &Vec<OrderedValue>| {
+            parts.iter().map(|part| Vec::from_iter(key.iter().chain([part]).cloned()))
+        });
+        // One more than the page is kept, since the start of `after` itself may lead to nothing.
+        let not_before = longer.filter(|key| key[..] >= after[..key.len().min(after.len())]);
+        keys = not_before.take(composite.size + 1).collect();
     }
-    if let Some(after) = &composite.after {
-        let after = composite.sources.iter().zip(after.clone());
-        let after: Vec<OrderedValue> = after.map(|(source, value)| ranked(source, value)).collect();
-        keys.retain(|key| *key > after);
-    }
-    Ok(keys.into_iter().map(BucketKey::Parts).collect())
+    keys.into_iter().filter(|key| *key > after).map(BucketKey::Parts).collect()
 }
 
 fn parts(row: &Row, source: &CompositeSource, mapping: &Mapping) -> Vec<OrderedValue> {

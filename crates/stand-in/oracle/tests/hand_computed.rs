@@ -283,6 +283,18 @@ fn composites_page_through_every_combination() {
 }
 
 #[test]
+fn a_small_page_of_millions_of_combinations_is_answered() {
+    let tags = Vec::from_iter((100..300).map(|tag| tag.to_string())).join(" ");
+    let sources = ["x", "y", "z"].map(|name| json!({name: {"terms": {"field": "f"}}}));
+    let after = json!({"x": "150", "y": "299", "z": "299"});
+    let page = json!({"composite": {"size": 1, "after": after, "sources": sources}});
+    assert_eq!(
+        OneFieldTable::tags(&[&tags]).aggregate(page),
+        "{after_key:{x:151,y:100,z:100},buckets:[{key:{x:151,y:100,z:100},doc_count:1}]}"
+    );
+}
+
+#[test]
 fn buckets_are_named_and_annotated_as_in_opensearch() {
     let table = OneFieldTable::new(MONEY, [Value::Decimal(1_500_000_000)]);
     assert_eq!(
