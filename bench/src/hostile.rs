@@ -13,6 +13,7 @@ use hyper::Method;
 use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 use snapdex_larkspur::Catalogue;
+use snapdex_tests::{authorization, sql_password};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::TcpStream;
 use tokio::task::block_in_place;
@@ -41,8 +42,6 @@ const LONG_ROW: &str = "INSERT INTO listings (id, title) VALUES (-1, repeat('b '
 const SCRATCH_TABLE: &str = "CREATE TABLE scratch (id bigint PRIMARY KEY, body text)";
 const SCRATCH_INDEX: &str = r#"SELECT snapdex.create_index('scratch',
     '{"settings": {"number_of_shards": 3}, "mappings": {"properties": {"body": {"type": "text"}}}}')"#;
-/// What PostgreSQL's protocol calls a StartupMessage, for the user `postgres`.
-const SQL_STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
 /// What one hostile client does, over and over.
 #[derive(Clone)]
@@ -95,15 +94,17 @@ fn attacks(has_postgres: bool) -> Result<Vec<(&'static str, usize, HostileClient
     ]);
     let pin = plain("POST /listings/_search/point_in_time?keep_alive=2s", "");
     let pins = HostileClientAction::Mix([vec![pin; 7], vec![plain("GET /_pins", "")]].concat());
-    let count = "GET /listings/_count HTTP/1.1\r\nhost: shop\r\n\r\n".repeat(5_000);
+    let key = authorization();
+    let count =
+        format!("GET /listings/_count HTTP/1.1\r\nauthorization: {key}\r\n\r\n").repeat(5_000);
     let counts = [count.as_bytes(), &request("GET /", "", b"")].concat();
     let sql = |statements: &str| HostileClientAction::Sql(statements.into());
     let query = |text: &str| {
         let length = (text.len() as u32 + 5).to_be_bytes();
         [b"Q", &length[..], text.as_bytes(), b"\0"].concat()
     };
-    let queries = [SQL_STARTUP, &query("SELECT 1").repeat(50_000), b"X\0\0\0\x04"].concat();
-    let unread = [SQL_STARTUP, &query("SELECT repeat('x', 30000000)")].concat();
+    let queries = [&query("SELECT 1").repeat(50_000), &b"X\0\0\0\x04"[..]].concat();
+    let unread = query("SELECT repeat('x', 30000000)");
     let random_id = "(random() * 1e15)::bigint";
     let token = format!("INSERT INTO scratch VALUES ({random_id}); SELECT snapdex.snapshot();");
     let write = |body: &str, rows: u32| {
@@ -177,7 +178,9 @@ fn post(path: &str, body: String) -> Bytes {
 
 fn request(line: &str, headers: &str, body: &[u8]) -> Bytes {
     let length = format!("content-length: {}", body.len());
-    let head = format!("{line} HTTP/1.1\r\nconnection: close\r\n{headers}{length}\r\n\r\n");
+    let key = format!("authorization: {}", authorization());
+    let head =
+        format!("{line} HTTP/1.1\r\nconnection: close\r\n{key}\r\n{headers}{length}\r\n\r\n");
     [head.as_bytes(), body].concat().into()
 }
 
@@ -322,6 +325,17 @@ impl Drop for Attackers {
 }
 
 impl HostileClientAction {
+    /// Opens a socket, and logs in on it if it is for SQL.
+    async fn connect(&self, address: &str) -> Result<TcpStream> {
+        let mut stream = TcpStream::connect(address).await?;
+        if matches!(self, HostileClientAction::SqlPipeline(_) | HostileClientAction::SqlStall(_)) {
+            let mut login = tokio_postgres::Config::new();
+            login.user("postgres").password(sql_password());
+            drop(login.connect_raw(&mut stream, tokio_postgres::NoTls).await?);
+        }
+        Ok(stream)
+    }
+
     async fn perform(&self, snapdex: &Snapdex, address: &str) -> Result<String> {
         let bytes = match self {
             HostileClientAction::Sql(statement) => {
@@ -330,7 +344,7 @@ impl HostileClientAction {
                 return Ok("done".into());
             }
             HostileClientAction::Pipeline(bytes) | HostileClientAction::SqlPipeline(bytes) => {
-                let (mut reader, mut writer) = TcpStream::connect(address).await?.into_split();
+                let (mut reader, mut writer) = self.connect(address).await?.into_split();
                 let mut replies = sink();
                 tokio::try_join!(writer.write_all(bytes), copy(&mut reader, &mut replies))?;
                 return Ok("done".into());
@@ -342,7 +356,7 @@ impl HostileClientAction {
             | HostileClientAction::IdlePeer
             | HostileClientAction::Mix(_) => &[],
         };
-        let mut stream = TcpStream::connect(address).await?;
+        let mut stream = self.connect(address).await?;
         stream.write_all(bytes).await?;
         let mut status_line = *b"HTTP/1.1 000";
         match self {

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::path::Path;
 use std::time::Duration;
 
-use snapdex_protocol::{Cluster, Member};
+use snapdex_protocol::{Cluster, Member, Secret};
 
 use crate::event_log::{fail, tell};
 use crate::host::{self, DiskImage, MachineId, ProcessId, SimulatedOs};
@@ -39,6 +39,11 @@ enum ServerConfig {
     Node(snapdex_node::Config),
 }
 
+/// The cluster's secret, from which its clients' credentials are derived.
+pub fn secret() -> Secret {
+    [7; 32].into()
+}
+
 /// The stores, the nodes that found the cluster, and those that may join it. None is running.
 pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
     let member = |number: u8| Member {
@@ -50,7 +55,7 @@ pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
     };
     let stores: Vec<_> = (1..=STORES).map(member).collect();
     let nodes = (STORES + 1..=STORES + founders).map(member).collect();
-    let cluster = Cluster { name: "simulated".into(), secret: [7; 32].into(), nodes, stores };
+    let cluster = Cluster { name: "simulated".into(), secret: secret(), nodes, stores };
     let server = |number| {
         let role = if number <= STORES { Role::Store } else { Role::Node };
         Server::new(role, MachineId(number), member(number), cluster.clone())
@@ -106,6 +111,7 @@ impl Server {
                     name,
                     dir,
                     sql,
+                    is_open_on_loopback: false,
                     listen,
                     max_tables_bytes: Some(1 << 32),
                     max_changes_bytes,
@@ -122,6 +128,7 @@ impl Server {
                     zone,
                     dir,
                     http,
+                    is_open_on_loopback: false,
                     listen,
                     cores: 2,
                     cache_bytes: 1 << 24,

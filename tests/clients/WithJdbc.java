@@ -18,7 +18,7 @@ class WithJdbc {
                 "reWriteBatchedInserts=true&autosave=conservative&targetServerType=primary",
                 "stringtype=unspecified&loadBalanceHosts=true&binaryTransfer=false")) {
             System.out.println("with [" + options + "]");
-            String url = System.getenv("SNAPDEX_JDBC") + "?user=postgres&" + options;
+            String url = System.getenv("SNAPDEX_JDBC") + "?user=postgres&password=" + System.getenv("PGPASSWORD") + "&" + options;
             try (Connection db = DriverManager.getConnection(url);
                     Connection other = DriverManager.getConnection(url)) {
                 create(db);

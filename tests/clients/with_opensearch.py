@@ -10,6 +10,7 @@ from opensearchpy import (
 )
 
 HOSTS = os.environ["SNAPDEX_HTTP"].split(",")
+OPTIONS = {"timeout": 120, "http_auth": ("shop", os.environ["SNAPDEX_SEARCH_KEY"])}
 FIELDS = {"title": {"type": "text"}, "brand": {"type": "keyword"}, "price": {"type": "long"}}
 BRANDS = {"aggs": {"brands": {"terms": {"field": "brand"}}}}
 
@@ -20,7 +21,7 @@ def keys(response):
 
 class OpenSearchPy(unittest.TestCase):
     def setUp(self):
-        self.client = OpenSearch(HOSTS, timeout=120)
+        self.client = OpenSearch(HOSTS, **OPTIONS)
         self.db = self.enterContext(psycopg.connect(os.environ["SNAPDEX_SQL"], autocommit=True))
         self.db.execute("DROP TABLE IF EXISTS shop")
         self.db.execute("CREATE TABLE shop (id bigint PRIMARY KEY, title text, brand text, price bigint)")
@@ -40,7 +41,7 @@ class OpenSearchPy(unittest.TestCase):
     def test_search_by_each_kind_of_connection(self):
         body = {"query": {"match": {"title": "red"}}, **BRANDS}
         for options in [{}, {"http_compress": True}, {"connection_class": RequestsHttpConnection}]:
-            response = OpenSearch(HOSTS, timeout=120, **options).search(index="shop", body=body)
+            response = OpenSearch(HOSTS, **OPTIONS, **options).search(index="shop", body=body)
             self.assertEqual(response["hits"]["total"], {"value": 50, "relation": "eq"})
             self.assertEqual(keys(response), list(range(0, 20, 2)))
             buckets = response["aggregations"]["brands"]["buckets"]
@@ -102,13 +103,13 @@ class OpenSearchPy(unittest.TestCase):
             self.client.search(index="shop", body={"query": {"fuzzy": {"title": "cot"}}})
         for compress in [False, True]:
             with self.assertRaisesRegex(RequestError, "limit"):
-                client = OpenSearch(HOSTS, timeout=120, http_compress=compress)
+                client = OpenSearch(HOSTS, **OPTIONS, http_compress=compress)
                 client.search(index="shop", body={"query": {"match": {"title": "a" * 20_000_000}}})
         with self.assertRaisesRegex(TransportError, "SQL"):
             self.client.index(index="shop", id=1, body={"title": "not this way"})
 
     def test_a_dead_host_is_passed_over(self):
-        client = OpenSearch(["127.0.0.1:1", *HOSTS], timeout=120)
+        client = OpenSearch(["127.0.0.1:1", *HOSTS], **OPTIONS)
         self.assertEqual({client.count(index="shop")["count"] for _ in range(8)}, {100})
 
 

@@ -13,7 +13,10 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::wait::POLL_INTERVAL;
-use crate::{Http, Ports, ProcessGroup, Sql, TIMEOUT, binary, extension, oracle, wait_for};
+use crate::{
+    Http, Ports, ProcessGroup, Sql, TIMEOUT, binary, extension, oracle, secret, sql_password,
+    wait_for,
+};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -115,6 +118,7 @@ impl Options {
             Mutex::new(SpawnedProcesses { group: ProcessGroup::new()?, children: HashMap::new() });
         let ports = Ports::reserve()?;
         let mut cluster = Cluster { options: self, processes: Vec::new(), running, dir, ports };
+        secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
         if cluster.is_postgres() {
             cluster.sql()?.run(oracle::FUNCTION)?;
@@ -356,5 +360,6 @@ pub fn ends_of_logs(folder: &Path) -> String {
 fn connection_string(stores: &[&Process]) -> String {
     let (hosts, ports): (Vec<_>, Vec<_>) =
         stores.iter().filter_map(|store| store.address.rsplit_once(':')).unzip();
-    format!("host={} port={} user=postgres dbname=postgres", hosts.join(","), ports.join(","))
+    let login = format!("user=postgres password={} dbname=postgres", sql_password());
+    format!("host={} port={} {login}", hosts.join(","), ports.join(","))
 }

@@ -6,13 +6,14 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use ureq::Agent;
 
-use crate::TIMEOUT;
+use crate::{TIMEOUT, authorization};
 
 /// A client of one node, which keeps its connections open.
 #[derive(Clone, Debug)]
 pub struct Http {
     agent: Agent,
     address: String,
+    headers: Vec<(&'static str, String)>,
 }
 
 /// Whatever a node answered, errors included.
@@ -25,7 +26,7 @@ pub struct Response {
 }
 
 impl Http {
-    /// A client of the node at `address`, which is `host:port`.
+    /// A client of the node at `address`, which is `host:port`. It sends the admin key.
     pub fn new(address: &str) -> Self {
         Self::with_timeout(address, TIMEOUT)
     }
@@ -36,7 +37,14 @@ impl Http {
             .proxy(None)
             .http_status_as_error(false)
             .timeout_global(Some(timeout));
-        Http { agent: config.build().into(), address: address.into() }
+        let headers = vec![("authorization", authorization().into())];
+        Http { agent: config.build().into(), address: address.into(), headers }
+    }
+
+    /// The same client, with these headers in place of the admin key.
+    pub fn with_headers(&self, headers: &[(&'static str, &str)]) -> Self {
+        let headers = headers.iter().map(|&(name, value)| (name, value.into())).collect();
+        Http { headers, ..self.clone() }
     }
 
     /// `GET path`.
@@ -54,8 +62,12 @@ impl Http {
         let request = ureq::http::Request::builder()
             .method(method)
             .uri(format!("http://{}{path}", self.address))
-            .header("content-type", "application/json")
-            .body(body)?;
+            .header("content-type", "application/json");
+        let request = self
+            .headers
+            .iter()
+            .fold(request, |request, (name, value)| request.header(*name, value));
+        let request = request.body(body)?;
         let context = || format!("{method} {}{path}", self.address);
         let mut response = self.agent.run(request).with_context(context)?;
         let text = response.body_mut().with_config().read_to_string().with_context(context)?;

@@ -22,6 +22,7 @@
 mod add_nodes;
 mod binary;
 mod cluster;
+mod credentials;
 mod database;
 mod fault_shim;
 mod faults;
@@ -38,6 +39,7 @@ mod wait;
 
 pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
+pub use credentials::{authorization, secret, sql_password, use_secret_file};
 pub use database::Database;
 pub use fault_shim::{DiskBehavior, FaultShim};
 pub use http::{Http, Response};

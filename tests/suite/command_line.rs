@@ -9,8 +9,8 @@ use std::process::{Command, Output, Stdio};
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, Http, Ports, ProcessGroup, Signal, Sql, binary, wait_for};
 
-fn snapdex(arguments: &[&str]) -> Result<Output> {
-    Ok(Command::new(binary()).args(arguments).output()?)
+pub fn snapdex(arguments: &[&str]) -> Result<Output> {
+    Ok(Command::new(binary()).args(arguments).env_remove("SNAPDEX_SECRET_FILE").output()?)
 }
 
 /// What a command that must succeed prints.
@@ -25,7 +25,7 @@ pub fn assert_refused(output: Output, advice: &str) {
     assert!(output.status.code() == Some(2) && complaint.contains(advice), "{complaint}");
 }
 
-fn text(path: &Path) -> &str {
+pub fn text(path: &Path) -> &str {
     path.to_str().expect("temporary paths are UTF-8")
 }
 
@@ -159,19 +159,22 @@ fn members_start_from_a_shared_file() -> Result<()> {
            stores.s = {{ address = "localhost:{s}", sql = "127.0.0.1:{sql}", dir = "s" }}"#
     );
     fs::write(&file, config)?;
-    snapdex_protocol::Secret::create(&dir.path().join("secret"))?;
+    let secret = dir.path().join("secret");
+    snapdex_protocol::Secret::create(&secret)?;
     let group = ProcessGroup::new()?;
     for (role, name) in [("node", "a"), ("store", "s")] {
         let arguments = [role, "--name", name, "--config", text(&file)];
         group.spawn(Command::new(binary()).args(arguments).stderr(Stdio::null()))?;
     }
 
-    let connection = format!("host=127.0.0.1 port={sql} user=anyone");
+    let password = printed(snapdex(&["keys", "sql", "--config", text(&file)])?)?;
+    let connection = format!("host=127.0.0.1 port={sql} user=anyone password={password}");
     let mut session = wait_for("the store", || Sql::connect(&connection))?;
     session.run("CREATE TABLE t (id bigint PRIMARY KEY, n bigint); INSERT INTO t VALUES (1, 2)")?;
     session.run(r#"SELECT snapdex.create_index('t', '{"mappings": {"properties": {"n": {"type": "long"}}}}')"#)?;
     assert!(printed(snapdex(&["verify", "t", "--config", text(&file)])?)?.contains("equal"));
-    let status = printed(snapdex(&["status", "--http", &format!("127.0.0.1:{http}")])?)?;
+    let http = format!("127.0.0.1:{http}");
+    let status = printed(snapdex(&["status", "--http", &http, "--secret-file", text(&secret)])?)?;
     assert!(status.starts_with("Cluster shop is"), "{status}");
     Ok(())
 }

@@ -30,7 +30,7 @@ fn connect(cluster: &Cluster) -> Result<TcpStream> {
 }
 
 fn request_head(path: &str, body_bytes: usize) -> String {
-    format!("POST {path} HTTP/1.1\r\nhost: shop\r\ncontent-length: {body_bytes}\r\n\r\n")
+    format!("POST {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {body_bytes}\r\n\r\n")
 }
 
 /// Commits once and searches once. Neither may fail.

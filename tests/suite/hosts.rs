@@ -8,12 +8,13 @@ use snapdex_tests::{Cluster, Process, binary};
 
 /// Checks a cluster that meets `mishap` in the middle of the load.
 fn check_through(mishap: impl Fn(&Cluster) -> Result<()>) -> Result<EventCounts> {
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.requiring_credentials()?;
     let folder = tempfile::tempdir()?;
     let addresses = |all: Vec<&Process>| all.iter().map(|one| one.address.clone()).collect();
     let settings = Settings {
         sql: addresses(cluster.stores()),
         http: addresses(cluster.nodes()),
+        secret_file: cluster.secret_file(),
         snapdex: binary().into(),
         table: "ledger".into(),
         shards: 4,

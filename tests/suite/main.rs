@@ -1,5 +1,6 @@
 //! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
 
+mod access;
 mod bad_input;
 mod cache;
 mod checkpoint_transfer;

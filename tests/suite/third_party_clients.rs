@@ -1,17 +1,19 @@
 //! Other people's clients, unmodified. The programs that use them are in `tests/clients`.
 //!
-//! Each is given every store, with the leader last, so that it has to find its own way there.
+//! Each is given every store, with the leader last, so that it has to find its own way there. Each
+//! needs the password or the search key.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use snapdex_tests::Cluster;
+use snapdex_protocol::Credential;
+use snapdex_tests::{Cluster, secret, sql_password};
 
 #[test]
 fn psql() -> Result<()> {
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.requiring_credentials()?;
     let mut psql = client("sh", &cluster)?;
     psql.args(["-c", r#"psql -X -a -d "$SNAPDEX_SQL" -f psql.sql 2>&1"#]);
     let seen = run(psql.stdin(File::open(programs().join("psql.csv"))?))?;
@@ -24,7 +26,7 @@ fn psql() -> Result<()> {
 fn pgbench() -> Result<()> {
     const CLIENTS: usize = 4;
     const TRANSACTIONS_EACH: usize = 50;
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.requiring_credentials()?;
     let mut sql = cluster.sql()?;
     let rows: Vec<_> = (1..=100).map(|id| format!("({id}, 1000, 0)")).collect();
     sql.run("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint, moves integer)")?;
@@ -64,14 +66,14 @@ fn opensearch_py() -> Result<()> {
 #[test]
 fn jdbc() -> Result<()> {
     let driver = installed("postgresql.jar")?;
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.requiring_credentials()?;
     run(client("java", &cluster)?.arg("-cp").arg(driver).arg("WithJdbc.java"))?;
     cluster.verify("stock")
 }
 
 fn python(program: &str) -> Result<()> {
     let python = installed("venv/bin/python")?;
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.requiring_credentials()?;
     run(client(python, &cluster)?.arg(program)).map(drop)
 }
 
@@ -97,6 +99,8 @@ fn client(program: impl AsRef<Path>, cluster: &Cluster) -> Result<Command> {
     command.env("SNAPDEX_SQL", format!("postgresql://postgres@{}/postgres", stores.join(",")));
     command.env("SNAPDEX_JDBC", format!("jdbc:postgresql://{}/postgres", stores.join(",")));
     command.env("SNAPDEX_HTTP", nodes.join(","));
+    command.env("PGPASSWORD", sql_password());
+    command.env("SNAPDEX_SEARCH_KEY", secret().derive(Credential::SearchKey));
     Ok(command)
 }
 

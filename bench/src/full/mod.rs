@@ -43,9 +43,13 @@ pub fn run(options: &Options, seed: u64, report: &mut BenchmarkReport) -> Result
     if stage == FullRunStage::Judge {
         return judge(options, &catalogue, &records, report);
     }
+    if let Some(path) = &full.secret_file {
+        snapdex_tests::use_secret_file(path)?;
+    }
     crate::drive(&crate::core_assignment::allowed()?, String::new, async {
         let hosts = || {
             ensure!(!full.http.is_empty() && !full.sql.is_empty(), "give --http and --sql");
+            ensure!(full.secret_file.is_some(), "give --secret-file");
             Ok(RemoteCluster::connect(&full.http, &full.sql))
         };
         report.add(match stage {

@@ -24,6 +24,9 @@ pub struct FullOptions {
     /// The stores' SQL addresses
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub(crate) sql: Vec<String>,
+    /// The file that holds the cluster's secret
+    #[arg(long, value_name = "PATH", env = "SNAPDEX_SECRET_FILE")]
+    pub(crate) secret_file: Option<PathBuf>,
     /// The folders of the processes to watch
     #[arg(long, value_name = "PATH,…", value_delimiter = ',')]
     pub(crate) folders: Vec<PathBuf>,

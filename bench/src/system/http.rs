@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Method, Request};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -78,6 +78,7 @@ impl HttpClient {
             .method(method)
             .uri(format!("http://{}{path}", node.address))
             .header(CONTENT_TYPE, "application/json")
+            .header(AUTHORIZATION, snapdex_tests::authorization())
             .body(Full::from(body))?;
         let response = self.client.request(request).await?;
         let status = response.status();

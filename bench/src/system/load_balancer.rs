@@ -38,7 +38,8 @@ pub struct LoadBalancer {
 
 impl LoadBalancer {
     pub fn new(nodes: Vec<String>, stores: &[String]) -> Arc<LoadBalancer> {
-        let connection = |address| format!("postgresql://postgres@{address}/postgres");
+        let password = snapdex_tests::sql_password();
+        let connection = |address| format!("postgresql://postgres:{password}@{address}/postgres");
         Arc::new(LoadBalancer {
             is_in: watch::Sender::new(vec![true; nodes.len()]),
             http: HttpClient::new(nodes.iter().cloned()),

@@ -31,6 +31,8 @@ struct Arguments {
     dir: PathBuf,
     #[arg(long, value_name = "HOST:PORT")]
     sql: String,
+    #[arg(long)]
+    open_on_loopback: bool,
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     #[arg(long, value_name = "NAME")]
@@ -77,8 +79,19 @@ fn member(text: &str) -> Result<Member> {
 }
 
 fn main() -> Result<()> {
-    let Arguments { rows, seed, name, dir, sql, listen, cluster, secret_file, nodes, stores } =
-        Parser::parse();
+    let Arguments {
+        rows,
+        seed,
+        name,
+        dir,
+        sql,
+        open_on_loopback,
+        listen,
+        cluster,
+        secret_file,
+        nodes,
+        stores,
+    } = Parser::parse();
     let log = tracing_subscriber::fmt().with_env_filter("info,raft_engine=error");
     log.with_ansi(false).with_writer(std::io::stderr).init();
     rlimit::increase_nofile_limit(u64::MAX)?;
@@ -93,6 +106,7 @@ fn main() -> Result<()> {
         name,
         dir,
         sql,
+        is_open_on_loopback: open_on_loopback,
         listen,
         max_tables_bytes: None,
         max_changes_bytes: None,

@@ -10,12 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::NoTls;
 
 use crate::cluster_manifest::{Manifest, Role};
+use crate::credentials::ClientCredentials;
 
 /// The URL parameter that says how long a node may wait for its shards.
 pub const SEARCH_TIMEOUT: &str = "timeout=60s";
@@ -31,6 +32,7 @@ pub struct ClusterHttpClient {
     pub nodes: Vec<String>,
     /// Where the stores take sessions.
     pub stores: Vec<String>,
+    admin_key: Option<String>,
     /// The user, password and database for SQL sessions.
     login: tokio_postgres::Config,
     /// The node that last answered, which is asked first.
@@ -49,6 +51,7 @@ impl ClusterHttpClient {
         login.user("postgres").dbname("postgres").application_name("snapdex");
         login.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
         Ok(ClusterHttpClient {
+            admin_key: None,
             login,
             http,
             nodes: nodes.iter().map(bare).collect(),
@@ -66,7 +69,14 @@ impl ClusterHttpClient {
                 Role::Store { sql } => stores.push(sql.clone()),
             }
         }
-        ClusterHttpClient::new(nodes, stores)
+        Ok(ClusterHttpClient::new(nodes, stores)?.showing(&manifest.credentials))
+    }
+
+    /// Shows the admin key to the nodes, and proves the password to the database.
+    pub fn showing(mut self, credentials: &ClientCredentials) -> ClusterHttpClient {
+        self.admin_key = Some(credentials.keys.admin.clone());
+        self.login.password(&credentials.sql_password);
+        self
     }
 
     /// Logs in to the database as `psql` would, by `PGUSER`, `PGPASSWORD` and `PGDATABASE`.
@@ -123,6 +133,7 @@ impl ClusterHttpClient {
     ) -> Result<Result<Value>> {
         let request = self.http.request(method, format!("http://{node}{path}"));
         let request = request.header("content-type", "application/json").body(body.to_owned());
+        let request = self.admin_key.iter().fold(request, RequestBuilder::bearer_auth);
         let response = request.send().await?;
         let status = response.status();
         let answer: Value = serde_json::from_slice(&response.bytes().await?)
@@ -131,7 +142,13 @@ impl ClusterHttpClient {
             || anyhow!("{}", answer["error"]["reason"].as_str().unwrap_or(status.as_str()));
         match status.as_u16() {
             200 => Ok(Ok(answer)),
-            400 | 404 => Ok(Err(reason())),
+            401 if self.admin_key.is_none() => Ok(Err(anyhow!(
+                "this needs the cluster's secret; name its file with --secret-file or \
+                 SNAPDEX_SECRET_FILE"
+            ))),
+            // The node may be the one with the wrong secret, so the others are asked too.
+            401 => bail!("it has another secret than the one given; check --secret-file"),
+            400 | 403 | 404 => Ok(Err(reason())),
             _ => Err(reason()),
         }
     }

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use snapdex_protocol::Secret;
 
 use crate::cluster_http_client::ClusterHttpClient;
 use crate::cluster_manifest::{DEFAULT_DIR, Manifest};
 use crate::config::{Config, MemberConfigEntry};
+use crate::credentials::{ClientCredentials, SecretFileArgument};
 
 #[derive(Args)]
 #[command(next_help_heading = "Finding the cluster")]
@@ -26,21 +28,33 @@ pub struct ClusterLocation {
     /// The stores, or at least their leader (only `verify` and `rebuild` need them)
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', requires = "http")]
     sql: Vec<String>,
+    #[command(flatten)]
+    secret: SecretFileArgument,
 }
 
 impl ClusterLocation {
     pub fn client(self) -> Result<ClusterHttpClient> {
-        let client = if let Some(path) = self.config {
+        let (client, secret) = if let Some(path) = self.config {
             let config = Config::read(&path)?;
+            let secret = self.secret.read_if_named(Some(&config))?;
             let addresses = |entries: BTreeMap<String, MemberConfigEntry>| {
                 entries.into_values().filter_map(|entry| entry.clients).collect()
             };
-            ClusterHttpClient::new(addresses(config.nodes), addresses(config.stores))
+            (ClusterHttpClient::new(addresses(config.nodes), addresses(config.stores))?, secret)
         } else if self.http.is_empty() {
-            return ClusterHttpClient::of(&Manifest::read(&self.dir)?);
+            // The environment may be meant for another cluster, so only the flag overrules the folder.
+            let mut manifest = Manifest::read(&self.dir)?;
+            if let Some(path) = &self.secret.secret_file {
+                manifest.credentials = ClientCredentials::of(&Secret::read(path)?);
+            }
+            return ClusterHttpClient::of(&manifest);
         } else {
-            ClusterHttpClient::new(self.http, self.sql)
+            (ClusterHttpClient::new(self.http, self.sql)?, self.secret.read_if_named(None)?)
         };
-        client.map(ClusterHttpClient::logging_in_by_environment)
+        let client = match secret {
+            Some(secret) => client.showing(&ClientCredentials::of(&secret)),
+            None => client,
+        };
+        Ok(client.logging_in_by_environment())
     }
 }

@@ -36,17 +36,22 @@ pub struct HttpKeys {
 
 impl SecretFileArgument {
     /// Reads the file that the flag names, or else the environment, or else the configuration.
-    pub fn read(self, config: Option<&Config>) -> Result<Secret> {
+    pub fn read_if_named(self, config: Option<&Config>) -> Result<Option<Secret>> {
         let variable = std::env::var_os(VARIABLE).filter(|path| !path.is_empty());
         let path = self.secret_file.or(variable.map(PathBuf::from));
-        let path = path.or_else(|| config?.secret_file.clone()).with_context(|| {
+        let path = path.or_else(|| config?.secret_file.clone());
+        Ok(path.as_deref().map(Secret::read).transpose()?)
+    }
+
+    /// The same, but it fails if none of them names a file.
+    pub fn read(self, config: Option<&Config>) -> Result<Secret> {
+        self.read_if_named(config)?.with_context(|| {
             format!(
                 "the cluster's secret is needed; name its file with --secret-file or {VARIABLE}. \
                  For a new cluster, make one with \
                  `(umask 077; head -c 32 /dev/urandom | base64 > FILE)`"
             )
-        })?;
-        Ok(Secret::read(&path)?)
+        })
     }
 }
 

@@ -80,9 +80,9 @@ pub struct StoreArguments {
     /// refused [default: an eighth of the machine's]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_SESSION_MEMORY")]
     session_memory: Option<u32>,
-    /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It asks for
-    /// no password, so it is only for trying things out
-    #[arg(long, conflicts_with_all = ["max_tables", "max_changes"])]
+    /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It is only for
+    /// trying things out
+    #[arg(long, conflicts_with_all = ["max_tables", "max_changes", "open_on_loopback"])]
     postgres: bool,
     #[command(flatten)]
     member: MemberArguments,
@@ -115,6 +115,10 @@ struct MemberArguments {
     stores: Vec<Member>,
     #[command(flatten)]
     secret: SecretFileArgument,
+    /// Serve searches and SQL without a key or a password, to every user of this machine. It is
+    /// refused unless --http or --sql is a loopback address
+    #[arg(long)]
+    open_on_loopback: bool,
 }
 
 /// All that a member needs in order to start.
@@ -124,6 +128,7 @@ struct MemberSettings {
     name: String,
     dir: PathBuf,
     clients: String,
+    is_open_on_loopback: bool,
     listen: Option<String>,
     zone: Option<String>,
 }
@@ -172,8 +177,15 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
     if let MemberRole::Joiner = role {
         member.nodes.push(Member { name: member.name.clone(), address: String::new() });
     }
-    let MemberSettings { mut cluster, name, dir, clients: http, listen, zone: filed_zone } =
-        member.resolve(role, http)?;
+    let MemberSettings {
+        mut cluster,
+        name,
+        dir,
+        clients: http,
+        is_open_on_loopback,
+        listen,
+        zone: filed_zone,
+    } = member.resolve(role, http)?;
     if let Some((address, me)) = address.zip(cluster.nodes.iter_mut().find(|n| n.name == name)) {
         me.address = address;
     }
@@ -185,6 +197,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         zone,
         dir,
         http,
+        is_open_on_loopback,
         listen,
         cores,
         cache_bytes,
@@ -195,7 +208,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
 }
 
 pub async fn store(arguments: StoreArguments) -> Result<()> {
-    let MemberSettings { cluster, name, dir, clients: sql, listen, .. } =
+    let MemberSettings { cluster, name, dir, clients: sql, is_open_on_loopback, listen, .. } =
         arguments.member.resolve(MemberRole::Store, arguments.sql)?;
     if arguments.postgres {
         match postgres::run(postgres::Config { cluster, dir, sql, listen }).await? {}
@@ -208,6 +221,7 @@ pub async fn store(arguments: StoreArguments) -> Result<()> {
         name,
         dir,
         sql,
+        is_open_on_loopback,
         listen,
         max_tables_bytes,
         max_changes_bytes,
@@ -227,7 +241,17 @@ async fn serve(member: impl Future<Output = Result<()>>) -> Result<()> {
 impl MemberArguments {
     /// Combines the flags with the configuration file, if there is one. Flags take precedence.
     fn resolve(self, role: MemberRole, clients: Option<String>) -> Result<MemberSettings> {
-        let MemberArguments { name, dir, listen, config, cluster, nodes, stores, secret } = self;
+        let MemberArguments {
+            name,
+            dir,
+            listen,
+            config,
+            cluster,
+            nodes,
+            stores,
+            secret,
+            open_on_loopback,
+        } = self;
         let config = config.as_deref().map(Config::read).transpose()?;
         let secret = secret.read(config.as_ref())?;
         let (cluster, entry) = match config {
@@ -260,6 +284,7 @@ impl MemberArguments {
             name,
             dir,
             clients,
+            is_open_on_loopback: open_on_loopback,
             listen: listen.or(entry.listen),
             zone: entry.zone,
         })

@@ -9,11 +9,13 @@ use futures::future::select_ok;
 use rand::{random_bool, random_range};
 use reqwest::Method;
 use serde_json::{Value, json};
+use snapdex_protocol::Credential;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::SharedClientState;
+use crate::cluster::secret;
 use crate::event_log::{count, fail};
 use crate::model::{RowValue, Rows, TransactionId};
 
@@ -94,6 +96,7 @@ impl SharedClientState {
         let silence = |_| AllowedError::Silence(format!("{node} did not answer {path}"));
         let body = if body.is_null() { String::new() } else { body.to_string() };
         let request = self.http.request(method, format!("http://{node}{path}")).body(body);
+        let request = request.bearer_auth(secret().derive(Credential::AdminKey));
         let response = request.header("content-type", "application/json").send().await;
         let response = response.map_err(silence)?;
         let status = response.status();
@@ -116,6 +119,7 @@ impl SharedClientState {
             Box::pin(async move {
                 let mut config = Config::new();
                 config.hostaddr((*store.ip()).into()).port(store.port()).user("shop");
+                config.password(secret().derive(Credential::SqlPassword));
                 config.connect(NoTls).await.map(|connected| (at, connected))
             })
         });

@@ -22,6 +22,7 @@ struct Arguments {
 
 fn main() -> Result<ExitCode> {
     let Arguments { settings, seconds } = Arguments::parse();
+    snapdex_tests::use_secret_file(&settings.secret_file)?;
     let signals = SigSet::from_iter([Signal::SIGINT, Signal::SIGTERM]);
     signals.thread_block()?;
     let interrupted = thread::spawn(move || signals.wait());

@@ -71,6 +71,7 @@ pub fn read_pin(
 pub fn verify(run: &SharedRunState, address: &str) -> Result<()> {
     let settings = run.settings;
     let output = Command::new(&settings.snapdex)
+        .env("SNAPDEX_SECRET_FILE", &settings.secret_file)
         .args(["verify", &settings.table, "--http", address, "--sql", &settings.sql.join(",")])
         .output()
         .with_context(|| format!("cannot run {}", settings.snapdex.display()))?;

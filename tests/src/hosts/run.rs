@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 
 use super::ledger::WriterLedger;
-use crate::Sql;
+use crate::{Sql, sql_password};
 
 /// How long a client rests after a failure, so that it does not spin while the cluster is down.
 pub const REST: Duration = Duration::from_millis(50);
@@ -29,6 +29,9 @@ pub struct Settings {
     /// Every node's HTTP address, as HOST:PORT,…
     #[arg(long, required = true, value_delimiter = ',')]
     pub http: Vec<String>,
+    /// The file that holds the cluster's secret.
+    #[arg(long, env = "SNAPDEX_SECRET_FILE")]
+    pub secret_file: PathBuf,
     /// The program whose `verify` is run.
     #[arg(long, default_value = "snapdex")]
     pub snapdex: PathBuf,
@@ -113,10 +116,11 @@ impl<'a> SharedRunState<'a> {
         let (hosts, ports): (Vec<_>, Vec<_>) =
             self.settings.sql.iter().filter_map(|address| address.rsplit_once(':')).unzip();
         Sql::connect(&format!(
-            "host={} port={} user=check connect_timeout=2 tcp_user_timeout=8 \
+            "host={} port={} user=check password={} connect_timeout=2 tcp_user_timeout=8 \
              keepalives_idle=1 keepalives_interval=1",
             hosts.join(","),
-            ports.join(",")
+            ports.join(","),
+            sql_password()
         ))
     }
 

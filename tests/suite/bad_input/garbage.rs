@@ -23,7 +23,7 @@ fn noise_on_every_port() -> Result<()> {
         let clients = cluster.processes().iter().map(|process| process.address.clone());
         for address in clients.chain(peer_addresses(cluster)?) {
             let mut samples = vec![vec![], vec![0; 100], vec![0xff; 1 << 20], SQL_GREETING.into()];
-            samples.push(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n".into());
+            samples.push(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".into());
             samples.push(b"\x16\x03\x01\x02\x00\x01\x00\x01\xfc\x03\x03".into());
             samples.extend((0..20).map(|power| noise(&mut random, 1 << power)));
             for sample in samples {
@@ -40,8 +40,8 @@ fn noise_on_every_port() -> Result<()> {
 
 #[test]
 fn broken_http() -> Result<()> {
-    let post = |rest: &[u8]| [b"POST /shop/_search HTTP/1.1\r\nHost: a\r\n", rest].concat();
-    let get = |path: &str| format!("GET {path} HTTP/1.1\r\nHost: a\r\n\r\n").into_bytes();
+    let post = |rest: &[u8]| [b"POST /shop/_search HTTP/1.1\r\nHost: localhost\r\n", rest].concat();
+    let get = |path: &str| format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").into_bytes();
     let requests = [
         SQL_GREETING.into(),
         post(b"Content-Length: -1\r\n\r\n"),

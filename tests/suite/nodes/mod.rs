@@ -233,7 +233,9 @@ fn a_drain_can_be_undone_and_outlives_an_older_disk() -> Result<()> {
 fn run(cluster: &Cluster, arguments: &[&str]) -> Result<Output> {
     let up = cluster.nodes().into_iter().filter(|node| node.is_alive());
     let addresses: Vec<_> = up.map(|node| node.address.as_str()).collect();
-    Ok(Command::new(binary()).args(arguments).args(["--http", &addresses.join(",")]).output()?)
+    let mut command = Command::new(binary());
+    command.args(arguments).arg("--secret-file").arg(cluster.secret_file());
+    Ok(command.args(["--http", &addresses.join(",")]).output()?)
 }
 
 fn operate(cluster: &Cluster, arguments: &[&str]) -> Result<String> {

@@ -13,9 +13,12 @@ use snapdex_protocol::Secret;
 
 use super::Arguments;
 use crate::cluster_manifest::SECRET_FILE;
+use crate::credentials::ClientCredentials;
 use crate::retry::retry;
 
 const TOPOLOGY_FILE: &str = "dev.json";
+pub const PGPASS_FILE: &str = "pgpass";
+pub const SEARCH_HEADER_FILE: &str = "search-header";
 
 /// A process that has just been killed holds its lock until the kernel has cleaned it up.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -104,6 +107,20 @@ impl DevFolder {
             path.display()
         );
         Ok(Secret::read(&path)?)
+    }
+
+    /// Writes files from which `psql` and `curl` take credentials. On a command line, every user of
+    /// the machine could see them.
+    pub fn save_credentials(&self, credentials: &ClientCredentials) -> Result<()> {
+        for (file, text) in [
+            (PGPASS_FILE, format!("*:*:*:postgres:{}\n", credentials.sql_password)),
+            (SEARCH_HEADER_FILE, format!("Authorization: Bearer {}\n", credentials.keys.search)),
+        ] {
+            let path = self.path.join(file);
+            snapdex_protocol::write_privately(&path, text.as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
     }
 
     pub fn save(&self) -> Result<()> {

@@ -4,6 +4,8 @@
 //!   PATH/dev.json        the cluster's name and shape, kept from one run to the next
 //!   PATH/secret          what its members prove to each other
 //!   PATH/cluster.json    its processes and credentials, while it answers
+//!   PATH/pgpass          with PostgreSQL, the password for psql
+//!   PATH/search-header   with PostgreSQL, the search key for curl
 //!   PATH/logs/           a log for each process, which outlives the loss of its folder
 //!   PATH/store-1/ …      each process's own folder
 //! ```
@@ -73,6 +75,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = (!is_hangup_ignored()).then(|| signal(SignalKind::hangup())).transpose()?;
     let mut home = DevFolder::open(&arguments).await?;
     let mut children = ChildProcesses::new(&home);
 
@@ -81,12 +84,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         biased;
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
+        Some(()) = async { hangup.as_mut()?.recv().await } => Ok(()),
         outcome = serve(&mut home, &mut children, &arguments) => outcome,
     };
     Manifest::remove(home.path());
     outcome.and(children.stop_all().await)?;
     say(format_args!("Stopped. The data stays in {}.", home.path().display()));
     Ok(())
+}
+
+/// Whether this was started by `nohup` or the like, and so is meant to outlive its terminal.
+fn is_hangup_ignored() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    // SIGHUP is signal 1, and so the mask's lowest bit.
+    ignored
+        .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
+        .is_some_and(|mask| mask & 1 == 1)
 }
 
 /// Starts the cluster, and then reports each process that exits. It returns only on an error.
@@ -103,6 +117,9 @@ async fn serve(
     children.stop_all().await?;
     process_plan::expect_free_ports(home.topology()).await?;
     home.save()?;
+    if home.topology().database == DatabaseKind::Postgres {
+        home.save_credentials(&manifest.credentials)?;
+    }
     for process in &mut manifest.processes {
         process.pid = children.start(process)?;
     }

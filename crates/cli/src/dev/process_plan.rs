@@ -59,8 +59,10 @@ pub fn plan(home: &DevFolder) -> Result<Manifest> {
         let own =
             [&binary, verb, "--name", &place.name, "--dir", &text(&dir)?, clients, &place.clients];
         let zone = place.zone.iter().flat_map(|zone| ["--zone", zone]);
-        let kind = (verb == "store" && topology.database == DatabaseKind::Postgres)
-            .then_some("--postgres");
+        let kind = match topology.database {
+            DatabaseKind::StandIn => Some("--open-on-loopback"),
+            DatabaseKind::Postgres => (verb == "store").then_some("--postgres"),
+        };
         let command = own.into_iter().chain(zone).chain(kind).chain(secret).chain(cluster);
         let command = command.map(String::from).collect();
         Ok(Process { name: place.name.clone(), role, pid: 0, dir, command })

@@ -7,7 +7,8 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fmt;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
@@ -48,7 +49,10 @@ impl ChildProcesses {
     /// Starts `process`, and returns its pid.
     pub fn start(&mut self, process: &Process) -> Result<u32> {
         let spawn = || {
-            fs::create_dir_all(self.home.join("logs"))?;
+            // An error in a log may quote a statement or a row.
+            let logs = self.home.join("logs");
+            fs::create_dir_all(&logs)?;
+            fs::set_permissions(&logs, Permissions::from_mode(0o700))?;
             let log = File::options().create(true).append(true).open(self.log(&process.name))?;
             let mut command = Command::new(&process.command[0]);
             command.args(&process.command[1..]).stdin(Stdio::null());

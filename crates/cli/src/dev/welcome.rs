@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::dev_folder::{DatabaseKind, DevFolder};
+use super::dev_folder::{DatabaseKind, DevFolder, PGPASS_FILE, SEARCH_HEADER_FILE};
 use crate::cluster_http_client::{ClusterHttpClient, split_address};
 use crate::terminal::count;
 
@@ -17,13 +17,19 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
     let dir = home.path().display();
     let node = &client.nodes[0];
     let nodes = count(topology.nodes, "search node");
-    let (stores, psql) = match topology.database {
-        DatabaseKind::StandIn => (count(topology.stores, "store"), psql(&client.stores)),
-        DatabaseKind::Postgres => ("PostgreSQL".into(), psql(&client.stores) + " -U postgres"),
+    let psql = psql(&client.stores);
+    let file = |name| quote(&home.path().join(name));
+    let (stores, psql, curl) = match topology.database {
+        DatabaseKind::StandIn => (count(topology.stores, "store"), psql, "curl -s".into()),
+        DatabaseKind::Postgres => (
+            "PostgreSQL".into(),
+            format!("PGPASSFILE={} {psql} -U postgres", file(PGPASS_FILE)),
+            format!("curl -s -H @{}", file(SEARCH_HEADER_FILE)),
+        ),
     };
     let (first_steps, verify) = match has_demo {
-        true => (with_demo(&psql, node), "listings"),
-        false => (without_demo(&psql, node), "notes"),
+        true => (with_demo(&psql, &curl, node), "listings"),
+        false => (without_demo(&psql, &curl, node), "notes"),
     };
     let program = std::env::args_os().next().unwrap_or_else(|| "snapdex".into());
     let program = quote(Path::new(&program));
@@ -34,6 +40,7 @@ pub fn text(home: &DevFolder, client: &ClusterHttpClient, has_demo: bool) -> Str
   SQL      {psql}
   Search   http://{all_nodes}
   Console  http://{node}/_console
+  Keys     {program} keys --dir {quoted_dir}
 
 {first_steps}
 
@@ -47,11 +54,11 @@ Ctrl-C stops the cluster.",
     )
 }
 
-fn with_demo(psql: &str, node: &str) -> String {
+fn with_demo(psql: &str, curl: &str, node: &str) -> String {
     format!(
         "Search the catalogue, with facets:
 
-  $ curl -s '{node}/listings/_search?pretty' -H 'content-type: application/json' -d '{FACETED_SEARCH}'
+  $ {curl} '{node}/listings/_search?pretty' -H 'content-type: application/json' -d '{FACETED_SEARCH}'
 
 Edit a listing in a transaction. Your own search finds it at once, and nobody else's does:
 
@@ -59,13 +66,13 @@ Edit a listing in a transaction. Your own search finds it at once, and nobody el
 BEGIN;
 UPDATE listings SET title = 'hand-knitted unicorn' WHERE id = 1;
 SELECT snapdex.search('listings', '{FIND_UNICORN}');
-\\! curl -s {node}/listings/_count -H 'content-type: application/json' -d '{FIND_UNICORN}'; echo
+\\! {curl} {node}/listings/_count -H 'content-type: application/json' -d '{FIND_UNICORN}'; echo
 ROLLBACK;
 SQL"
     )
 }
 
-fn without_demo(psql: &str, node: &str) -> String {
+fn without_demo(psql: &str, curl: &str, node: &str) -> String {
     let mappings = r#"{"mappings": {"properties": {"title": {"type": "text"}}}}"#;
     format!(
         "Index a table, and search it (or run again with --demo 100000 for a whole catalogue):
@@ -77,7 +84,7 @@ INSERT INTO notes VALUES (1, 'Feed the unicorn');
 SELECT snapdex.search('notes', '{FIND_UNICORN}');
 SQL
 
-  $ curl -s '{node}/notes/_search?pretty'"
+  $ {curl} '{node}/notes/_search?pretty'"
     )
 }
 

@@ -4,10 +4,14 @@
 //! their own. Debian's PostgreSQL can load an extension from anywhere. Any other must have it
 //! installed.
 
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::Uid;
 
 const DEBIAN_PG_CONFIG: &str = "/usr/lib/postgresql/15/bin/pg_config";
 const REMEDY: &str = "run postgres/install in Snapdex's source folder, which installs both \
@@ -66,9 +70,29 @@ impl Installation {
 
 /// What `SNAPDEX_EXTENSION` names, or `target/extension` if this is `target/release/snapdex`.
 fn own_build() -> Option<PathBuf> {
-    let beside = || Some(std::env::current_exe().ok()?.parent()?.parent()?.join("extension"));
+    let beside = || {
+        let binary = std::env::current_exe().ok()?;
+        let folder = binary.parent()?.parent()?.join("extension");
+        let owners = [fs::metadata(binary).ok()?.uid(), Uid::effective().as_raw()];
+        is_only_writable_by(&folder, owners).ok()?.then_some(folder)
+    };
     let folder = std::env::var_os("SNAPDEX_EXTENSION").map(PathBuf::from).or_else(beside)?;
     [LIBRARY, CONTROL].iter().all(|file| folder.join(file).exists()).then_some(folder)
+}
+
+/// Whether a folder and its build belong to `owners`, and are not open to every user's writes. The
+/// folder above a binary may be one like `/tmp`, in which anybody can leave a library.
+fn is_only_writable_by(folder: &Path, owners: [u32; 2]) -> io::Result<bool> {
+    for path in [folder.to_owned(), folder.join(LIBRARY), folder.join(CONTROL)] {
+        // The owner of a symbolic link can point it elsewhere at any time.
+        let link = fs::symlink_metadata(&path)?;
+        let target = fs::metadata(&path)?;
+        let is_owned = owners.contains(&link.uid()) && owners.contains(&target.uid());
+        if !is_owned || target.mode() & 0o002 != 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// A command's output, which is empty if the command cannot be run.

@@ -31,7 +31,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{Uid, User};
-use snapdex_protocol::{Cluster, Member, Secret, write_atomically};
+use snapdex_protocol::{Cluster, Credential, Member, Secret, write_atomically, write_privately};
 
 pub use self::installation::Installation;
 use self::installation::LIBRARY;
@@ -53,6 +53,12 @@ const SETTINGS: [(&str, &str); 8] = [
     ("log_checkpoints", "off"),
     ("log_line_prefix", "%m [%p] %b: "),
 ];
+
+const CLIENT_AUTHENTICATION: &str = "\
+local all all scram-sha-256
+host all all all scram-sha-256
+host replication all all scram-sha-256
+";
 
 /// The server's settings.
 pub struct Config {
@@ -88,6 +94,7 @@ pub async fn run(config: Config) -> Result<Infallible> {
     server.chown_to_server("data")?;
     // We hold the lock, so this file is stale, even if some process now has its pid.
     _ = fs::remove_file(server.dir.join("data/postmaster.pid"));
+    server.require_password(&config.cluster.secret).context("cannot set the password")?;
     let mut postmaster = server.command("postgres", "data");
     Err(postmaster.arg(label(&config.cluster.name, &config.dir)).exec())
         .context("cannot start PostgreSQL")
@@ -110,9 +117,9 @@ impl PostgresServer {
             anyhow!("another process is using it; stop that one, or give another --dir")
         })?;
         expect_own_or_empty(dir)?;
-        if user.is_some() {
-            nix::sys::stat::fchmod(&handle, Mode::from_bits_truncate(0o755))?;
-        }
+        // Another user's server must pass through the folder. Its data and secret are private.
+        let mode = if user.is_some() { 0o755 } else { 0o700 };
+        nix::sys::stat::fchmod(&handle, Mode::from_bits_truncate(mode))?;
         fcntl(&handle, FcntlArg::F_SETFD(FdFlag::empty()))?;
         write_atomically(&dir.join("pid"), format!("{}\n", std::process::id()).as_bytes())?;
         Ok(PostgresServer { installation, dir: dir.into(), handle, user })
@@ -173,7 +180,7 @@ impl PostgresServer {
         _ = fs::remove_dir_all(&draft);
         fs::create_dir(&draft)?;
         self.chown_to_server("data.new")?;
-        let options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C"];
+        let options = ["--username=postgres", "--auth=reject", "--encoding=UTF8", "--locale=C"];
         finish(self.command("initdb", "data.new").args(options).arg("--no-sync"))?;
         let mut settings = File::options().append(true).open(draft.join("postgresql.conf"))?;
         settings.write_all(b"include '../store.conf'\n")?;
@@ -182,14 +189,38 @@ impl PostgresServer {
         // of dumps.
         let mut renumber = self.command("pg_resetwal", "data.new");
         finish(renumber.args(["--next-oid=16384", &self.path("data.new")]))?;
-        let mut statement = tempfile::tempfile_in(&self.dir)?;
-        statement.write_all(b"CREATE EXTENSION snapdex\n")?;
-        statement.rewind()?;
-        let mut alone = self.command("postgres", "data.new");
-        finish(alone.args(["--single", "-F", "--exit_on_error=on", "postgres"]).stdin(statement))?;
+        self.run_alone("data.new", &["-F", "postgres"], "CREATE EXTENSION snapdex")?;
         sync_everything(&draft)?;
         fs::rename(draft, self.dir.join("data"))?;
         Ok(self.handle.sync_all()?)
+    }
+
+    /// Gives the superuser the password that is derived from `secret`, and has every client prove
+    /// one. That is done only once for each secret, so the user's later changes stay.
+    fn require_password(&self, secret: &Secret) -> Result<()> {
+        let password = secret.derive(Credential::SqlPassword);
+        // The record is inside `data`, so that it stays true of a copy.
+        let record = "data/snapdex-password";
+        if fs::read(self.dir.join(record)).is_ok_and(|recorded| recorded == password.as_bytes()) {
+            return Ok(());
+        }
+        // A statement may be logged, so it has only the password's hash.
+        let hash = postgres_protocol::password::scram_sha_256(password.as_bytes());
+        self.run_alone("data", &["template1"], &format!("ALTER ROLE postgres PASSWORD '{hash}'"))?;
+        for (file, text) in [("data/pg_hba.conf", CLIENT_AUTHENTICATION), (record, &password)] {
+            write_privately(&self.dir.join(file), text.as_bytes())?;
+            self.chown_to_server(file)?;
+        }
+        Ok(())
+    }
+
+    /// Runs one statement in single-user mode. The last of `arguments` is the database.
+    fn run_alone(&self, data: &str, arguments: &[&str], statement: &str) -> Result<()> {
+        let mut input = tempfile::tempfile_in(&self.dir)?;
+        writeln!(input, "{statement}")?;
+        input.rewind()?;
+        let mut alone = self.command("postgres", data);
+        finish(alone.args(["--single", "--exit_on_error=on"]).args(arguments).stdin(input))
     }
 
     /// Makes the server's user the owner of a folder. A folder that was restored from a copy may
@@ -236,7 +267,7 @@ fn expect_own_or_empty(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The user that runs PostgreSQL if we are root. The database's superuser needs no password, so
+/// The user that runs PostgreSQL if we are root. The database's superuser can run programs, so
 /// this is `nobody`, and not the user who owns the machine's real databases.
 fn unprivileged_user() -> Result<Option<User>> {
     if !Uid::effective().is_root() {

@@ -45,6 +45,7 @@ use tokio::runtime::Runtime;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
 use crate::executor::RequestExecutor;
+use crate::http::AccessControl;
 use crate::map::MapVoter;
 use crate::node::Node;
 use crate::search::{Coordinator, SearchResources};
@@ -65,6 +66,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The address to serve HTTP on.
     pub http: String,
+    /// Whether searches need no key. It is refused unless `http` is a loopback address.
+    pub is_open_on_loopback: bool,
     /// The address to serve peers on, if not the one at which they reach it.
     pub listen: Option<String>,
     /// The number of cores to use.
@@ -80,6 +83,7 @@ pub struct Config {
 /// A listening socket that is not yet registered with a runtime.
 struct HttpListener {
     socket: std::net::TcpListener,
+    access: AccessControl,
     max_connections: usize,
 }
 
@@ -93,6 +97,7 @@ pub async fn run(config: Config) -> Result<()> {
         zone,
         dir,
         http,
+        is_open_on_loopback,
         listen,
         cores,
         cache_bytes,
@@ -104,6 +109,12 @@ pub async fn run(config: Config) -> Result<()> {
     let info = NodeInfo { member: member.clone(), zone };
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let http_listener = bind(&http).await?.into_std()?;
+    let access = AccessControl::new(
+        &cluster.secret,
+        &http,
+        http_listener.local_addr()?,
+        is_open_on_loopback,
+    )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     if !join.is_empty() {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
@@ -113,7 +124,7 @@ pub async fn run(config: Config) -> Result<()> {
     // The rest of the memory is for the heap, and for the other sections of the segments.
     snapdex_segment::limit_resident_bytes((snapdex_runtime::memory::machine_bytes() / 3) as usize);
     let resources = SearchResources { cores, cache_bytes, request_bytes };
-    let http = HttpListener { socket: http_listener, max_connections };
+    let http = HttpListener { socket: http_listener, access, max_connections };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
 }
 
@@ -191,7 +202,8 @@ async fn serve(
     let keeping = node.clone();
     parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     let serving_http = async move {
-        http::serve(node, TcpListener::from_std(http.socket)?, http.max_connections).await;
+        http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
+            .await;
         Ok(())
     };
     parts.spawn(executor.spawn(serving_http));

@@ -3,8 +3,9 @@
 //! A process uses a folder only if it is empty, or if its identity file names this member, this
 //! cluster and this format. The folder is then locked for as long as the process lives.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -80,12 +81,24 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
         }
         Err(error) => return Err(error),
     }
+    if let Err(error) = make_private(&lock) {
+        tracing::warn!("other users may be able to read {}: {error}", path.display());
+    }
     let file = path.join("pid");
     let pid = format!("{}\n", std::process::id());
     // On a full disk, overwriting the old file may be the only way to get a block. If that fails
     // too, the process should still start and report the problem.
     let _ = write_atomically(&file, pid.as_bytes()).or_else(|_| fs::write(&file, &pid));
     Ok(DataFolder { path: path.into(), _lock: lock })
+}
+
+/// Keeps the machine's other users from everything in a folder. Only its owner can do that, and a
+/// mounted volume may have another.
+fn make_private(folder: &File) -> io::Result<()> {
+    match folder.metadata()?.permissions().mode() {
+        mode if mode & 0o077 == 0 => Ok(()),
+        mode => folder.set_permissions(Permissions::from_mode(mode & !0o077)),
+    }
 }
 
 /// One intact file is enough to go on with, so a failure here can wait for the next start.

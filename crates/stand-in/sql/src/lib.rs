@@ -36,3 +36,4 @@ pub use host::{
 };
 pub use memory_host::MemoryHost;
 pub use server::{SharedServerResources, serve};
+pub use wire::Password;

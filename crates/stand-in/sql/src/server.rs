@@ -15,12 +15,12 @@ use crate::backends::{BackendRegistry, MAX_SESSIONS};
 use crate::error::Result;
 use crate::session::Session;
 use crate::settings::Settings;
-use crate::wire::{Connection, StartupRequest};
+use crate::wire::{Connection, Password, StartupRequest};
 use crate::{Host, memory_accounting, scheduling};
 
 const MAX_CONNECTIONS: usize = 2 * MAX_SESSIONS;
 /// One in this many connections is never a session, so that we can reject clients with an error,
-/// and receive cancel requests. As many may be waiting to send their startup message. Beyond that,
+/// and receive cancel requests. As many may be waiting to log in. Beyond that,
 /// the oldest one is closed once its grace period is over.
 const CONNECTIONS_PER_SPARE: usize = 8;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,15 +36,18 @@ pub struct SharedServerResources {
     pub memory: MemoryBudget,
     /// How many file descriptors the connections may use.
     pub max_files: usize,
+    /// What clients must prove. Without one, anybody who can connect is served.
+    pub password: Option<Arc<Password>>,
 }
 
 impl Default for SharedServerResources {
-    /// The current runtime, and no limit on memory or files.
+    /// The current runtime, no limit on memory or files, and no password.
     fn default() -> SharedServerResources {
         SharedServerResources {
             background: Handle::current(),
             memory: MemoryBudget::new(usize::MAX),
             max_files: usize::MAX,
+            password: None,
         }
     }
 }
@@ -57,7 +60,7 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Shared
     let backends = Arc::new(BackendRegistry::new(max_sessions));
     let mut connections = JoinSet::new();
     // For each recent connection: the end of its grace period, and a channel that closes when its
-    // startup message has arrived. Dropping the receiver before then closes the connection.
+    // client has logged in. Dropping the receiver before then closes the connection.
     let mut recent = VecDeque::<(Instant, oneshot::Receiver<()>)>::new();
     loop {
         if recent.len() >= spare_connections
@@ -71,7 +74,8 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Shared
                 Ok((stream, _)) => {
                     let (awaiting_startup, startup_done) = oneshot::channel();
                     recent.push_back((Instant::now() + STARTUP_GRACE, startup_done));
-                    let session = serve_connection(stream, awaiting_startup, host.clone(), backends.clone());
+                    let password = resources.password.clone();
+                    let session = serve_connection(stream, awaiting_startup, password, host.clone(), backends.clone());
                     let session = Box::pin(memory_accounting::charge_to(&resources.memory, session));
                     connections.spawn(scheduling::run(session, resources.background.clone()));
                 }
@@ -87,11 +91,15 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>, resources: Shared
 async fn serve_connection(
     stream: TcpStream,
     awaiting_startup: oneshot::Sender<()>,
+    password: Option<Arc<Password>>,
     host: Arc<dyn Host>,
     backends: Arc<BackendRegistry>,
 ) {
     let mut connection = Connection::new(stream);
-    if let Err(error) = start_session(&mut connection, awaiting_startup, &*host, &backends).await {
+    if let Err(error) =
+        start_session(&mut connection, awaiting_startup, password.as_deref(), &*host, &backends)
+            .await
+    {
         connection.close_with(&error).await;
     }
 }
@@ -99,12 +107,13 @@ async fn serve_connection(
 async fn start_session(
     connection: &mut Connection,
     mut awaiting_startup: oneshot::Sender<()>,
+    password: Option<&Password>,
     host: &dyn Host,
     backends: &Arc<BackendRegistry>,
 ) -> Result<()> {
     let startup_request = tokio::select! {
         biased;
-        startup_request = timeout(STARTUP_TIMEOUT, StartupRequest::read(connection)) => {
+        startup_request = timeout(STARTUP_TIMEOUT, log_in(connection, password)) => {
             startup_request.unwrap_or(Ok(StartupRequest::Closed))?
         }
         () = awaiting_startup.closed() => StartupRequest::Closed,
@@ -122,4 +131,16 @@ async fn start_session(
             Session::new(connection, leadership, backends.join()?, settings).run().await
         }
     }
+}
+
+/// Reads the client's first message. If it asks for a session, the client must prove the password.
+async fn log_in(
+    connection: &mut Connection,
+    password: Option<&Password>,
+) -> Result<StartupRequest> {
+    let request = StartupRequest::read(connection).await?;
+    if let (StartupRequest::Session { user, .. }, Some(password)) = (&request, password) {
+        password.demand(connection, user).await?;
+    }
+    Ok(request)
 }

@@ -34,6 +34,7 @@ use snapdex_protocol::{Cluster, DataFolder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
 
 use crate::replica::StoreReplica;
+use crate::session_threads::SqlListener;
 pub use crate::session_threads::workers;
 use crate::store::{MemoryBudgets, Store};
 use crate::table_budget::TableMemoryBudget;
@@ -50,6 +51,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The address to serve SQL on.
     pub sql: String,
+    /// Whether sessions need no password. It is refused unless `sql` is a loopback address.
+    pub is_open_on_loopback: bool,
     /// The address to listen on for peers, if it differs from the address that they connect to.
     pub listen: Option<String>,
     /// The memory for the committed tables. The default is half of the machine's.
@@ -69,6 +72,7 @@ pub async fn run(config: Config) -> Result<()> {
         name,
         dir,
         sql,
+        is_open_on_loopback,
         listen,
         max_tables_bytes,
         max_changes_bytes,
@@ -78,7 +82,7 @@ pub async fn run(config: Config) -> Result<()> {
     let member = cluster.stores.iter().find(|store| store.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's stores"))?;
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
-    let sql_listener = bind(&sql).await?;
+    let sql_listener = SqlListener::bind(&sql, &cluster.secret, is_open_on_loopback).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
     let memory = Arc::new(MemoryBudgets {
@@ -97,7 +101,7 @@ async fn serve(
     disk: &DiskMonitor,
     memory: Arc<MemoryBudgets>,
     peer_listener: TcpListener,
-    sql_listener: TcpListener,
+    sql_listener: SqlListener,
 ) -> Result<()> {
     let sessions = session_threads::SessionThreads::start()?;
     // Clients control the size of search responses, so these are read on the sessions' threads and
@@ -122,7 +126,7 @@ async fn serve(
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
     let router = monitor.routes(disk.routes(router), leads_database);
-    tracing::info!("{} serves SQL on {}", member.name, sql_listener.local_addr()?);
+    tracing::info!("{} serves SQL on {}", member.name, sql_listener.socket.local_addr()?);
 
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));

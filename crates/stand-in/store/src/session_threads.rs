@@ -9,11 +9,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use nix::sys::resource::{Resource, getrlimit};
 use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::{Credential, Secret, bind};
 use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
-use snapdex_sql::{Host, MAX_SESSIONS, SharedServerResources};
+use snapdex_sql::{Host, MAX_SESSIONS, Password, SharedServerResources};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{Instant, sleep_until};
@@ -27,6 +29,25 @@ const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 pub struct SessionThreads {
     /// The runtime for short statements, and the one for large statements.
     runtimes: Option<[Runtime; 2]>,
+}
+
+/// The SQL port.
+pub struct SqlListener {
+    pub socket: TcpListener,
+    password: Option<Arc<Password>>,
+}
+
+impl SqlListener {
+    pub async fn bind(address: &str, secret: &Secret, is_open_on_loopback: bool) -> Result<Self> {
+        let socket = bind(address).await?;
+        ensure!(
+            !is_open_on_loopback || socket.local_addr()?.ip().to_canonical().is_loopback(),
+            "--open-on-loopback would let anybody run SQL at {address}, which is not a loopback \
+             address; leave the flag out, and give clients the password"
+        );
+        let password = || Arc::new(Password::new(&secret.derive(Credential::SqlPassword)));
+        Ok(SqlListener { socket, password: (!is_open_on_loopback).then(password) })
+    }
 }
 
 /// The memory that sessions may hold. By default it is an eighth of the machine's.
@@ -75,14 +96,15 @@ impl SessionThreads {
     }
 
     /// Serves SQL until the future is dropped.
-    pub async fn serve(self, listener: TcpListener, host: Arc<dyn Host>, memory: MemoryBudget) {
+    pub async fn serve(self, listener: SqlListener, host: Arc<dyn Host>, memory: MemoryBudget) {
         let resources = SharedServerResources {
             background: self.runtimes()[1].handle().clone(),
             memory,
+            password: listener.password,
             max_files: max_files(),
         };
         self.handle().spawn(sample_queue());
-        let _ = self.handle().spawn(snapdex_sql::serve(listener, host, resources)).await;
+        let _ = self.handle().spawn(snapdex_sql::serve(listener.socket, host, resources)).await;
     }
 }
 

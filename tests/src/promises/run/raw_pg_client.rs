@@ -7,7 +7,10 @@ use std::io::{self, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+
 use crate::promises::history::RequestError;
+use crate::sql_password;
 
 /// A paused store accepts a connection and says nothing, so it is not waited for long.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,9 +47,33 @@ impl RawPgClient {
             queued: Vec::new(),
         };
         wire.write(b"", b"\0\x03\0\0user\0postgres\0database\0postgres\0")?;
+        wire.log_in()?;
         wire.receive()?;
         wire.stream.get_ref().set_read_timeout(Some(time_limit))?;
         Ok(wire)
+    }
+
+    /// Answers the server's requests for a password, until it accepts or refuses the session.
+    fn log_in(&mut self) -> Result<(), RequestError> {
+        let mut scram = ScramSha256::new(sql_password().as_bytes(), ChannelBinding::unsupported());
+        loop {
+            let (kind, body) = self.message()?;
+            let answer = match (kind, body.split_first_chunk()) {
+                (b'R', Some(([0, 0, 0, 0], _))) => return Ok(()),
+                (b'R', Some(([0, 0, 0, 10], _))) => {
+                    let length = (scram.message().len() as u32).to_be_bytes();
+                    [SCRAM_SHA_256.as_bytes(), b"\0", &length, scram.message()].concat()
+                }
+                (b'R', Some(([0, 0, 0, 11], challenge))) => {
+                    scram.update(challenge)?;
+                    scram.message().into()
+                }
+                (b'E', _) => return Err(RequestError::Sql(field(&body, b'C'), field(&body, b'M'))),
+                _ => continue,
+            };
+            self.append(b"p", &answer);
+            self.stream.get_mut().write_all(&std::mem::take(&mut self.unsent))?;
+        }
     }
 
     /// Queues one statement, which must touch `rows` rows, to be sent along with the next `send`.

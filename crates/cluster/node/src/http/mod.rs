@@ -1,5 +1,6 @@
 //! OpenSearch's search API. Writes go through the database, so nothing here changes a row.
 
+mod access;
 mod cluster;
 mod connections;
 mod maintenance;
@@ -15,11 +16,13 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::response::{Html, Response};
 use axum::routing::{delete, get, head, post, put};
 use tokio::net::TcpListener;
 use tower_http::decompression::RequestDecompressionLayer;
 
+pub use self::access::AccessControl;
 use self::rate_limit::rate_limited;
 use crate::node::Node;
 
@@ -28,8 +31,14 @@ use crate::node::Node;
 const OPERATIONS_PER_SECOND: u32 = 10;
 const SCRAPES_PER_SECOND: u32 = 100;
 
-/// Serves HTTP for ever.
-pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usize) {
+/// Serves HTTP for ever. A route needs the admin key, unless [`access`] says otherwise.
+pub async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    access: AccessControl,
+    max_connections: usize,
+) {
+    let access = Arc::new(access);
     let operation = |handlers| rate_limited(OPERATIONS_PER_SECOND, handlers);
     let router = Router::new()
         .route("/_search", get(search::search).post(search::search))
@@ -44,7 +53,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usiz
         .route("/_cleanup", operation(post(maintenance::clean_up).put(maintenance::set_cleanup)))
         .route("/_nodes/{name}", operation(delete(nodes::remove)))
         .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
-        .route("/_placement", operation(get(nodes::settings).put(nodes::settings)))
+        .route("/_placement", operation(get(nodes::settings).put(nodes::change_settings)))
         .route("/_vouch", operation(post(maintenance::vouch)))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
@@ -59,9 +68,16 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, max_connections: usiz
             no_handler(StatusCode::METHOD_NOT_ALLOWED, request)
         })
         .layer(RequestDecompressionLayer::new())
+        .layer(from_fn_with_state(access.clone(), access::guard))
         .with_state(node.clone());
     let serve = |stream, state| {
-        node.executor.spawn(service::serve(node.clone(), router.clone(), stream, state))
+        node.executor.spawn(service::serve(
+            node.clone(),
+            router.clone(),
+            access.clone(),
+            stream,
+            state,
+        ))
     };
     connections::accept(listener, max_connections, serve).await;
 }

@@ -41,8 +41,22 @@ pub async fn remove(
     assign(&node, name, DesiredNodeState::Removing, call).await
 }
 
-/// Shows the settings, after changing any that the body gives.
+/// Shows the settings.
 pub async fn settings(State(node): State<Arc<Node>>, mut call: HttpRequest) -> HandlerResult {
+    if !call.body.trim().is_empty() {
+        Err(ErrorKind::Invalid.because("a GET changes no settings; use PUT"))?;
+    }
+    // An empty change is not logged, and gets the settings from the map's leader.
+    let nothing = ChangeRoster::Set { replace_after_seconds: None, copy_bytes_per_second: None };
+    let map = change(&node, &nothing, &mut call).await?;
+    call.reply(json!(map.settings).to_string())
+}
+
+/// Shows the settings, after changing any that the body gives.
+pub async fn change_settings(
+    State(node): State<Arc<Node>>,
+    mut call: HttpRequest,
+) -> HandlerResult {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct SettingsUpdate {

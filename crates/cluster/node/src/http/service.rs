@@ -19,6 +19,7 @@ use snapdex_runtime::memory::Reservation;
 use snapdex_schema::{ErrorKind, Result};
 use tokio::net::TcpStream;
 
+use super::access::{AccessControl, Right};
 use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
 use super::search::search;
@@ -37,11 +38,17 @@ struct UnsentBody {
 }
 
 /// Serves a connection until it closes.
-pub async fn serve(node: Arc<Node>, router: Router, stream: TcpStream, state: ConnectionState) {
+pub async fn serve(
+    node: Arc<Node>,
+    router: Router,
+    access: Arc<AccessControl>,
+    stream: TcpStream,
+    state: ConnectionState,
+) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(async |request| {
         state.enter(ConnectionPhase::Serving);
-        let response = respond(&node, &router, request, &state).await;
+        let response = respond(&node, &router, &access, request, &state).await;
         Ok::<_, Infallible>(response.unwrap_or_else(|error| {
             node.metrics.count_outcome(error.kind.name());
             state.enter(ConnectionPhase::Idle);
@@ -58,12 +65,13 @@ pub async fn serve(node: Arc<Node>, router: Router, stream: TcpStream, state: Co
 async fn respond(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
+    access: &AccessControl,
     request: Request<Incoming>,
     connection: &ConnectionState,
 ) -> Result<Response> {
     let budget = &node.coordinator.request_memory;
     let is_large = !is_small_search(&request, request.body().size_hint().upper());
-    let routing = pin!(route(node, router, request));
+    let routing = pin!(route(node, router, access, request));
     let response = budget.track(offload_if(|| is_large, routing)).await.map_err(out_of_memory)?;
     let (head, body) = response.into_parts();
     // Every handler makes its body in one piece, so this neither waits nor copies.
@@ -81,11 +89,15 @@ async fn respond(
 async fn route(
     node: &Arc<Node>,
     router: &TowerToHyperService<Router>,
+    access: &AccessControl,
     request: Request<Incoming>,
 ) -> Response {
     let Some(index) = plainly_searched(&request).map(String::from) else {
         return router.call(request).await.into_response();
     };
+    if let Err(refusal) = access.check(request.headers(), Right::Search) {
+        return refusal.into_response();
+    }
     let reply = match HttpRequest::read(Some(index), request.map(Body::new)).await {
         Ok(call) => search(State(node.clone()), call).await,
         Err(failure) => Err(failure),

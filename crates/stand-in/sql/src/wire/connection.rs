@@ -21,7 +21,7 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BUFFER_BYTES: usize = 8 << 10;
 /// The message type, and a length that includes its own four bytes.
-const HEADER_BYTES: usize = 5;
+pub(super) const HEADER_BYTES: usize = 5;
 const MESSAGE_TYPES: &[u8] = b"BCDEHPQSXcdf";
 
 /// A client whose machine has vanished holds its locks until the probes go unanswered.

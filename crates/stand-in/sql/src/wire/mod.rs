@@ -3,10 +3,12 @@
 
 mod client;
 mod connection;
+mod password;
 mod reply;
 mod startup;
 
 pub(crate) use client::Client;
 pub(crate) use connection::{Connection, ReceivedMessage};
+pub use password::Password;
 pub(crate) use reply::{Severity, data_row};
 pub(crate) use startup::StartupRequest;

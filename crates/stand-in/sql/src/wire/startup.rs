@@ -1,4 +1,4 @@
-//! The first message of a connection. Encryption and passwords are not supported.
+//! The first message of a connection. Encryption is not supported.
 
 use bytes::{Buf, BufMut};
 use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};

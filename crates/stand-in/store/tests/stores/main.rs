@@ -117,6 +117,7 @@ impl TestCluster {
                 name: "node".into(),
                 dir: dir.path().join("node"),
                 http: address(),
+                is_open_on_loopback: true,
                 listen: None,
             }),
         );
@@ -148,6 +149,7 @@ impl TestCluster {
                 name: self.cluster.stores[at].name.clone(),
                 dir: self.store_dir(at),
                 sql: self.sql[at].clone(),
+                is_open_on_loopback: true,
                 max_tables_bytes: self.budget_bytes,
                 max_changes_bytes: self.budget_bytes,
                 session_memory_bytes: self.budget_bytes,

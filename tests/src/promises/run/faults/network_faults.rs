@@ -219,7 +219,11 @@ impl FaultInjector<'_> {
         self.note(Fault::HangUps, &[]);
         let habit = WriterProfile { widest: 1500, steps: 2, think_ms: 0, searches: 0.3, ..BULK };
         let search = read_query::search(ReadQuery::Ranked, PROBE_LANE).to_string();
-        let head = "POST /items/_search HTTP/1.1\r\nhost: node\r\ncontent-type: application/json";
+        let head = format!(
+            "POST /items/_search HTTP/1.1\r\nhost: localhost\r\nauthorization: {}\r\n\
+             content-type: application/json",
+            crate::authorization()
+        );
         let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{search}", search.len());
         for _ in 0..30 {
             let time_limit = Duration::from_millis(self.pick(&[1, 3, 10, 30]));

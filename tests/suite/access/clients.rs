@@ -1,0 +1,172 @@
+//! The HTTP port and the SQL port.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use snapdex_protocol::{Credential, Secret};
+use snapdex_tests::{Cluster, Sql, TIMEOUT, secret, sql_password, sqlstate};
+
+use super::closed_cluster;
+use crate::command_line::{assert_refused, printed, snapdex};
+
+const PUBLIC: [&str; 4] = ["/", "/_cluster/health", "/metrics", "/_console"];
+const FOR_SEARCHERS: [&str; 11] = [
+    "/_search",
+    "/_msearch",
+    "/_search/point_in_time",
+    "/_status",
+    "/metrics/stores",
+    "/{index}",
+    "/{index}/_search",
+    "/{index}/_count",
+    "/{index}/_msearch",
+    "/{index}/_mapping",
+    "/{index}/_search/point_in_time",
+];
+
+/// Every route, read from the router's source, so that a new one is tried too.
+fn routes() -> Vec<&'static str> {
+    let source = include_str!("../../../crates/cluster/node/src/http/mod.rs");
+    let routes = source.split(".route(").skip(1).filter_map(|rest| rest.split('"').nth(1));
+    routes.collect()
+}
+
+fn bearer(secret: &Secret, credential: Credential) -> String {
+    format!("Bearer {}", secret.derive(credential))
+}
+
+/// Tries every route by every method with every kind of key.
+fn walk_routes(cluster: &Cluster, is_open: bool) -> Result<()> {
+    let routes = routes();
+    ensure!(PUBLIC.iter().chain(&FOR_SEARCHERS).chain(&["/_vouch"]).all(|it| routes.contains(it)));
+    let wrong_keys =
+        [bearer(&[0; 32].into(), Credential::AdminKey), bearer(secret(), Credential::SqlPassword)];
+    let search_key = bearer(secret(), Credential::SearchKey);
+    let admin = cluster.http(0);
+    let with_key = |key: &str| admin.with_headers(&[("authorization", key)]);
+    let strangers = [admin.with_headers(&[]), with_key(&wrong_keys[0]), with_key(&wrong_keys[1])];
+    let searcher = with_key(&search_key);
+
+    for route in routes {
+        let is_for_searchers = PUBLIC.contains(&route) || FOR_SEARCHERS.contains(&route);
+        let is_for_all = PUBLIC.contains(&route) || is_open && is_for_searchers;
+        // The second spelling of the index keeps a search off the fast path. The other names look
+        // like the ends of searchers' routes. The parameter has operators' requests do nothing.
+        for (index, name) in [("shop", "_search"), ("%73hop", "_mapping")] {
+            let path =
+                route.replace("{index}", index).replace("{name}", name).replace("{id}", name);
+            let path = format!("{path}?unknown_parameter");
+            for method in ["GET", "HEAD", "POST", "PUT", "DELETE"] {
+                let refusal = |client: &snapdex_tests::Http| {
+                    let status = client.request(method, &path, "")?.status;
+                    anyhow::Ok(matches!(status, 401 | 403).then_some(status))
+                };
+                for stranger in &strangers {
+                    assert_eq!(refusal(stranger)?, (!is_for_all).then_some(401), "{method} {path}");
+                }
+                let expected = (!is_for_searchers).then_some(403);
+                assert_eq!(refusal(&searcher)?, expected, "{method} {path}");
+                assert_eq!(refusal(&admin)?, None, "{method} {path}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_route_needs_its_key() -> Result<()> {
+    let cluster = closed_cluster()?;
+    walk_routes(&cluster, false)?;
+    let key = bearer(secret(), Credential::SearchKey);
+    cluster.http(0).with_headers(&[("authorization", &key)]).search("shop", "{}").map(drop)
+}
+
+#[test]
+fn an_open_cluster_is_open_only_for_searches_and_only_on_loopback() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    walk_routes(&cluster, true)?;
+    let address = &cluster.nodes()[0].address;
+    printed(snapdex(&["status", "--http", address])?)?;
+    assert_refused(snapdex(&["pins", "--http", address])?, "--secret-file");
+
+    cluster.kill_all()?;
+    for process in cluster.processes() {
+        let anywhere = process.address.replace("127.0.0.1", "0.0.0.0");
+        let words =
+            process.command[1..].iter().map(|word| word.replace(&process.address, &anywhere));
+        let output =
+            Command::new("timeout").arg("60").arg(&process.command[0]).args(words).output()?;
+        assert_refused(output, "not a loopback address");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_get_changes_no_settings() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let http = cluster.http(0);
+    let before = http.get("/_placement")?.ok()?;
+    assert_eq!(http.request("GET", "/_placement", r#"{"replace_after_seconds": 7}"#)?.status, 400);
+    assert_eq!(http.get("/_placement")?.ok()?, before);
+    Ok(())
+}
+
+#[test]
+fn another_sites_page_is_refused() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    crate::sample_table::create(&cluster, 1)?;
+    let status =
+        |header, path| anyhow::Ok(cluster.http(0).with_headers(&[header]).get(path)?.status);
+    let own_origin = format!("http://{}", cluster.nodes()[0].address);
+    for path in ["/shop/_search", "/shop/_count"] {
+        for header in [
+            ("host", "evil.example:9200"),
+            ("origin", "http://evil.example"),
+            ("origin", "http://127.0.0.1:1"),
+            ("origin", "null"),
+            ("sec-fetch-site", "cross-site"),
+            ("sec-fetch-site", "same-site"),
+        ] {
+            assert_eq!(status(header, path)?, 403, "{header:?}");
+        }
+        for header in [("host", "localhost:1"), ("origin", &own_origin), ("sec-fetch-site", "none")]
+        {
+            assert_eq!(status(header, path)?, 200, "{header:?}");
+        }
+    }
+    assert_eq!(status(("sec-fetch-site", "cross-site"), "/_console")?, 200);
+    Ok(())
+}
+
+#[test]
+fn sql_needs_the_password() -> Result<()> {
+    let cluster = closed_cluster()?;
+    expect_password(&cluster)?;
+
+    // A query in place of the password, a message that is too long, and one that is cut short.
+    for message in [&b"Q\0\0\0\x14DROP TABLE shop\0"[..], b"p\x7f\0\0\0", b"p\0\0\0\x04"] {
+        let mut stream = TcpStream::connect(&cluster.stores()[0].address)?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        stream.write_all(&[b"\0\0\0\x10\0\x03\0\0user\0u\0\0", message].concat())?;
+        let mut reply = Vec::new();
+        stream.read_to_end(&mut reply)?;
+        assert!(String::from_utf8_lossy(&reply).contains("08P01"), "{}", reply.escape_ascii());
+    }
+    cluster.verify("shop")
+}
+
+/// Checks that the database takes its password, and no other credential.
+pub fn expect_password(cluster: &Cluster) -> Result<()> {
+    cluster.sql()?.run("SELECT 1")?;
+    let login = cluster.connection_string();
+    let without = login.replace(&format!("password={}", sql_password()), "");
+    ensure!(Sql::connect(&without).is_err(), "no password was needed");
+    let others = Secret::from([0; 32]).derive(Credential::SqlPassword);
+    for wrong in [others, secret().derive(Credential::AdminKey)] {
+        let refusal = Sql::connect(&format!("{without} password={wrong}")).err();
+        assert_eq!(sqlstate(&refusal.context("a wrong password was accepted")?), Some("28P01"));
+    }
+    Ok(())
+}
