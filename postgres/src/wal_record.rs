@@ -2,7 +2,7 @@
 //! feed.
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Commit, Generation, Horizon};
+use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
 
 use crate::pg::DatabaseId;
 use crate::xid::Xid;
@@ -12,9 +12,11 @@ use crate::xid::Xid;
 pub enum WalRecord {
     /// The feed's record for this transaction, if it commits. It replaces any earlier one for it.
     IfCommitted(Xid, Option<Commit>),
-    /// A relay has started, and no writer of an earlier one can commit any more.
+    /// A relay has started, and no writer of an earlier one can commit any more. Its number is
+    /// higher than the last one's, and than that of `above`.
     Incarnation {
         random: u64,
+        above: Incarnation,
     },
     Horizon(Horizon),
     SetCleanup {

@@ -37,7 +37,7 @@ pub enum Request {
     /// The transaction has aborted. This releases its snapshots too.
     Abort,
     /// The reply is the call's number, and a `Result` of the type that the call documents.
-    Call(u64, Call),
+    Call(u64, Box<Call>),
 }
 
 /// A change, with the routing value of its row.

@@ -37,15 +37,18 @@ fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
     rebuild(&cluster, &mut cluster.sql()?)
 }
 
-/// Both sets of changes have the same incarnation and the same numbers.
+/// Both sets of changes have the same numbers, and so have their incarnations.
 #[test]
 fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     sample_table::create(&cluster, 0)?;
     let backup = back_up(&cluster, "store-1")?;
     cluster.sql()?.run("UPDATE shop SET price = 1000 WHERE id = 1")?;
+    cluster.verify("shop")?;
     restore(&cluster, "store-1", backup)?;
-    expect_state(cluster.sql()?.run("UPDATE shop SET price = 2000 WHERE id = 1"), "57014")?;
+    // The stream is another one, so the commit is logged. The replica had the forgotten commit.
+    cluster.sql()?.run("UPDATE shop SET price = 2000 WHERE id = 1")?;
+    expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
     rebuild(&cluster, &mut cluster.sql()?)
 }
 

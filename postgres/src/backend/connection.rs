@@ -178,7 +178,7 @@ impl Connection {
         let deadline = Instant::now() + timeout;
         let start = self.offset();
         self.last_call += 1;
-        if self.queue(&Request::Call(self.last_call, call)).len() > MAX_FRAME_BYTES {
+        if self.queue(&Request::Call(self.last_call, Box::new(call))).len() > MAX_FRAME_BYTES {
             self.retract(start);
             return Err(ErrorKind::Invalid.because("the body is too large"));
         }

@@ -14,8 +14,8 @@ use crate::xid::Xid;
 
 #[derive(Default)]
 pub struct RelaySharedCounters {
-    /// The relay's incarnation while it serves, and otherwise 0.
-    incarnation: AtomicU32,
+    /// The number of the relay's incarnation while it serves, and otherwise 0.
+    incarnation: AtomicU64,
     /// How many [`IncarnationCommitFence`]s are held.
     fences: AtomicU32,
     /// How many transactions that change the catalogue have come to their commit, and have ended.
@@ -38,13 +38,14 @@ static NEXT_HOOKS: OnceLock<(pg_sys::shmem_request_hook_type, pg_sys::shmem_star
     OnceLock::new();
 
 impl RelaySharedCounters {
-    /// The incarnation that is being served.
+    /// The incarnation that is being served, without its nonce. No number is used twice while this
+    /// memory exists.
     pub fn incarnation(&self) -> Option<Incarnation> {
-        Some(Incarnation(self.incarnation.load(SeqCst))).filter(|it| it.0 != 0)
+        Some(Incarnation::new(self.incarnation.load(SeqCst), 0)).filter(|it| it.number() != 0)
     }
 
     pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {
-        self.incarnation.store(incarnation.unwrap_or_default().0, SeqCst);
+        self.incarnation.store(incarnation.unwrap_or_default().number(), SeqCst);
     }
 
     /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation

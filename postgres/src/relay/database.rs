@@ -112,7 +112,7 @@ impl Database for Relay {
 
     async fn describe(&self) -> StoreReport {
         let group = GroupReport {
-            term: self.incarnation_start.incarnation.0.into(),
+            term: self.incarnation_start.incarnation.number(),
             leading: true,
             voting: true,
             all_in_sync: true,

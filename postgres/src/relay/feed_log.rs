@@ -18,6 +18,7 @@ use snapdex_mvcc::{FeedEvent, FeedRecord, Incarnation};
 use snapdex_protocol::state_file;
 use tokio::runtime::Handle;
 
+use super::incarnation_floor;
 use super::wal_state::{Checkpoint, ClusterOwnership, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::pg::ReplicationSlot;
@@ -70,7 +71,8 @@ impl DurableFeedLog {
         let checkpointed = (Lsn::default(), Instant::now());
         let mut log = DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
         let nonce = random()?;
-        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce }));
+        let above = incarnation_floor::read();
+        wal::flush(wal::write(&WalRecord::Incarnation { random: nonce, above }));
         log.read(|_, _| {});
         assert_eq!(log.wal_state.incarnation_start.nonce.random, nonce, "the WAL was not read");
         state_file::write(Path::new(FILE), &log.begin_checkpoint()?)?;
@@ -160,7 +162,7 @@ fn recover(
             Err("the replication slot \"snapdex\" was lost, or this server is a copy".into())
         }
         Some(Checkpoint { lsn, nonce, mut wal_state, feed: image, .. }) => {
-            feed.restore(image);
+            feed.restore(image, wal_state.incarnation_start.nonce);
             let mut reader = WalReader::new(lsn);
             let mut is_same_wal = false;
             let check = |found| is_same_wal |= found == nonce;

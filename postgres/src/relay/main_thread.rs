@@ -30,6 +30,7 @@ use super::commit_order::CommitOrder;
 use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
+use super::incarnation_floor::restart_when_outranked;
 use super::wal_state::ClusterOwnership;
 use crate::catalogue::IndexDescriptor;
 use crate::pg::{
@@ -232,12 +233,10 @@ impl MainThread {
             let _within = self.relay.runtime.enter();
             let indexes =
                 self.generations.served().iter().map(|it| (it.generation, it.definition.clone()));
-            Link::start(
-                relay.incarnation_start.incarnation,
-                relay.clone(),
-                relay.network.clone(),
-                indexes,
-            )
+            let incarnation = relay.incarnation_start.incarnation;
+            let link = Link::start(incarnation, relay.clone(), relay.network.clone(), indexes);
+            tokio::spawn(restart_when_outranked(relay, link.clone()));
+            link
         };
         self.relay.link.get_or_init(start).clone()
     }

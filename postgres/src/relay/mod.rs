@@ -19,6 +19,7 @@ mod frame_reader;
 mod generations;
 mod held_snapshots;
 mod horizons;
+mod incarnation_floor;
 mod main_thread;
 mod session;
 mod wal_state;

@@ -49,7 +49,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let mut requests = FrameReader::new(requests);
     let pid = match requests.next().await {
         Ok(Some(Request::Hello { incarnation, pid }))
-            if incarnation == relay.incarnation_start.incarnation =>
+            if incarnation.number() == relay.incarnation_start.incarnation.number() =>
         {
             pid
         }
@@ -84,7 +84,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         match next {
             Ok(Some(Request::Call(number, call))) => tokio::select! {
                 biased;
-                reply = session.answer(number, call) => {
+                reply = session.answer(number, *call) => {
                     if unsent.is_empty() { unsent = reply.into() } else { unsent.extend(reply) }
                 }
                 next = requests.next() => overtaking = Some(next),

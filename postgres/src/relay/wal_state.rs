@@ -78,8 +78,9 @@ pub struct Checkpoint {
 impl WalReplayState {
     /// The beginning of a feed, in which no earlier index can be used.
     ///
-    /// The cluster accepts only incarnations and positions beyond those that it has had, and the
-    /// clock supplies such numbers. If it is wrong, builds are refused; no answer depends on it.
+    /// The cluster accepts only incarnations beyond those that it has had, and the clock usually
+    /// supplies such a number. If it is wrong, the relay [starts again](super::incarnation_floor)
+    /// with a higher one; no answer depends on it.
     /// Incarnations can run ahead of the clock's seconds, so `used` is the last that is known.
     pub fn begin(
         feed_id: FeedId,
@@ -88,9 +89,9 @@ impl WalReplayState {
         feed: &CommitFeed,
     ) -> WalReplayState {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let incarnation = Incarnation(now.as_secs() as u32).max(used);
+        let incarnation = Incarnation::new(now.as_secs(), 0).max(used);
         let head = Position(now.as_micros() as u64);
-        feed.restore(CommitFeedImage::default());
+        feed.restore(CommitFeedImage::default(), IncarnationNonce::default());
         feed.append([], head);
         feed.trim(FeedTrim { through: head, ..FeedTrim::default() });
         let incarnation_start = IncarnationStart { incarnation, ..IncarnationStart::default() };
@@ -144,10 +145,10 @@ impl WalReplayState {
                 self.pending_commits
                     .extend(commit.map(|commit| (xid, PendingCommit { commit, is_prepared })));
             }
-            WalRecord::Incarnation { random } => {
+            WalRecord::Incarnation { random, above } => {
                 self.pending_commits.retain(|_, pending_commits| pending_commits.is_prepared);
                 self.incarnation_start = IncarnationStart {
-                    incarnation: Incarnation(self.incarnation_start.incarnation.0 + 1),
+                    incarnation: self.incarnation_start.incarnation.max(above).next(random),
                     nonce: IncarnationNonce { since: self.next(), random },
                     follows: self.incarnation_start.nonce,
                 };
@@ -197,8 +198,8 @@ mod tests {
 
     use super::*;
 
-    fn if_committed(incarnation: u32, id: u64) -> DecodedRecord {
-        let writer = Writer { incarnation: Incarnation(incarnation), id };
+    fn if_committed(incarnation: u64, id: u64) -> DecodedRecord {
+        let writer = Writer { incarnation: Incarnation::new(incarnation, 0), id };
         let commit = Commit { writer, rolled_back: Default::default(), marks: Default::default() };
         DecodedRecord::Snapdex(WalRecord::IfCommitted(Xid(id), Some(commit)))
     }
@@ -218,7 +219,7 @@ mod tests {
     }
 
     fn restart() -> DecodedRecord {
-        DecodedRecord::Snapdex(WalRecord::Incarnation { random: 0 })
+        DecodedRecord::Snapdex(WalRecord::Incarnation { random: 0, above: Incarnation::default() })
     }
 
     #[test]

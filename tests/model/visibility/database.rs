@@ -223,7 +223,7 @@ impl Database {
     pub fn snapshot(&self, scope: &ModelBounds, view: ModelSnapshot) -> Snapshot {
         let running = view.hidden.and_then(|hidden| {
             let writers = vec![self.name(scope, self.committer(hidden)?)];
-            let from = Writer { incarnation: Incarnation(u32::MAX), id: 0 };
+            let from = Writer { incarnation: Incarnation(u128::MAX), id: 0 };
             Some(RunningWriters { since: Position((hidden - 1).into()), from, writers })
         });
         let own = view.caller.map(|writer| OwnChanges {

@@ -64,7 +64,7 @@ fn postgres_refuses_a_folder_that_is_not_its_own() -> Result<()> {
 }
 
 /// Runs a process's command on `dir`, with some other flags changed too.
-fn expect_refusal(
+pub fn expect_refusal(
     process: &Process,
     dir: &Path,
     flags: &[(&str, &str)],

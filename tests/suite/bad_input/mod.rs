@@ -1,6 +1,6 @@
 //! Bad input gets a clear error, and nothing crashes or is lost.
 
-mod folders;
+pub mod folders;
 mod garbage;
 mod requests;
 

@@ -10,9 +10,9 @@ use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, DatabaseError, GetFreshSnapshot, GetStoreReport, HorizonLease, LeaseReply,
-    ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup,
-    UnpinSnapshots,
+    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, GetStoreReport, HorizonLease,
+    LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot,
+    SetCleanup, UnpinSnapshots,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
@@ -96,11 +96,30 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         })
         .request(async |ReadLatencies| CommitLatencies::of_this_process())
         .request_with(&database, async |db, GetStoreReport| db.describe().await)
-        .request_with(&database, async |db, ReadFeed { after, shards }| {
-            if !db.is_leading() {
-                return Err(DatabaseError::NotLeading);
-            }
-            let _ = tokio::time::timeout(LONG_POLL, db.feed().wait_past(after)).await;
-            Ok(db.feed().read(after, shards))
-        })
+        .request_with(&database, read_feed)
+}
+
+async fn read_feed(
+    database: Arc<dyn Database>,
+    ReadFeed { after, shards }: ReadFeed,
+) -> Result<FeedReply, DatabaseError> {
+    if !database.is_leading() {
+        return Err(DatabaseError::NotLeading);
+    }
+    let feed = database.feed();
+    if feed.lacks(after) {
+        // A deposed leader lacks the later part of its own history. Once leadership has been
+        // confirmed, the feed has everything of that history that the caller can have read.
+        database.fresh().await?;
+    }
+    if !feed.lacks(after) {
+        let _ = tokio::time::timeout(LONG_POLL, feed.wait_past(after.position)).await;
+        // The feed can only have changed its history meanwhile if this process is a follower now.
+        return match feed.read(after, shards) {
+            FeedReply::Diverged(_) => Err(DatabaseError::NotLeading),
+            reply => Ok(reply),
+        };
+    }
+    feed.note_diverged_reader(after);
+    Ok(FeedReply::Diverged(feed.end()))
 }

@@ -11,11 +11,14 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Commit, FeedBatch, FeedEvent, FeedRecord, Position, ShardId};
+use snapdex_mvcc::{
+    Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, IncarnationNonce, Position, ShardId,
+};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::watch;
 
 use crate::chunked_records::ChunkedRecords;
+use crate::feed_history::FeedHistory;
 
 const MAX_BATCH_RECORDS: usize = 8192;
 /// A batch ends once its commits have this many marks and rolled-back ranges in total. A reply that
@@ -30,6 +33,8 @@ const MAX_CHUNKS_FREED_INLINE: usize = 4;
 pub struct CommitFeed {
     image: Mutex<CommitFeedImage>,
     head: watch::Sender<Position>,
+    /// Where a node had got to in a history that this feed lacks, until the link takes note.
+    diverged_reader: Mutex<Option<FeedCursor>>,
 }
 
 /// The contents of a [`CommitFeed`] at one point in time.
@@ -42,6 +47,9 @@ pub struct CommitFeedImage {
     /// checkpoint.
     #[serde(skip)]
     horizon_at: Option<Position>,
+    /// The records imply it, so it is not saved.
+    #[serde(skip)]
+    history: FeedHistory,
 }
 
 /// Describes which records of the feed can be deleted.
@@ -100,6 +108,9 @@ impl CommitFeed {
                 image.remove_horizon();
                 image.horizon_at = Some(record.position);
             }
+            if let FeedEvent::Incarnation(incarnation_start) = &record.event {
+                image.history.begin(incarnation_start.nonce);
+            }
             image.records.push(record);
         }
         assert!(through >= image.head, "the feed cannot move back");
@@ -118,7 +129,8 @@ impl CommitFeed {
         let stays =
             before.retained.iter().all(|(&shard, &at)| image.trimmed.floor(Some(shard)) == at);
         let after = if stays { before.through } else { Position(0) };
-        let CommitFeedImage { records, trimmed, .. } = image;
+        let CommitFeedImage { records, trimmed, history, .. } = image;
+        history.forget_before(trimmed.retained.values().copied().fold(trimmed.through, Ord::min));
         let unneeded = records.retain_between(after, trimmed.through, |it| trimmed.retains(it));
         if unneeded.len() > MAX_CHUNKS_FREED_INLINE {
             // If no thread can be started, the chunks are freed here.
@@ -131,13 +143,20 @@ impl CommitFeed {
         *self.head.borrow()
     }
 
+    /// The last position, with its nonce.
+    pub fn end(&self) -> FeedCursor {
+        let image = self.image.lock();
+        image.history.cursor_at(image.head)
+    }
+
     /// A copy, for a checkpoint. It shares the records.
     pub fn image(&self) -> CommitFeedImage {
         self.image.lock().clone()
     }
 
-    /// Replaces everything with a checkpoint's copy.
-    pub fn restore(&self, restored: CommitFeedImage) {
+    /// Replaces everything with a checkpoint's copy, whose last incarnation has the nonce `latest`.
+    pub fn restore(&self, mut restored: CommitFeedImage, latest: IncarnationNonce) {
+        restored.history = FeedHistory::of(restored.records.after(Position(0)).flatten(), latest);
         let mut image = self.image.lock();
         *image = restored;
         self.head.send_replace(image.head);
@@ -148,6 +167,22 @@ impl CommitFeed {
         self.image.lock().records.after(position).map(<[_]>::len).sum()
     }
 
+    /// Whether `cursor` is known not to be in this feed. Only a leader's answer is final, since
+    /// another process may merely be behind.
+    pub(crate) fn lacks(&self, cursor: FeedCursor) -> bool {
+        self.image.lock().lacks(cursor)
+    }
+
+    /// Records that a node has reached `cursor`, which this feed lacks.
+    pub(crate) fn note_diverged_reader(&self, cursor: FeedCursor) {
+        *self.diverged_reader.lock() = Some(cursor);
+    }
+
+    /// The last such cursor, if one has been recorded since the last call.
+    pub(crate) fn take_diverged_reader(&self) -> Option<FeedCursor> {
+        self.diverged_reader.lock().take()
+    }
+
     /// Waits until there is something after `position`.
     pub(crate) async fn wait_past(&self, position: Position) {
         let _ = self.head.subscribe().wait_for(|head| *head > position).await;
@@ -155,7 +190,7 @@ impl CommitFeed {
 
     /// The records after `after`. If `shards` are given, commits that changed none of them are left
     /// out.
-    pub(crate) fn read(&self, after: Position, mut shards: Option<Vec<ShardId>>) -> FeedReply {
+    pub(crate) fn read(&self, after: FeedCursor, mut shards: Option<Vec<ShardId>>) -> FeedReply {
         shards.iter_mut().for_each(|shards| shards.sort_unstable());
         let is_wanted = |commit: &Commit| match &shards {
             Some(shards) => commit.marks.iter().any(|it| shards.binary_search(&it.shard).is_ok()),
@@ -164,17 +199,24 @@ impl CommitFeed {
         let image = self.image.lock();
         let floors = shards.iter().flatten().map(|&shard| image.trimmed.floor(Some(shard)));
         let floor = floors.max().unwrap_or(image.trimmed.through);
-        if after < floor {
-            return FeedReply::Trimmed(floor);
+        if image.lacks(after) {
+            return FeedReply::Diverged(image.history.cursor_at(image.head));
         }
-        let mut batch = FeedBatch { after, through: after, records: Vec::new() };
+        if after.position < floor {
+            return FeedReply::Trimmed(image.history.cursor_at(floor));
+        }
+        let end = image.history.batch_limit(after.position).min(image.head);
+        let mut batch = FeedBatch::empty_at(after);
+        let mut last_seen = after.position;
         let mut items = 0;
-        for (seen, record) in image.records.after(after).flatten().enumerate() {
+        let records = image.records.after(after.position).flatten();
+        for (seen, record) in records.take_while(|record| record.position <= end).enumerate() {
             // The records that are left out count too, because commits wait for this lock.
             if seen >= MAX_BATCH_RECORDS || items >= MAX_BATCH_ITEMS {
+                batch.through = image.history.cursor_at(last_seen);
                 return FeedReply::Batch(batch);
             }
-            batch.through = record.position;
+            last_seen = record.position;
             if let FeedEvent::Commit(commit) = &record.event {
                 items += commit.marks.iter().count() + commit.rolled_back.range_count();
                 if !is_wanted(commit) {
@@ -183,12 +225,16 @@ impl CommitFeed {
             }
             batch.records.push(record.clone());
         }
-        batch.through = image.head.max(after);
+        batch.through = image.history.cursor_at(end);
         FeedReply::Batch(batch)
     }
 }
 
 impl CommitFeedImage {
+    fn lacks(&self, cursor: FeedCursor) -> bool {
+        cursor.position > self.head || self.history.contradicts(cursor)
+    }
+
     fn remove_horizon(&mut self) {
         self.records.remove_last(self.horizon_at.unwrap_or(self.head), is_horizon);
     }
@@ -207,6 +253,10 @@ mod tests {
 
     use super::*;
 
+    fn at(position: u64) -> FeedCursor {
+        FeedCursor::default().at(Position(position))
+    }
+
     fn record(position: u64) -> FeedRecord {
         FeedRecord {
             position: Position(position),
@@ -218,9 +268,9 @@ mod tests {
     fn batches_join_up_without_gaps_or_repeats() {
         let feed = CommitFeed::default();
         feed.append((1..=20_000).map(|n| record(3 * n)), Position(60_007));
-        let mut after = Position(4);
+        let mut after = at(4);
         let mut read = Vec::new();
-        while after < feed.head() {
+        while after.position < feed.head() {
             let FeedReply::Batch(batch) = feed.read(after, None) else {
                 panic!("nothing was trimmed")
             };
@@ -243,9 +293,9 @@ mod tests {
         };
         let feed = CommitFeed::default();
         feed.append([commit(1, 0), long(2), long(3), commit(4, 0)], Position(5));
-        let through = |after| match feed.read(Position(after), None) {
-            FeedReply::Batch(batch) => batch.through.0,
-            FeedReply::Trimmed(_) => panic!("nothing was trimmed"),
+        let through = |after| match feed.read(at(after), None) {
+            FeedReply::Batch(batch) => batch.through.position.0,
+            refusal => panic!("{refusal:?}"),
         };
         assert_eq!([0, 2, 3].map(through), [2, 3, 5]);
     }
@@ -256,9 +306,7 @@ mod tests {
             |at| FeedRecord { event: FeedEvent::Horizon(Horizon::default()), ..record(at) };
         let feed = CommitFeed::default();
         feed.append([record(1), horizon(2), record(3), horizon(4), record(5)], Position(5));
-        let FeedReply::Batch(batch) = feed.read(Position(0), None) else {
-            panic!("nothing was trimmed")
-        };
+        let FeedReply::Batch(batch) = feed.read(at(0), None) else { panic!("nothing was trimmed") };
         assert!(batch.records.iter().map(|record| record.position.0).eq([1, 3, 4, 5]));
     }
 
@@ -268,11 +316,61 @@ mod tests {
         feed.append([record(1), record(2), record(3)], Position(3));
         feed.trim(FeedTrim { through: Position(2), ..FeedTrim::default() });
         let restored = CommitFeed::default();
-        restored.restore(feed.image());
-        assert!(matches!(restored.read(Position(1), None), FeedReply::Trimmed(Position(2))));
-        assert!(
-            matches!(restored.read(Position(2), None), FeedReply::Batch(b) if b.records.len() == 1)
-        );
+        restored.restore(feed.image(), IncarnationNonce::default());
+        assert!(matches!(restored.read(at(1), None), FeedReply::Trimmed(floor) if floor == at(2)));
+        assert!(matches!(restored.read(at(2), None), FeedReply::Batch(b) if b.records.len() == 1));
+    }
+
+    /// The record at `position` of an incarnation that takes over from `follows` at `since`.
+    fn takeover(follows: FeedCursor, since: u64, position: u64) -> (FeedRecord, FeedCursor) {
+        let nonce = IncarnationNonce { since: Position(since), random: follows.nonce.random + 1 };
+        let start = IncarnationStart { nonce, follows: follows.nonce, ..Default::default() };
+        let position = Position(position);
+        (
+            FeedRecord { position, event: FeedEvent::Incarnation(start) },
+            FeedCursor { position, nonce },
+        )
+    }
+
+    #[test]
+    fn a_reader_of_another_history_gets_nothing_even_within_a_reserved_gap() {
+        // The backup ended at 3, with position 10 reserved.
+        let (first, a) = takeover(at(0), 1, 1);
+        let (second, b) = takeover(a, 4, 11);
+        let feed = CommitFeed::default();
+        feed.append([first, commit(3, 0), commit(10, 0), second, commit(12, 0)], Position(12));
+        let (_, abandoned) =
+            takeover(FeedCursor { nonce: IncarnationNonce { random: 7, ..a.nonce }, ..a }, 3, 3);
+        for trimmed in [0, 3] {
+            feed.trim(FeedTrim { through: Position(trimmed), ..FeedTrim::default() });
+            let reloaded = CommitFeed::default();
+            reloaded.restore(feed.image(), b.nonce);
+            for feed in [&feed, &reloaded] {
+                let has_diverged = |cursor: FeedCursor, position| {
+                    matches!(feed.read(cursor.at(Position(position)), None), FeedReply::Diverged(_))
+                };
+                assert!(!has_diverged(a, 3) && !has_diverged(b, 10) && !has_diverged(b, 12));
+                assert!([4, 10, 12, 13].iter().all(|&position| has_diverged(a, position)));
+                assert!(has_diverged(abandoned, 3) && has_diverged(b, 13));
+            }
+        }
+    }
+
+    #[test]
+    fn only_one_incarnation_takes_over_within_a_batch() {
+        let (first, a) = takeover(at(0), 1, 1);
+        let (second, b) = takeover(a, 3, 6);
+        let (third, c) = takeover(b, 7, 7);
+        let feed = CommitFeed::default();
+        feed.append([first, commit(2, 0), commit(5, 0), second, third], Position(8));
+        let mut after = at(0);
+        for (through, records) in [(a.at(Position(2)), 2), (b, 2), (c.at(Position(8)), 1)] {
+            let FeedReply::Batch(batch) = feed.read(after, None) else {
+                panic!("it is our history")
+            };
+            assert_eq!((batch.through, batch.records.len()), (through, records));
+            after = batch.through;
+        }
     }
 
     fn shard(number: u16) -> ShardId {
@@ -293,9 +391,9 @@ mod tests {
         let commits = (2..=20_000).map(|position| commit(position, (position % 100) as u16));
         feed.append([record(1)].into_iter().chain(commits), Position(20_000));
         let read = |after| feed.read(after, Some(vec![shard(70), shard(7)]));
-        let mut after = Position(0);
+        let mut after = at(0);
         let mut positions = Vec::new();
-        while after < feed.head() {
+        while after.position < feed.head() {
             let FeedReply::Batch(batch) = read(after) else { panic!("nothing was trimmed") };
             positions.extend(batch.records.iter().map(|record| record.position.0));
             after = batch.through;
@@ -304,7 +402,7 @@ mod tests {
         assert!(positions.into_iter().eq(expected));
 
         feed.trim(FeedTrim { through: Position(500), retained: [(shard(7), Position(0))].into() });
-        assert!(matches!(read(Position(0)), FeedReply::Trimmed(Position(500))));
+        assert!(matches!(read(at(0)), FeedReply::Trimmed(floor) if floor == at(500)));
     }
 
     proptest! {
@@ -332,7 +430,7 @@ mod tests {
             }
             let mut kept: std::collections::BTreeSet<u64> = (furthest + 1..=40).collect();
             for (number, floor) in (0..).zip(floors) {
-                let read = |after| feed.read(Position(after), Some(vec![shard(number)]));
+                let read = |after| feed.read(at(after), Some(vec![shard(number)]));
                 prop_assert!(floor == 0 || matches!(read(floor - 1), FeedReply::Trimmed(_)));
                 let FeedReply::Batch(batch) = read(floor) else { panic!("it was trimmed too far") };
                 for (at, _) in numbered().filter(|(at, to)| *at > floor && to.is_none_or(|to| to == number)) {

@@ -7,7 +7,7 @@
 //!             ──► Feed::append, once that log entry is committed ──► every node
 //! ```
 //!
-//! The database must follow four rules:
+//! The database must follow five rules:
 //!
 //! 1. Every change to an indexed table that commits after a backfill's snapshot goes through a
 //!    [`Transaction`], in the order in which it was made, while its row is locked.
@@ -19,6 +19,8 @@
 //! 4. Each [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open
 //!    or can still be opened, and keeps no more than the previous one. It should also keep what the
 //!    [`HorizonLeases`] ask for.
+//! 5. When [`Link::foreign_history`] names a later incarnation, it ends its own, and begins one with
+//!    a higher number than that.
 //!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
@@ -27,6 +29,8 @@ mod batcher;
 mod chunked_records;
 mod database;
 mod feed;
+mod feed_history;
+mod foreign_history;
 mod group_commit;
 mod index;
 mod latch;
@@ -43,6 +47,7 @@ pub use backfill::BackfillSender;
 pub use batcher::{BatchInFlightGuard, Batcher};
 pub use database::{Database, routes};
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
+pub use foreign_history::ForeignHistory;
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::HorizonLeases;
 pub use link::Link;

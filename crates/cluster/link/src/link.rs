@@ -13,17 +13,19 @@ use snapdex_protocol::{MemberId, Network, essential};
 use snapdex_schema::{ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::foreign_history::ForeignHistoryDetector;
 use crate::group_commit::GroupCommit;
-use crate::node_client::NodeClient;
+use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
 use crate::retention::FeedRetention;
 use crate::stream::ReplicationProgress;
-use crate::{Database, FeedTrim, Index, Transaction};
+use crate::{Database, FeedTrim, ForeignHistory, Index, Transaction};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// A generation is its incarnation followed by this many bits of counter.
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A generation's number is its incarnation's followed by this many bits of counter.
 const GENERATION_BITS: u32 = 20;
 /// Each replica costs a node about 350 KiB even when it is empty. This leaves room to rebuild an
 /// index that has the most shards allowed.
@@ -44,9 +46,10 @@ struct SharedLinkState {
     /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
     dropped_one: Notify,
-    /// The last generation handed out. It is locked while one is added, because the cluster map
+    foreign_history: ForeignHistoryDetector,
+    /// The number of the last generation handed out. It is locked while one is added, because the cluster map
     /// accepts generations only in order.
-    last_generation: tokio::sync::Mutex<Generation>,
+    last_generation: tokio::sync::Mutex<u64>,
 }
 
 impl Link {
@@ -70,7 +73,8 @@ impl Link {
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
             dropped_one: Notify::new(),
-            last_generation: Generation(u64::from(incarnation.0) << GENERATION_BITS).into(),
+            foreign_history: ForeignHistoryDetector::new(incarnation),
+            last_generation: (incarnation.number() << GENERATION_BITS).into(),
         }));
         for (generation, definition) in indexes {
             link.open(generation, definition);
@@ -111,28 +115,42 @@ impl Link {
     /// maintenance removes what it left.
     pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
         let mut last = self.0.last_generation.lock().await;
-        let generation = Generation(last.0 + 1);
-        if !self.0.may_drop(generation) {
-            return Err(ErrorKind::Overloaded
-                .because("too many indexes were created since the database started; restart it"));
-        }
         let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
         let size = |definition: &IndexDefinition| (definition.shards, definition.replicas);
         let mut sizes: Vec<_> =
             self.0.indexes.lock().values().map(|index| size(index.definition())).collect();
         sizes.push(size(&definition));
         expect_room(&sizes, nodes)?;
-        *last = generation;
-        let start = self.0.database.feed().head();
-        let add = ChangeMap::Add { generation, definition: definition.clone(), start };
-        let map = self.0.nodes.change_map(&add).await?;
-        if map.routings.get(&generation).is_none_or(|layout| layout.definition != definition) {
-            return Err(ErrorKind::Unavailable.because(
-                "the search cluster has heard from a later incarnation of the database; if the \
-                 database was restored or emptied, empty the nodes' folders too",
-            ));
+        loop {
+            let generation = Generation::new(*last + 1, random_nonce()?);
+            if !self.0.may_drop(generation) {
+                return Err(ErrorKind::Overloaded.because(
+                    "too many indexes were created since the database started; restart it",
+                ));
+            }
+            *last = generation.number();
+            let start = self.0.database.feed().end();
+            let add = ChangeMap::Add { generation, definition: definition.clone(), start };
+            let map = self.0.nodes.change_map(&add).await?;
+            if map.routings.contains_key(&generation) {
+                return Ok(self.open(generation, Arc::new(definition)));
+            }
+            if map.latest < generation {
+                return Err(ErrorKind::Unavailable.because("the cluster map refused the index"));
+            }
+            if !self.0.may_drop(map.latest) {
+                break;
+            }
+            // An incarnation with our number, in a history that was abandoned, got this far.
+            *last = map.latest.number();
         }
-        Ok(self.open(generation, Arc::new(definition)))
+        drop(last);
+        // This incarnation is about to end, and a retry should meet the next one.
+        let _ = timeout(PROGRESS_TIMEOUT, self.0.stopped.cancelled()).await;
+        Err(ErrorKind::Unavailable.because(
+            "the search cluster has heard from a later incarnation of the database; try again, \
+             unless this server is a copy and the cluster belongs to its original",
+        ))
     }
 
     /// Removes a generation from the cluster, in the background. Call it only when no committed
@@ -162,6 +180,26 @@ impl Link {
         lost.map(Index::generation).collect()
     }
 
+    /// Takes a first look at the nodes, for at most a few seconds. A database that may have been
+    /// restored can do this before it accepts sessions, which a new incarnation would end.
+    pub async fn survey(&self) -> Option<ForeignHistory> {
+        let SharedLinkState { foreign_history, nodes, database, .. } = &*self.0;
+        foreign_history.survey(nodes, |replica| self.0.wants(replica)).await;
+        foreign_history.confirmed(nodes, database.feed()).await
+    }
+
+    /// Waits until the nodes know a history that the database lacks, although this incarnation is
+    /// their database. It never returns on a deposed leader.
+    pub async fn foreign_history(&self) -> ForeignHistory {
+        let SharedLinkState { foreign_history, nodes, database, .. } = &*self.0;
+        loop {
+            sleep(HISTORY_CHECK_INTERVAL).await;
+            if let Some(found) = foreign_history.confirmed(nodes, database.feed()).await {
+                return found;
+            }
+        }
+    }
+
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
         let index = Index::new(generation, definition);
         self.0.indexes.lock().insert(generation, index.clone());
@@ -186,7 +224,11 @@ impl SharedLinkState {
     /// Whether the generation belongs to this incarnation or an earlier one. We must not drop a
     /// later incarnation's generations, because we may have been deposed without knowing it.
     fn may_drop(&self, generation: Generation) -> bool {
-        generation.0 >> GENERATION_BITS <= u64::from(self.incarnation.0)
+        incarnation_of(generation).number() <= self.incarnation.number()
+    }
+
+    fn wants(&self, replica: &ReplicaReport) -> bool {
+        self.indexes.lock().contains_key(&replica.shard.generation)
     }
 
     /// Removes unwanted generations from the cluster map, and unneeded records from the feed.
@@ -206,6 +248,8 @@ impl SharedLinkState {
             let (map, is_confirmed) = self.nodes.map.get_with_confirmation();
             let (map, unwanted) = self.split_map(map);
             self.record_replication(&map, &reports);
+            // A follower's disk may be from an abandoned history, and is not in the way.
+            self.foreign_history.note_streams(&reports, |it| it.group.leading && self.wants(it));
             retention.update(&map, reports);
             // An old copy of the map, or one of another history, may lack a generation that does
             // need the feed.
@@ -257,6 +301,17 @@ impl SharedLinkState {
         let unwanted = unwanted.map(|(generation, _)| generation).collect();
         (map, unwanted)
     }
+}
+
+fn random_nonce() -> Result<u64> {
+    getrandom::u64().map_err(|error| {
+        ErrorKind::Unavailable.because(format!("the system has no random numbers: {error}"))
+    })
+}
+
+/// The number of the incarnation that created `generation`, without a nonce.
+pub(crate) fn incarnation_of(generation: Generation) -> Incarnation {
+    Incarnation::new(generation.number() >> GENERATION_BITS, 0)
 }
 
 /// Fails if indexes with these numbers of shards and of extra copies are too much for the nodes.

@@ -67,7 +67,8 @@ impl FeedRetention {
         let mut retained = BTreeMap::new();
         for layout in map.routings.values() {
             for (shard, nodes) in layout.iter() {
-                let durable = |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start);
+                let durable =
+                    |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start.position);
                 let mut positions: Vec<Position> = nodes.iter().copied().map(durable).collect();
                 positions.sort();
                 let slowest = positions[0];
@@ -79,7 +80,8 @@ impl FeedRetention {
                 } else {
                     // A replica with no checkpoint will copy a peer in any case, so only its own
                     // shard's records are kept for it.
-                    let waited_for = positions.iter().find(|&&position| position > layout.start);
+                    let waited_for =
+                        positions.iter().find(|&&position| position > layout.start.position);
                     all = all.min(waited_for.map_or(majority, |&position| position.min(majority)));
                     majorities = majorities.min(majority);
                 }
@@ -109,7 +111,7 @@ impl FeedRetention {
 mod tests {
     use std::sync::Arc;
 
-    use snapdex_mvcc::{FeedEvent, FeedRecord, Generation, IncarnationStart};
+    use snapdex_mvcc::{FeedCursor, FeedEvent, FeedRecord, Generation, IncarnationStart};
     use snapdex_protocol::map::{BootId, IndexRouting, MoveStage, ReplicaMove};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
@@ -138,7 +140,7 @@ mod tests {
                 caches_counts: true,
                 mapping,
             },
-            start: START,
+            start: FeedCursor::default().at(START),
             shards: vec![(1..=3).map(MemberId).collect()],
             initial_boots: vec![],
         };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Position, ShardId};
+use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, HorizonLease, LeaseReply, ListPins,
@@ -171,8 +171,8 @@ impl DatabaseClient {
         self.stores.call(&SetCleanup { automatic }, HEDGE_AFTER).await
     }
 
-    /// The feed after a position. If there is nothing yet, it waits a while for something.
-    pub async fn read_feed(&self, after: Position, shards: Option<Vec<ShardId>>) -> FeedReply {
+    /// The feed after a cursor. If there is nothing yet, it waits a while for something.
+    pub async fn read_feed(&self, after: FeedCursor, shards: Option<Vec<ShardId>>) -> FeedReply {
         let request = ReadFeed { after, shards };
         loop {
             // A long poll looks like a paused leader, so this relies on other calls to notice a

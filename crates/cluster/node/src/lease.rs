@@ -28,7 +28,7 @@ struct LeaseState {
     /// No fresh snapshot that is requested from now on is before this position.
     floor: Position,
     last_number: u64,
-    /// The open guards by number, which is also the order of their positions and their start times.
+    /// The open guards by number, which is also the order of their start times.
     open: BTreeMap<u64, (Position, Instant)>,
 }
 
@@ -58,24 +58,23 @@ impl SearchHorizonLease {
     ) {
         loop {
             if let Ok(terms) = database.renew(self.lease(node)).await {
-                self.raise_floor(terms.present);
+                self.set_floor(terms.present);
                 cleanup.send_replace(terms.cleanup);
             }
             sleep(RENEWAL_INTERVAL).await;
         }
     }
 
-    fn raise_floor(&self, present: Position) {
-        let mut holds = self.0.lock();
-        holds.floor = holds.floor.max(present);
+    /// The floor moves back if the database has been restored.
+    fn set_floor(&self, present: Position) {
+        self.0.lock().floor = present;
     }
 
     fn lease(&self, node: MemberId) -> HorizonLease {
         let holds = self.0.lock();
-        let (oldest, began) = holds.open.values().next().copied().unzip();
-        assert!(oldest.is_none_or(|oldest| oldest <= holds.floor), "the floor never moves back");
-        let searching_for = began.map(|began| began.elapsed());
-        HorizonLease { node, oldest: oldest.unwrap_or(holds.floor), searching_for }
+        let oldest = holds.open.values().map(|&(position, _)| position).fold(holds.floor, Ord::min);
+        let searching_for = holds.open.values().next().map(|(_, began)| began.elapsed());
+        HorizonLease { node, oldest, searching_for }
     }
 }
 
@@ -93,15 +92,18 @@ mod tests {
     fn the_lease_reaches_back_to_the_oldest_search_and_no_further() {
         let search_lease = SearchHorizonLease::default();
         let oldest = || search_lease.lease(MemberId(1)).oldest.0;
-        search_lease.raise_floor(Position(3));
+        search_lease.set_floor(Position(3));
         let first = search_lease.hold();
-        search_lease.raise_floor(Position(5));
+        search_lease.set_floor(Position(5));
         let second = search_lease.hold();
-        search_lease.raise_floor(Position(8));
+        search_lease.set_floor(Position(8));
         assert_eq!(oldest(), 3);
         drop(first);
         assert_eq!(oldest(), 5);
         drop(second);
         assert_eq!(oldest(), 8);
+        let _before_a_restore = search_lease.hold();
+        search_lease.set_floor(Position(2));
+        assert_eq!(oldest(), 2);
     }
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{IncarnationNonce, Position};
 use snapdex_protocol::Router;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::maintenance::{CLEANUP_ROUND, CleanUp, CleanupProgress};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::status::{ClusterStatus, NodeReport};
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, LONG_POLL, MapOffer,
-    NotLeader, Ping, SearchAtSnapshot, WatchMap,
+    AppendBatch, AppendReply, ChangeMap, CommitNotice, GetNodeReport, IdentifyDatabase, LONG_POLL,
+    MapOffer, NotLeader, Ping, SearchAtSnapshot, WatchMap,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -61,6 +61,7 @@ impl Node {
                 shards.get(shard).inspect(|handle| handle.committed(logged));
             })
             .request(async |Ping| ())
+            .request_with(self, Node::identify_database)
             .request_with(self, Node::queue_search)
     }
 
@@ -93,6 +94,11 @@ impl Node {
 
     async fn watch_map(self: Arc<Self>, watch: WatchMap) -> Option<MapOffer> {
         timeout(LONG_POLL, self.map_voter.offer(&watch)).await.ok()
+    }
+
+    async fn identify_database(self: Arc<Self>, _: IdentifyDatabase) -> Option<IncarnationNonce> {
+        let fresh = timeout(LONG_POLL, self.coordinator.database.fresh()).await;
+        Some(fresh.ok()?.ok()?.snapshot.nonce)
     }
 
     pub async fn report(self: Arc<Self>, GetNodeReport { expected }: GetNodeReport) -> NodeReport {

@@ -1,14 +1,17 @@
 //! The feed: the ordered log of the database's commits, which every node reads.
 //!
 //! It is derived only from the database's committed log, so no record is ever retracted. Each batch
-//! names the position that it follows. A lost batch is therefore detected as a gap, which makes a
-//! replica wait. It cannot hide a row.
+//! names the place that it follows, as a [`FeedCursor`]. A lost batch is therefore detected as a
+//! gap, and a batch of another history as foreign. Neither moves a replica, so neither can hide a
+//! row.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HighWaterMarks, Horizon, IncarnationStart, Position, RolledBackCommands, Writer};
+use crate::{
+    FeedCursor, HighWaterMarks, Horizon, IncarnationStart, Position, RolledBackCommands, Writer,
+};
 
 /// One record of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,13 +45,28 @@ pub struct Commit {
     pub marks: HighWaterMarks,
 }
 
-/// All the records in a range of the feed.
+/// All the records in a range of the feed, within which at most one incarnation takes over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedBatch {
-    /// The range begins after this position.
-    pub after: Position,
-    /// The range ends with this position, which need not have a record.
-    pub through: Position,
+    /// The range begins after this place.
+    pub after: FeedCursor,
+    /// The range ends with this place, which need not have a record.
+    pub through: FeedCursor,
     /// The records, in order.
     pub records: Vec<Arc<FeedRecord>>,
+}
+
+impl FeedBatch {
+    /// A batch that begins and ends at `cursor`.
+    pub fn empty_at(cursor: FeedCursor) -> FeedBatch {
+        FeedBatch { after: cursor, through: cursor, records: Vec::new() }
+    }
+
+    /// Whether `cursor` is within the batch's range, and of the same history.
+    pub fn passes_through(&self, cursor: FeedCursor) -> bool {
+        let FeedBatch { after, through, .. } = self;
+        let nonce =
+            if cursor.position >= through.nonce.since { through.nonce } else { after.nonce };
+        (after.position..=through.position).contains(&cursor.position) && cursor.nonce == nonce
+    }
 }

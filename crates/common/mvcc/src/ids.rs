@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -20,10 +20,64 @@ macro_rules! number {
     };
 }
 
-number! {
-    /// One run of the database, between two restarts or changes of leader: an epoch. The first is
-    /// 1.
-    Incarnation(u32)
+/// Defines an id that is a counter in its upper half and a nonce in its lower half. A restore turns
+/// the counter back, and the nonce then keeps the ids of the two histories apart.
+///
+/// It is stored as one integer, so an id from a release that had no nonces is still valid, and is
+/// lower than every new one. People are shown only the counter, in messages and in JSON.
+macro_rules! number_with_nonce {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u128);
+
+        impl $name {
+            /// The id with this counter and this random number.
+            pub const fn new(number: u64, nonce: u64) -> Self {
+                $name((number as u128) << u64::BITS | nonce as u128)
+            }
+
+            /// The counter, which orders the ids of one history.
+            pub const fn number(self) -> u64 {
+                (self.0 >> u64::BITS) as u64
+            }
+
+            /// The random number, which no other id has.
+            pub const fn nonce(self) -> u64 {
+                self.0 as u64
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.number().fmt(f)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match serializer.is_human_readable() {
+                    true => self.number().serialize(serializer),
+                    false => self.0.serialize(serializer),
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                match deserializer.is_human_readable() {
+                    true => u64::deserialize(deserializer).map(|number| $name::new(number, 0)),
+                    false => u128::deserialize(deserializer).map($name),
+                }
+            }
+        }
+    };
+}
+
+number_with_nonce! {
+    /// One run of the database, between two restarts or changes of leader: an epoch. The first has
+    /// the number 1.
+    Incarnation
 }
 
 number! {
@@ -41,9 +95,16 @@ number! {
     Serial(u64)
 }
 
-number! {
+number_with_nonce! {
     /// One build of an index. A later build, of any index, has a higher generation.
-    Generation(u64)
+    Generation
+}
+
+impl Incarnation {
+    /// An incarnation that comes after this one and after every other with the same number.
+    pub fn next(self, nonce: u64) -> Incarnation {
+        Incarnation::new(self.number().saturating_add(1), nonce)
+    }
 }
 
 /// A transaction that writes. A database may reuse an id after a crash, but never the pair.

@@ -28,6 +28,6 @@ pub use feed::{Commit, FeedBatch, FeedEvent, FeedRecord};
 pub use high_water_mark::{HighWaterMark, HighWaterMarks};
 pub use horizon::Horizon;
 pub use ids::{Command, Generation, Incarnation, Position, Serial, ShardId, Stamp, Writer};
-pub use incarnation::{IncarnationNonce, IncarnationStart};
+pub use incarnation::{FeedCursor, IncarnationNonce, IncarnationStart};
 pub use snapshot::{OwnChanges, RolledBackCommands, RunningWriters, Snapshot, WriterOutcome};
 pub use stream::{Change, ChangeBatch};

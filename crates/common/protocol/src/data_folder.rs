@@ -1,7 +1,7 @@
 //! A member's data folder.
 //!
 //! A process uses a folder only if it is empty, or if its identity file names this member, this
-//! cluster and this format. The folder is then locked for as long as the process lives.
+//! cluster and a format that it can read. The folder is then locked for as long as the process lives.
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, read_checksummed, write_atomically, write_checksummed};
 
 /// The version of the folder's layout.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
+/// A store's files in this format can still be read. A node's cannot, but they can be recomputed.
+const PREVIOUS_FORMAT: u32 = 6;
 const IDENTITY: &str = "identity.json";
 /// A copy with a checksum. No peer can restore a folder's identity, so each file repairs the other.
 const SPARE_IDENTITY: &str = "identity.spare";
@@ -67,16 +69,15 @@ fn claim(path: &Path, identity: &FolderIdentity) -> io::Result<DataFolder> {
     })?;
     match read_checksummed(&path.join(SPARE_IDENTITY)).or_else(|_| fs::read(path.join(IDENTITY))) {
         Ok(found) => {
-            identity.check(&found).map_err(io::Error::other)?;
-            repair_identity(path, &found);
+            match identity.check(&found).map_err(io::Error::other)? {
+                FORMAT => repair_identity(path, &found),
+                // The previous release must refuse the folder before this one writes to it.
+                _ => write_identity(path, identity)?,
+            }
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             expect_empty(path)?;
-            let text = serde_json::to_vec_pretty(identity)?;
-            // The spare is written first, because its checksum shows whether it is intact if a
-            // crash leaves it alone.
-            write_checksummed(&path.join(SPARE_IDENTITY), &text)?;
-            write_atomically(&path.join(IDENTITY), &text)?;
+            write_identity(path, identity)?;
             File::open(path.join(".."))?.sync_all()?;
         }
         Err(error) => return Err(error),
@@ -99,6 +100,14 @@ fn make_private(folder: &File) -> io::Result<()> {
         mode if mode & 0o077 == 0 => Ok(()),
         mode => folder.set_permissions(Permissions::from_mode(mode & !0o077)),
     }
+}
+
+fn write_identity(path: &Path, identity: &FolderIdentity) -> io::Result<()> {
+    let text = serde_json::to_vec_pretty(identity)?;
+    // The spare is written first, because its checksum shows whether it is intact if a crash leaves
+    // it alone.
+    write_checksummed(&path.join(SPARE_IDENTITY), &text)?;
+    write_atomically(&path.join(IDENTITY), &text)
 }
 
 /// One intact file is enough to go on with, so a failure here can wait for the next start.
@@ -140,7 +149,8 @@ impl FolderIdentity {
         }
     }
 
-    fn check(&self, found: &[u8]) -> Result<(), String> {
+    /// Returns the format of a folder that this member may use.
+    fn check(&self, found: &[u8]) -> Result<u32, String> {
         #[derive(Deserialize)]
         struct FormatHeader {
             format: u32,
@@ -149,7 +159,7 @@ impl FolderIdentity {
             format!("{IDENTITY} is damaged ({error}); empty the folder to refill it from its peers")
         };
         let FormatHeader { format } = serde_json::from_slice(found).map_err(damaged)?;
-        if format != FORMAT {
+        if ![FORMAT, PREVIOUS_FORMAT].contains(&format) {
             return Err(format!(
                 "it has format version {format}, and this release reads {FORMAT}; \
                  run the release that wrote it"
@@ -169,7 +179,13 @@ impl FolderIdentity {
                 found.stores.join(", ")
             ));
         }
-        Ok(())
+        if format == PREVIOUS_FORMAT && found.stores.is_empty() {
+            return Err(format!(
+                "it is a node's folder of format version {format}, and this release reads {FORMAT}; \
+                 empty it, keep the stores' folders, and have the indexes rebuilt from their tables"
+            ));
+        }
+        Ok(format)
     }
 }
 

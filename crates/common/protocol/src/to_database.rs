@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedBatch, Position, ShardId};
+use snapdex_mvcc::{FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_schema::{Error, ErrorKind, Result};
 
 pub use crate::search_snapshot::{IndexCatalogueEntry, SearchSnapshot};
@@ -75,8 +75,8 @@ pub struct UnpinSnapshots {
 /// Waits for the feed to pass a position, up to [`crate::to_node::LONG_POLL`].
 #[derive(Serialize, Deserialize)]
 pub struct ReadFeed {
-    /// The position that the caller has reached.
-    pub after: Position,
+    /// The place that the caller has reached.
+    pub after: FeedCursor,
     /// The shards that it reads for, unless it wants every record. Commits to others are left out.
     pub shards: Option<Vec<ShardId>>,
 }
@@ -144,11 +144,14 @@ impl From<Error> for DatabaseError {
     }
 }
 
-/// A range of the feed, or a notice that it has been trimmed.
+/// A range of the feed, or the reason why the caller cannot have one.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FeedReply {
     /// What follows the caller's position. It is empty if nothing happened.
     Batch(FeedBatch),
-    /// The feed is kept only after this position. A replica from before it must copy a peer.
-    Trimmed(Position),
+    /// The feed is kept only after this place. A replica from before it must copy a peer.
+    Trimmed(FeedCursor),
+    /// The caller has followed a history that the database lacks. The database has confirmed that
+    /// it leads, and its own feed ends at this place.
+    Diverged(FeedCursor),
 }

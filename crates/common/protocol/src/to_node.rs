@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Position, ShardId, Snapshot};
+use snapdex_mvcc::{FeedCursor, Generation, IncarnationNonce, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
 use crate::map::{ClusterMap, MapId};
@@ -23,6 +23,7 @@ requests! {
     GetNodeReport = 23 => NodeReport;
     SearchAtSnapshot = 24 => Result<String>;
     Ping = 39 => ();
+    IdentifyDatabase = 53 => Option<IncarnationNonce>;
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
@@ -83,8 +84,8 @@ pub enum ChangeMap {
         generation: Generation,
         /// What it indexes.
         definition: IndexDefinition,
-        /// The feed's present position.
-        start: Position,
+        /// The present end of the feed.
+        start: FeedCursor,
     },
     /// Removes generations, with their data.
     Drop(Vec<Generation>),
@@ -137,6 +138,11 @@ pub struct SearchAtSnapshot {
     /// The snapshot, which stays open until the reply has come.
     pub snapshot: Snapshot,
 }
+
+/// Asks a node which incarnation is its database. The node gets a fresh snapshot, and replies with
+/// its nonce. That incarnation was therefore the leader at some time after the request.
+#[derive(Serialize, Deserialize)]
+pub struct IdentifyDatabase;
 
 /// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.
 #[derive(Serialize, Deserialize)]

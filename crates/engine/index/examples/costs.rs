@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use snapdex_index::{BackgroundJob, Replica, ReplicaState};
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, Generation,
     HighWaterMarks, Horizon, Incarnation, OwnChanges, Position, Serial, ShardId, Snapshot, Stamp,
     Writer,
 };
@@ -35,8 +35,9 @@ struct ReplicaBenchmark {
 fn main() {
     let rows: u64 = std::env::args().nth(1).map_or(1_000_000, |rows| rows.parse().unwrap());
     let dir = tempfile::tempdir().unwrap();
-    let open =
-        || Replica::open(dir.path(), SHARD, Arc::new(table::mapping()), Position(0)).unwrap();
+    let open = || {
+        Replica::open(dir.path(), SHARD, Arc::new(table::mapping()), FeedCursor::default()).unwrap()
+    };
     let mut bench = ReplicaBenchmark::new(open(), Catalogue::new(1, rows));
 
     bench.build();
@@ -206,7 +207,8 @@ impl ReplicaBenchmark {
         let position = Position(after.0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
         self.timed(|replica| {
-            replica.feed(&FeedBatch { after, through: position, records }).unwrap()
+            let [after, through] = [after, position].map(|it| FeedCursor::default().at(it));
+            replica.feed(&FeedBatch { after, through, records }).unwrap()
         });
     }
 

@@ -14,7 +14,7 @@ use nix::time::ClockId;
 use snapdex_index::{BackgroundJob, CleanupMode, Replica};
 use snapdex_larkspur::{Catalogue, FINANCE_REPORT, Random, table};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, Generation,
     HighWaterMarks, Horizon, Incarnation, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_query::{Body, Request};
@@ -144,7 +144,8 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 impl TestShard {
     fn make(case: DeadVersionsCase, catalogue: &Catalogue) -> TestShard {
         let dir = TempDir::new().unwrap();
-        let replica = Replica::open(dir.path(), SHARD, table::mapping().into(), Position(0));
+        let replica =
+            Replica::open(dir.path(), SHARD, table::mapping().into(), FeedCursor::default());
         let mut shard = TestShard {
             case,
             replica: replica.unwrap(),
@@ -248,7 +249,8 @@ impl TestShard {
         let after = self.replica.received();
         let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
-        self.replica.feed(&FeedBatch { after, through: position, records }).unwrap();
+        let [after, through] = [after, position].map(|it| FeedCursor::default().at(it));
+        self.replica.feed(&FeedBatch { after, through, records }).unwrap();
     }
 
     fn tick(&mut self) {

@@ -16,7 +16,7 @@ use nix::time::ClockId;
 use snapdex_index::{BackgroundJob, Replica, ReplicaState};
 use snapdex_larkspur::{Catalogue, Random, table};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Generation,
+    Change, ChangeBatch, Command, Commit, FeedBatch, FeedCursor, FeedEvent, FeedRecord, Generation,
     HighWaterMarks, Horizon, Incarnation, Position, Serial, ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_query::{Body, Request};
@@ -176,7 +176,8 @@ impl TestShard {
     fn build(table: &Table, number: u64, costs: &mut CpuCosts) -> TestShard {
         let dir = TempDir::new().unwrap();
         let replica =
-            Replica::open(dir.path(), SHARD, table::mapping().into(), Position(0)).unwrap();
+            Replica::open(dir.path(), SHARD, table::mapping().into(), FeedCursor::default())
+                .unwrap();
         let published = replica.state();
         let pin = Snapshot::at(Position(0));
         let mut shard =
@@ -232,6 +233,7 @@ impl TestShard {
         let record = |(event, at)| Arc::new(FeedRecord { position: Position(at), event });
         let records: Vec<_> = events.zip(after.0 + 1..).map(record).collect();
         if let Some(through) = records.last().map(|record| record.position) {
+            let [after, through] = [after, through].map(|it| FeedCursor::default().at(it));
             self.replica.feed(&FeedBatch { after, through, records }).unwrap();
             self.published = self.replica.state();
         }

@@ -12,15 +12,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdex_mvcc::{Change, Horizon, IncarnationStart, Position, RolledBackCommands, Writer};
+use snapdex_mvcc::{Change, Horizon, Incarnation, Position, RolledBackCommands, Writer};
 use snapdex_schema::{Mapping, Row};
 use snapdex_segment::Doc;
 
 use crate::commit_replay::replay;
-use crate::incarnation_chain::IncarnationChain;
 use crate::part_state::PartWithVisibility;
 use crate::pending_feed_events::{PendingFeedEventQueue, ShardFeedEvent};
-use crate::state::{RESTORED, ReplicaLifecyclePhase, ReplicaState};
+use crate::state::{ReplicaLifecyclePhase, ReplicaState};
 use crate::undo_log::UndoRecord;
 use crate::unresolved_changes::PendingChange;
 
@@ -50,9 +49,7 @@ impl ReplicaState {
                     self.fail_on(result);
                     self.forget(writer);
                 }
-                ShardFeedEvent::Incarnation(incarnation_start) => {
-                    self.begin_incarnation(&incarnation_start)
-                }
+                ShardFeedEvent::Incarnation(incarnation) => self.begin_incarnation(incarnation),
                 ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),
             }
         }
@@ -84,7 +81,6 @@ impl ReplicaState {
                 }
                 Change::BackfillComplete(backfill) => {
                     self.expect_backfill()?;
-                    self.progress.incarnations = IncarnationChain::starting_with(backfill.nonce);
                     self.progress.phase =
                         ReplicaLifecyclePhase::Ready { backfill: Arc::new(backfill) };
                 }
@@ -163,12 +159,7 @@ impl ReplicaState {
         self.overlays.forget(writer);
     }
 
-    fn begin_incarnation(&mut self, incarnation_start: &IncarnationStart) {
-        match self.progress.incarnations.extended(incarnation_start) {
-            Some(incarnations) => self.progress.incarnations = incarnations,
-            None => self.fail_on(Err(RESTORED.into())),
-        }
-        let incarnation = incarnation_start.incarnation;
+    fn begin_incarnation(&mut self, incarnation: Incarnation) {
         self.progress.incarnation = self.progress.incarnation.max(incarnation);
         self.progress.streams.forget_before(incarnation);
         for part_state in &mut self.part_states {
@@ -190,7 +181,7 @@ impl ReplicaState {
         self.overlays.trim(&self.part_states);
     }
 
-    fn fail_on(&mut self, result: Result<(), ApplyError>) {
+    pub(crate) fn fail_on(&mut self, result: Result<(), ApplyError>) {
         if let Err(reason) = result {
             self.progress.phase = ReplicaLifecyclePhase::Failed { reason: reason.into() };
         }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Position, ShardId};
+use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_schema::Mapping;
 
 use crate::error::{IndexError, Result};
@@ -44,13 +44,13 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     /// The manifest of a replica that has nothing yet.
-    pub fn empty(shard: ShardId, start: Position) -> Self {
+    pub fn empty(shard: ShardId, start: FeedCursor) -> Self {
         Manifest {
             id: FileId(0),
             shard,
             log_index: 0,
-            progress: ReplicaProgress::default(),
-            outcomes: PendingFeedEventQueue::new(start),
+            progress: ReplicaProgress::new(start),
+            outcomes: PendingFeedEventQueue::new(start.position),
             part_states: Vec::new(),
         }
     }

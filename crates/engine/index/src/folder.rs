@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{IndexError, Result};
 
 /// The version of the layout of every file but segments, which have their own.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 const STAGING: &str = "staging";
 const DAMAGED: &str = "damaged";

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    FeedBatch, FeedEvent, Horizon, IncarnationStart, Position, RolledBackCommands, Serial, ShardId,
-    Writer,
+    FeedBatch, FeedCursor, FeedEvent, Horizon, Incarnation, IncarnationNonce, Position,
+    RolledBackCommands, Serial, ShardId, Writer,
 };
 use snapdex_planted_bugs::Bug;
 
@@ -30,7 +30,7 @@ pub enum ShardFeedEvent {
     /// A writer committed, and its changes here end at `mark`.
     Commit { writer: Writer, rolled_back: RolledBackCommands, mark: Serial },
     /// Writers of earlier incarnations that have not committed never will.
-    Incarnation(IncarnationStart),
+    Incarnation(Incarnation),
     /// No other snapshots than these will be asked about.
     Horizon(Arc<Horizon>),
 }
@@ -42,14 +42,18 @@ impl PendingFeedEventQueue {
     }
 
     /// Queues what is new in `batch` and concerns `shard`, unless `limit` outcomes wait already.
+    /// The batch must continue what has been received so far, which ends under `nonce`.
     pub fn receive(
         &mut self,
         shard: ShardId,
+        nonce: IncarnationNonce,
         batch: &FeedBatch,
         limit: usize,
     ) -> Result<(), FeedGap> {
-        let leaves_gap = batch.after > self.received && !Bug::LostBatchTakenAsApplied.is_planted();
-        if leaves_gap || self.queue.len() >= limit {
+        let is_old = batch.through.position <= self.received;
+        let continues = batch.passes_through(FeedCursor { position: self.received, nonce })
+            || (batch.after.position > self.received && Bug::LostBatchTakenAsApplied.is_planted());
+        if !(is_old || continues) || self.queue.len() >= limit {
             return Err(FeedGap { received: self.received });
         }
         for record in &batch.records {
@@ -59,7 +63,7 @@ impl PendingFeedEventQueue {
                 self.queue.extend(outcome.map(|outcome| (record.position, outcome)));
             }
         }
-        self.received = self.received.max(batch.through);
+        self.received = self.received.max(batch.through.position);
         Ok(())
     }
 
@@ -93,7 +97,7 @@ impl ShardFeedEvent {
                 rolled_back: commit.rolled_back.clone(),
             },
             FeedEvent::Incarnation(incarnation_start) => {
-                ShardFeedEvent::Incarnation(*incarnation_start)
+                ShardFeedEvent::Incarnation(incarnation_start.incarnation)
             }
             FeedEvent::Horizon(horizon) => ShardFeedEvent::Horizon(Arc::new(horizon.clone())),
         })

@@ -15,7 +15,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use snapdex_mvcc::{ChangeBatch, FeedBatch, Incarnation, Position, Serial, ShardId};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Incarnation, Position, Serial, ShardId};
 use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
@@ -30,7 +30,7 @@ use crate::merge_policy::{
 use crate::part_state::PartWithVisibility;
 use crate::pending_feed_events::PendingFeedEventQueue;
 use crate::rewrite::RewritePlan;
-use crate::state::ReplicaState;
+use crate::state::{RESTORED, ReplicaState};
 use crate::term_tables::make_tables;
 use crate::undo_log::UndoLog;
 use crate::unresolved_changes::UnresolvedChanges;
@@ -64,7 +64,7 @@ impl Replica {
         dir: &Path,
         shard: ShardId,
         mapping: Arc<Mapping>,
-        start: Position,
+        start: FeedCursor,
     ) -> Result<Self> {
         let folder = match ReplicaFolder::current(dir)? {
             Some(folder) => folder,
@@ -185,6 +185,16 @@ impl Replica {
         self.outcomes.received()
     }
 
+    /// How far the feed has been received, and in which history.
+    pub fn cursor(&self) -> FeedCursor {
+        FeedCursor { position: self.received(), nonce: self.state.progress.incarnations.latest() }
+    }
+
+    /// Stops answering, because the database says that its feed lacks [`cursor`](Self::cursor).
+    pub fn fail_as_diverged(&mut self) {
+        self.state.fail_on(Err(RESTORED.into()));
+    }
+
     /// The replica as it is now, for searches. Later changes do not affect it.
     pub fn state(&self) -> ReplicaState {
         self.state.clone()
@@ -214,10 +224,14 @@ impl Replica {
     }
 
     /// Applies a batch of the feed, which may overlap earlier batches, and may include or omit the
-    /// commits of other shards. The whole batch is rejected if it leaves a gap, or while
-    /// [`ReplicaSizeThresholds::queued_outcomes`] events are waiting for the log.
+    /// commits of other shards. The whole batch is rejected if it leaves a gap, if it is of another
+    /// history, or while [`ReplicaSizeThresholds::queued_outcomes`] events are waiting for the log.
     pub fn feed(&mut self, batch: &FeedBatch) -> Result<(), FeedGap> {
-        self.outcomes.receive(self.state.shard, batch, self.state.limits.queued_outcomes)?;
+        let FeedCursor { position, nonce } = self.cursor();
+        self.outcomes.receive(self.state.shard, nonce, batch, self.state.limits.queued_outcomes)?;
+        if self.received() > position {
+            self.state.progress.incarnations.follow(batch.through.nonce);
+        }
         self.state.resolve(&mut self.outcomes);
         Ok(())
     }

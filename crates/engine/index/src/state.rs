@@ -5,7 +5,7 @@
 //! this order, and which `docs/visibility.md` refers to by the same numbers:
 //!
 //! 1. The backfill is complete, and the snapshot includes all of it.
-//! 2. The replica has followed the chain of incarnations to the snapshot's nonce.
+//! 2. The feed that the replica has followed is that of the snapshot's history.
 //! 3. The horizon keeps the snapshot, so cleanup has removed nothing that it sees.
 //! 4. The stream has reached the caller's own mark, and the caller's changes are still unresolved.
 //! 5. Every record of the feed up to the snapshot's position has been applied. A commit is applied
@@ -14,12 +14,12 @@
 //! A state is immutable, so what was proved about it stays true for as long as a search holds it.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{
-    Horizon, Incarnation, IncarnationNonce, OwnChanges, Position, Serial, ShardId, Snapshot, Writer,
+    FeedBatch, FeedCursor, Horizon, Incarnation, OwnChanges, Position, Serial, ShardId, Snapshot,
+    Writer,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_segment::{Part, Segment, View, are_intact};
@@ -48,28 +48,39 @@ pub struct ReplicaState {
 }
 
 /// How far the stream and the feed have been applied to the shard as a whole.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReplicaProgress {
     pub phase: ReplicaLifecyclePhase,
     pub streams: StreamProgress,
     /// The last incarnation that the feed announced. Unresolved writers of earlier ones are gone.
     pub incarnation: Incarnation,
+    /// The history of the feed that has been received, which may be more than has been applied.
     pub incarnations: IncarnationChain,
     /// The snapshots that can still be answered.
     pub horizon: Arc<Horizon>,
 }
 
 impl ReplicaProgress {
+    /// The progress of an empty replica that wants the feed from after `start`.
+    pub fn new(start: FeedCursor) -> Self {
+        ReplicaProgress {
+            phase: ReplicaLifecyclePhase::Building,
+            streams: StreamProgress::default(),
+            incarnation: Incarnation::default(),
+            incarnations: IncarnationChain::starting_with(start.nonce),
+            horizon: Arc::default(),
+        }
+    }
+
     pub fn is_building(&self) -> bool {
         matches!(self.phase, ReplicaLifecyclePhase::Building)
     }
 }
 
 /// The stages of a replica's life, in order.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ReplicaLifecyclePhase {
     /// Backfill rows are arriving. Feed events wait, since they may end rows that have yet to come.
-    #[default]
     Building,
     /// The backfill is complete. It holds the rows that this snapshot saw.
     Ready { backfill: Arc<Snapshot> },
@@ -125,7 +136,7 @@ impl ReplicaState {
             ReplicaLifecyclePhase::Ready { .. } => {}
         }
         // Step 2: the chain of incarnations.
-        self.proves_history(snapshot.nonce)?;
+        self.proves_history(snapshot)?;
         // Step 3: the horizon.
         if !self.progress.horizon.keeps(snapshot) {
             return Err(CatchUpError::Closed);
@@ -173,11 +184,13 @@ impl ReplicaState {
         self.position
     }
 
-    /// Advances to the end of `empty_range`, a range of the feed with no record for this shard, if
-    /// everything before that range has been applied.
-    pub fn skip_empty_range(&mut self, empty_range: Range<Position>) {
-        if empty_range.contains(&self.position) {
-            self.position = empty_range.end;
+    /// Advances over `empty_range`, a range of the feed under one nonce with no record for this
+    /// shard, if it is of the replica's history and everything before it has been applied.
+    pub fn skip_empty_range(&mut self, empty_range: &FeedBatch) {
+        let nonce = self.progress.incarnations.latest();
+        let is_empty = empty_range.records.is_empty() && empty_range.through.nonce == nonce;
+        if is_empty && empty_range.passes_through(FeedCursor { position: self.position, nonce }) {
+            self.position = empty_range.through.position;
         }
     }
 
@@ -231,10 +244,10 @@ impl ReplicaState {
         Some((own, own.marks.get(self.shard)?))
     }
 
-    fn proves_history(&self, nonce: IncarnationNonce) -> Result<(), CatchUpError> {
-        if self.progress.incarnations.contains(nonce) {
+    fn proves_history(&self, snapshot: &Snapshot) -> Result<(), CatchUpError> {
+        if self.progress.incarnations.shares(snapshot.nonce, snapshot.position) {
             Ok(())
-        } else if self.position < nonce.since {
+        } else if self.position < snapshot.nonce.since {
             Err(CatchUpError::Behind)
         } else {
             Err(CatchUpError::Failed(RESTORED.into()))

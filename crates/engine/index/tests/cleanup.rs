@@ -12,13 +12,13 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use snapdex_index::{BackgroundJob, CatchUpError, Replica, ReplicaSizeThresholds, ReplicaStats};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Horizon, Incarnation,
-    Position, Serial, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation, Position,
+    Serial, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 use tempfile::TempDir;
 
-use crate::common::{marks, open, read, row, settle};
+use crate::common::{batch, marks, open, read, row, settle};
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
@@ -75,7 +75,7 @@ impl TestShard {
         let after = self.replica.received();
         let position = Position(self.replica.received().0 + 1);
         let records = vec![Arc::new(FeedRecord { position, event })];
-        self.replica.feed(&FeedBatch { after, through: position, records }).unwrap();
+        self.replica.feed(&batch(after, position, records)).unwrap();
     }
 
     /// Commits an update of these keys.

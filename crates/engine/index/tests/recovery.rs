@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use snapdex_index::{IndexError, Replica, ReplicaSizeThresholds};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Incarnation, Position,
-    Serial, ShardId, Snapshot, Stamp, Writer,
+    Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Incarnation, Position, Serial,
+    ShardId, Snapshot, Stamp, Writer,
 };
 use snapdex_schema::Key;
 use tempfile::TempDir;
 
-use crate::common::{SHARD, mapping, marks, open, read, row};
+use crate::common::{SHARD, batch, mapping, marks, open, read, row};
 
 const ROWS: i64 = 100;
 
@@ -50,7 +50,7 @@ fn update(replica: &mut Replica, keys: impl Iterator<Item = i64>) {
     let commit =
         Commit { writer, rolled_back: Default::default(), marks: marks(Some(replica.stream().1)) };
     let records = vec![Arc::new(FeedRecord { position, event: FeedEvent::Commit(commit) })];
-    replica.feed(&FeedBatch { after, through: position, records }).unwrap();
+    replica.feed(&batch(after, position, records)).unwrap();
 }
 
 fn checkpoint(replica: &mut Replica) {
@@ -219,7 +219,7 @@ fn a_checkpoint_writes_only_what_is_new() {
     let before = files(&replica);
     let after = replica.received();
     let through = Position(50);
-    replica.feed(&FeedBatch { after, through, records: Vec::new() }).unwrap();
+    replica.feed(&batch(after, through, Vec::new())).unwrap();
     checkpoint(&mut replica);
     assert_eq!(replica.checkpoint().position, through);
     assert_eq!(files(&replica).difference(&before).count(), 1);

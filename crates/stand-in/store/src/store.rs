@@ -3,13 +3,14 @@
 //! Requests from both go to the [`Leader`], if this store has one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::RwLock;
 use snapdex_consensus::Status;
 use snapdex_link::{CommitFeed, FeedTrim};
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Incarnation, Position};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, StoreReport, TableVersionCounts,
@@ -39,6 +40,9 @@ pub struct Store {
     network: Network,
     budgets: Arc<MemoryBudgets>,
     leader: RwLock<Option<Arc<Leader>>>,
+    /// Whether any store is known to have served since this process started. If none has, the
+    /// database may just have been restored.
+    has_been_served: AtomicBool,
 }
 
 /// How a store's memory is divided.
@@ -62,7 +66,8 @@ impl Store {
         budgets: Arc<MemoryBudgets>,
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
-        Store { me, replica, cleaner, network, budgets, leader: RwLock::default() }
+        let (leader, has_been_served) = Default::default();
+        Store { me, replica, cleaner, network, budgets, leader, has_been_served }
     }
 
     /// Cleans this store's rows, for ever.
@@ -74,11 +79,15 @@ impl Store {
     pub async fn lead_when_elected(self: Arc<Self>) {
         let mut status = self.replica.group.status();
         let term_led = |status: &Status| (status.leader == Some(self.me)).then_some(status.term);
-        while let Ok(term) =
-            status.wait_for(|now| term_led(now).is_some()).await.map(|now| now.term)
-        {
+        let is_elected = |status: &Status| {
+            let follows = status.leader.is_some_and(|leader| leader != self.me);
+            self.has_been_served.fetch_or(follows, Relaxed);
+            term_led(status).is_some()
+        };
+        let mut above = Incarnation::default();
+        while let Ok(term) = status.wait_for(is_elected).await.map(|now| now.term) {
             tokio::select! {
-                _ = self.lead(term) => {}
+                outranked = self.lead(term, above) => above = outranked.unwrap_or(above),
                 _ = async { status.wait_for(|now| term_led(now) != Some(term)).await.is_ok() } => {}
             }
             tracing::info!("no longer leading");
@@ -86,16 +95,24 @@ impl Store {
         }
     }
 
-    async fn lead(self: &Arc<Self>, term: u64) -> Result<(), LeadershipLost> {
+    /// Runs one incarnation. If it must give way to one with a higher number, the result says above
+    /// which.
+    async fn lead(
+        self: &Arc<Self>,
+        term: u64,
+        above: Incarnation,
+    ) -> Result<Incarnation, LeadershipLost> {
         let replica = self.replica.clone();
         let network = self.network.clone();
         let leader =
-            Arc::new(Leader::begin_incarnation(replica, term, network, self.clone()).await?);
+            Arc::new(Leader::begin_incarnation(replica, term, above, network, self.clone()).await?);
         let _guard = LeadershipGuard(self);
         self.budgets.tables.forget_size();
         *self.leader.write() = Some(leader.clone());
-        leader.run().await;
-        Ok(())
+        tokio::select! {
+            () = leader.run() => Err(LeadershipLost),
+            later = leader.outranked() => Ok(later),
+        }
     }
 
     fn leader(&self) -> Result<Arc<Leader>, LeadershipLost> {
@@ -133,6 +150,12 @@ impl Drop for LeadershipGuard<'_> {
 #[async_trait]
 impl snapdex_sql::Host for Store {
     async fn admit(&self) -> rows::Result<Arc<dyn snapdex_sql::Leadership>> {
+        // A restored database may have to begin another incarnation, which would end the session.
+        if !self.has_been_served.load(Relaxed) {
+            let leader = self.leader().map_err(|_| self.not_leader_error())?;
+            leader.surveyed().await.map_err(|_| self.not_leader_error())?;
+            self.has_been_served.store(true, Relaxed);
+        }
         // A leader that is cut off from the majority must not accept sessions. The client should
         // try the new leader instead.
         match self.leader() {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use snapdex_mvcc::{Change, Incarnation, Serial};
 
 /// The maximum size of a batch's header.
-const HEAD_BYTES: usize = 32;
+const HEAD_BYTES: usize = 40;
 const USUAL_CHANGE_BYTES: usize = 256;
 /// The tag that postcard gives [`Change::Backfill`].
 const BACKFILL_TAG: u8 = 3;
@@ -91,7 +91,7 @@ mod tests {
         #[test]
         fn joined_runs_are_the_batch_of_their_changes(
             runs in prop::collection::vec(prop::collection::vec(any::<(i64, String)>(), 0..100), 0..4),
-            incarnation in any::<u32>().prop_map(Incarnation),
+            incarnation in any::<u128>().prop_map(Incarnation),
             first in any::<u64>().prop_map(Serial),
         ) {
             let mut joined = EncodedChanges::default();

@@ -58,7 +58,7 @@ impl FakeCluster {
         let layout = IndexRouting {
             generation,
             definition: definition.clone(),
-            start: Position(0),
+            start: Default::default(),
             shards: vec![NODES.map(MemberId::of).to_vec(); shards.into()],
             initial_boots: vec![],
         };

@@ -59,12 +59,12 @@ impl SimulatedCluster {
             caches_counts: true,
             mapping,
         };
-        let generation = Generation(self.map.routings.len() as u64 + 1);
+        let generation = Generation(self.map.routings.len() as u128 + 1);
         let shards = place_generation(&self.map, &self.node_reports(), generation, &definition);
         let routing = IndexRouting {
             generation,
             definition,
-            start: Position(0),
+            start: Default::default(),
             shards,
             initial_boots: vec![],
         };

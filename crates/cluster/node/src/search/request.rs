@@ -87,6 +87,6 @@ impl ParsedIndexRequest {
     }
 
     fn cache(&self) -> IndexCacheHandle<'_> {
-        self.caches.of_index(self.routing.generation.0, self.routing.definition.caches_counts)
+        self.caches.of_index(self.routing.generation.nonce(), self.routing.definition.caches_counts)
     }
 }

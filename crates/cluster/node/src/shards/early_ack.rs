@@ -79,7 +79,7 @@ mod tests {
 
     use super::*;
 
-    fn batch(incarnation: u32, first: u64, changes: usize) -> ChangeBatch {
+    fn batch(incarnation: u128, first: u64, changes: usize) -> ChangeBatch {
         let incarnation = Incarnation(incarnation);
         let changes = vec![Change::Abort(Writer { incarnation, id: 1 }); changes];
         ChangeBatch { incarnation, first: Serial(first), changes }
@@ -109,7 +109,7 @@ mod tests {
         /// not at all, and the replica is anywhere.
         #[test]
         fn it_says_what_the_replica_will(
-            log in prop::collection::vec((1..4_u32, 0..6_u64, 0..4_usize), 12),
+            log in prop::collection::vec((1..4_u128, 0..6_u64, 0..4_usize), 12),
             reports in prop::collection::vec((1..=12_usize, prop::option::weighted(0.2, 0..=12_usize)), 0..30),
         ) {
             let log: Vec<_> = log.into_iter().map(|(a, b, c)| batch(a, b, c)).collect();

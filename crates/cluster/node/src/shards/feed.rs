@@ -19,6 +19,10 @@
 //! Each replica has its own position, which is saved with its files. A replica that has fallen
 //! behind the subscription, by restarting or by overflowing its inbox, sees a gap and reads the
 //! feed by itself until it has caught up. So an inbox need not be reliable.
+//!
+//! Every batch and every empty range carries its nonce, so a replica takes none that is of another
+//! history than its own. If the database is restored, the subscription starts again from the end of
+//! the restored feed, and each replica that is not there asks the database for itself.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +31,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use snapdex_mvcc::{FeedBatch, FeedEvent, FeedRecord, Position, ShardId};
+use snapdex_mvcc::{FeedBatch, FeedCursor, FeedEvent, FeedRecord, Position, ShardId};
 use snapdex_protocol::to_database::FeedReply;
 use tokio::sync::{mpsc, watch};
 
@@ -49,8 +53,8 @@ const PAUSE_AFTER_LARGE_BATCH: Duration = Duration::from_millis(3);
 pub struct FeedDispatcher {
     subscribers: Mutex<HashMap<ShardId, Subscriber>>,
     /// Every inbox has been offered its records up to here. It changes only under the `subscribers`
-    /// lock.
-    dispatched: watch::Sender<Position>,
+    /// lock. When it jumps or its nonce changes, every empty range begins again in the same step.
+    dispatched: watch::Sender<FeedCursor>,
     pub time: Stopwatch,
 }
 
@@ -70,9 +74,7 @@ pub struct FeedInbox {
 #[derive(Clone)]
 pub struct EmptyFeedRange {
     since: Arc<AtomicU64>,
-    /// What was dispatched up to this position must not be trusted.
-    invalidated: Arc<AtomicU64>,
-    dispatched: watch::Receiver<Position>,
+    dispatched: watch::Receiver<FeedCursor>,
 }
 
 impl FeedDispatcher {
@@ -80,33 +82,32 @@ impl FeedDispatcher {
     pub fn subscribe(&self, shard: ShardId) -> FeedInbox {
         let (inbox, batches) = mpsc::channel(INBOX_BATCHES);
         let mut subscribers = self.subscribers.lock();
-        let since = Arc::new(AtomicU64::new(self.dispatched.borrow().0));
+        let since = Arc::new(AtomicU64::new(self.dispatched.borrow().position.0));
         subscribers.retain(|_, subscriber| !subscriber.inbox.is_closed());
         let subscriber = Subscriber { inbox, empty_since: since.clone(), records: Vec::new() };
         subscribers.insert(shard, subscriber);
         FeedInbox {
             batches,
-            empty_range: EmptyFeedRange {
-                since,
-                invalidated: Arc::default(),
-                dispatched: self.dispatched.subscribe(),
-            },
+            empty_range: EmptyFeedRange { since, dispatched: self.dispatched.subscribe() },
         }
     }
 
     /// Follows the feed from the present on. It never returns.
     pub async fn follow(&self, database: &DatabaseClient, metrics: &Metrics) {
-        let present =
-            database.fresh().await.map(|search_snapshot| search_snapshot.snapshot.position);
+        let present = database.fresh().await.map(|fresh| FeedCursor {
+            position: fresh.snapshot.position,
+            nonce: fresh.snapshot.nonce,
+        });
         let mut reply = FeedReply::Trimmed(present.unwrap_or_default());
         let mut shards = None;
         loop {
             let batch = match reply {
                 FeedReply::Batch(batch) => batch,
-                FeedReply::Trimmed(at) => FeedBatch { after: at, through: at, records: Vec::new() },
+                FeedReply::Trimmed(at) | FeedReply::Diverged(at) => FeedBatch::empty_at(at),
             };
             metrics.count_feed(&batch, self.time.time(|| self.dispatch(&batch, shards.as_deref())));
-            if LARGE_BATCH_POSITIONS.contains(&batch.through.0.saturating_sub(batch.after.0)) {
+            let positions = batch.through.position.0.saturating_sub(batch.after.position.0);
+            if LARGE_BATCH_POSITIONS.contains(&positions) {
                 tokio::time::sleep(PAUSE_AFTER_LARGE_BATCH).await;
             }
             shards = self.shards_to_read();
@@ -123,9 +124,12 @@ impl FeedDispatcher {
     /// it woke.
     fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
-        // The feed was trimmed, so every replica has missed the range before this batch.
-        if batch.after > *self.dispatched.borrow() {
-            subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
+        // The feed was trimmed or restored, so every replica has missed the range before this batch.
+        if batch.after != *self.dispatched.borrow() {
+            self.dispatched.send_modify(|dispatched| {
+                subscribers.values_mut().for_each(|each| each.skip_to(batch.after));
+                *dispatched = batch.after;
+            });
         }
         let mut concerned = Vec::new();
         let mut add = |shard: ShardId, subscriber: &mut Subscriber, record: &Arc<FeedRecord>| {
@@ -145,14 +149,26 @@ impl FeedDispatcher {
             }
         }
         // A replica that opened after the request was sent may have commits that the batch omits.
-        if let Some(shards) = shards {
-            for (_, latecomer) in subscribers.iter_mut().filter(|(it, _)| !shards.contains(it)) {
-                latecomer.records.clear();
+        let is_latecomer = |shard: &ShardId| shards.is_some_and(|shards| !shards.contains(shard));
+        if batch.through.nonce != batch.after.nonce {
+            self.dispatched.send_modify(|dispatched| {
+                for (shard, subscriber) in subscribers.iter_mut() {
+                    match is_latecomer(shard) {
+                        true => subscriber.skip_to(batch.through),
+                        false => subscriber.offer(batch),
+                    }
+                }
+                *dispatched = batch.through;
+            });
+            return subscribers.len();
+        }
+        if shards.is_some() {
+            for (_, latecomer) in subscribers.iter_mut().filter(|(shard, _)| is_latecomer(shard)) {
                 latecomer.skip_to(batch.through);
             }
         }
-        for shard in &concerned {
-            subscribers.entry(*shard).and_modify(|subscriber| subscriber.offer(batch.through));
+        for shard in concerned.iter().filter(|shard| !is_latecomer(shard)) {
+            subscribers.entry(*shard).and_modify(|subscriber| subscriber.offer(batch));
         }
         self.dispatched.send_replace(batch.through);
         concerned.len()
@@ -160,20 +176,23 @@ impl FeedDispatcher {
 }
 
 impl Subscriber {
-    /// Sends the collected records, and begins a new empty range whether or not they fit in the
-    /// inbox.
-    fn offer(&mut self, through: Position) {
-        let after = Position(self.empty_since.load(SeqCst));
+    /// Sends the records that were collected from `batch`, and begins a new empty range whether or
+    /// not they fit in the inbox.
+    fn offer(&mut self, batch: &FeedBatch) {
+        let since = Position(self.empty_since.load(SeqCst));
+        // An empty range lies under one nonce, so it ends under the nonce that it began with.
+        let after = batch.after.at(since);
         let records = std::mem::take(&mut self.records);
-        let _ = self.inbox.try_send(FeedBatch { after, through, records });
-        self.empty_since.store(through.0, SeqCst);
+        let _ = self.inbox.try_send(FeedBatch { after, through: batch.through, records });
+        self.empty_since.store(batch.through.position.0, SeqCst);
     }
 
-    /// Records that the subscription has missed what came before `position`, and wakes the replica
-    /// so that it notices.
-    fn skip_to(&mut self, position: Position) {
-        self.empty_since.store(position.0, SeqCst);
-        self.offer(position);
+    /// Records that the subscription has missed what came before `cursor`, and wakes the replica so
+    /// that it notices.
+    fn skip_to(&mut self, cursor: FeedCursor) {
+        self.records.clear();
+        self.empty_since.store(cursor.position.0, SeqCst);
+        self.offer(&FeedBatch::empty_at(cursor));
     }
 }
 
@@ -191,32 +210,30 @@ impl FeedInbox {
 
     /// The next batch for a replica that has the feed up to `received`, or `None` if it must read
     /// the feed by itself. It is cancel-safe.
-    pub async fn next(&mut self, received: Position) -> Option<FeedBatch> {
-        if received.0 < self.empty_range.invalidated.load(SeqCst) {
+    pub async fn next(&mut self, received: FeedCursor) -> Option<FeedBatch> {
+        // The range is read first, because a batch is put in the inbox before the range begins again.
+        let FeedBatch { after: since, .. } = self.empty_range.peek();
+        let is_off_range = received.position < since.position || received.nonce != since.nonce;
+        if is_off_range && self.batches.is_empty() {
             return None;
         }
-        // `since` is read first, because a batch is put in the inbox before `since` advances.
-        if received.0 < self.empty_range.since.load(SeqCst) && self.batches.is_empty() {
-            return None;
-        }
-        self.batches.recv().await.filter(|batch| batch.after <= received)
+        self.batches.recv().await.filter(|batch| batch.after.position <= received.position)
     }
 }
 
 impl EmptyFeedRange {
-    /// No record after its start and through its end concerns the shard.
-    pub fn range(&mut self) -> Range<Position> {
-        // `dispatched` is read first, so the start of the range is at least as new as its end.
-        let dispatched = *self.dispatched.borrow_and_update();
-        Position(self.since.load(SeqCst).max(self.invalidated.load(SeqCst)))..dispatched
+    /// The range, as a batch with no records. It may end before it begins, and then moves nobody.
+    pub fn range(&mut self) -> FeedBatch {
+        self.dispatched.mark_unchanged();
+        self.peek()
     }
 
-    /// Makes the replica read by itself everything that has been dispatched so far. It must call
-    /// this before it learns of an incarnation from another source. If the database has been
-    /// restored, the dispatched records are from another history, and would move the replica past
-    /// commits of this one.
-    pub fn invalidate(&self) {
-        self.invalidated.store(self.dispatched.borrow().0, SeqCst);
+    fn peek(&self) -> FeedBatch {
+        // `dispatched` is read first, so the start of the range is at least as new as its end. It
+        // stays borrowed, so both are of the same history.
+        let through = self.dispatched.borrow();
+        let after = through.at(Position(self.since.load(SeqCst)));
+        FeedBatch { after, through: *through, records: Vec::new() }
     }
 
     /// Waits until the feed has moved on from the last [`range`](Self::range).
@@ -231,7 +248,9 @@ impl EmptyFeedRange {
 mod tests {
     use futures::FutureExt;
     use proptest::prelude::*;
-    use snapdex_mvcc::{Commit, Generation, HighWaterMarks, Horizon, Incarnation, Serial, Writer};
+    use snapdex_mvcc::{
+        Commit, Generation, HighWaterMarks, Horizon, Incarnation, IncarnationNonce, Serial, Writer,
+    };
 
     use super::*;
 
@@ -250,10 +269,20 @@ mod tests {
         Arc::new(FeedRecord { position: Position(position), event })
     }
 
+    fn at(position: u64) -> FeedCursor {
+        FeedCursor::default().at(Position(position))
+    }
+
+    fn positions(batch: FeedBatch) -> Range<Position> {
+        batch.after.position..batch.through.position
+    }
+
     fn batch(position: u64, to: Option<u16>) -> FeedBatch {
-        let after = Position(position - 1);
-        let through = Position(position);
-        FeedBatch { after, through, records: vec![record(position, to)] }
+        FeedBatch {
+            after: at(position - 1),
+            through: at(position),
+            records: vec![record(position, to)],
+        }
     }
 
     #[test]
@@ -262,7 +291,7 @@ mod tests {
         let mut inboxes: Vec<_> = (0..1000).map(|number| feed.subscribe(shard(number))).collect();
         assert_eq!(feed.dispatch(&batch(1, Some(7)), None), 1);
         assert_eq!(inboxes.iter().filter(|inbox| !inbox.batches.is_empty()).count(), 1);
-        assert_eq!(inboxes[8].empty_range.range(), Position(0)..Position(1));
+        assert_eq!(positions(inboxes[8].empty_range.range()), Position(0)..Position(1));
     }
 
     #[test]
@@ -272,26 +301,50 @@ mod tests {
         let mut inbox = feed.subscribe(shard(0));
         (1..=last).for_each(|position| _ = feed.dispatch(&batch(position, Some(0)), None));
         feed.dispatch(&batch(last + 1, Some(1)), None);
-        let mut received = Position(0);
+        let mut received = at(0);
         while let Some(batch) = inbox.next(received).now_or_never().expect("it must not wait") {
             received = batch.through;
         }
-        assert_eq!((received.0, inbox.empty_range.range().start.0), (last - 1, last));
+        assert_eq!((received, inbox.empty_range.range().after), (at(last - 1), at(last)));
     }
 
     #[test]
-    fn what_is_doubted_moves_no_replica() {
+    fn nothing_that_was_dispatched_in_one_history_moves_a_replica_of_another() {
         let feed = FeedDispatcher::default();
         let mut inbox = feed.subscribe(shard(0));
         (1..=9).for_each(|position| {
             _ = feed.dispatch(&batch(position, Some(u16::from(position != 5))), None)
         });
-        assert!(inbox.empty_range.range().contains(&Position(6)));
-        inbox.empty_range.invalidate();
-        assert!(!inbox.empty_range.range().contains(&Position(6)));
-        assert!(inbox.next(Position(3)).now_or_never().expect("it must not wait").is_none());
-        feed.dispatch(&batch(10, Some(1)), None);
-        assert_eq!(inbox.empty_range.range(), Position(9)..Position(10));
+        let nonce = IncarnationNonce { since: Position(3), random: 1 };
+        let restored = |position| FeedCursor { nonce, ..at(position) };
+        let mut next = |received| inbox.next(received).now_or_never().expect("it must not wait");
+        assert!(!next(restored(3)).unwrap().passes_through(restored(3)));
+        assert!(next(restored(6)).is_none());
+        assert!(inbox.empty_range.range().passes_through(at(6)));
+        assert!(!inbox.empty_range.range().passes_through(restored(6)));
+
+        // The subscription goes back to the restored feed. A replica that is ahead must ask.
+        feed.dispatch(&FeedBatch::empty_at(restored(4)), None);
+        assert_eq!(inbox.empty_range.range(), FeedBatch::empty_at(restored(4)));
+        let mut next = |received| inbox.next(received).now_or_never().expect("it must not wait");
+        assert_eq!(next(at(9)), Some(FeedBatch::empty_at(restored(4))));
+        assert!(next(at(9)).is_none());
+    }
+
+    #[test]
+    fn an_empty_range_begins_again_when_another_incarnation_takes_over() {
+        let feed = FeedDispatcher::default();
+        let mut inbox = feed.subscribe(shard(0));
+        feed.dispatch(&batch(1, Some(1)), None);
+        let nonce = IncarnationNonce { since: Position(2), random: 1 };
+        let through = FeedCursor { nonce, ..at(9) };
+        feed.dispatch(
+            &FeedBatch { after: at(1), through, records: vec![record(9, Some(1))] },
+            None,
+        );
+        let sent = inbox.batches.try_recv().unwrap();
+        assert_eq!(sent, FeedBatch { after: at(0), through, records: Vec::new() });
+        assert_eq!(inbox.empty_range.range(), FeedBatch::empty_at(through));
     }
 
     proptest! {
@@ -324,9 +377,9 @@ mod tests {
                     feed.dispatch(&batch(position, to), feed.shards_to_read().as_deref());
                 }
                 while let Ok(FeedBatch { after, through, records }) = inbox.batches.try_recv() {
-                    prop_assert!(records.iter().map(|it| it.position).eq(within(after, through)));
+                    prop_assert!(records.iter().map(|it| it.position).eq(within(after.position, through.position)));
                 }
-                for range in lulls.iter_mut().chain([&mut inbox.empty_range]).map(EmptyFeedRange::range) {
+                for range in lulls.iter_mut().chain([&mut inbox.empty_range]).map(EmptyFeedRange::range).map(positions) {
                     prop_assert_eq!(within(range.start, range.end).count(), 0);
                 }
             }

@@ -41,7 +41,7 @@ use self::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
 use crate::raft_group_helpers;
 
-/// A shard's group id is its generation, followed by this many bits of its number.
+/// A shard's group id is its generation's nonce, followed by this many bits of its number.
 const SHARD_BITS: u32 = 12;
 
 /// The node's replicas.
@@ -175,7 +175,7 @@ impl LocalReplicas {
         let replica_group = ReplicaGroup::Shard(shard);
         let config = ReplicaConfig {
             shard,
-            dir: self.dir.join(shard.to_string()),
+            dir: self.dir.join(folder_name(shard)),
             mapping: Arc::new(routing.definition.mapping.clone()),
         };
         let members = map.target_members(replica_group);
@@ -256,26 +256,52 @@ impl LocalReplicas {
 
     /// The shards that have a folder. Some may have been moved or dropped while the node was away.
     fn stored(&self) -> Vec<ShardId> {
-        let shard = |name: &str| {
-            let (generation, number) = name.split_once('-')?;
-            let generation = Generation(generation.parse().ok()?);
-            Some(ShardId { generation, number: number.parse().ok()? })
-        };
         let entries = fs::read_dir(&self.dir).into_iter().flatten().flatten();
-        entries.filter_map(|entry| shard(entry.file_name().to_str()?)).collect()
+        entries.filter_map(|entry| shard_of_folder(entry.file_name().to_str()?)).collect()
     }
 
     /// The folder is deleted last, so that a node which restarts midway finds it and finishes the
     /// deletion.
     fn delete(&self, shard: ShardId) {
         self.consensus.remove(group_id(shard));
-        let dir = self.dir.join(shard.to_string());
+        let dir = self.dir.join(folder_name(shard));
         if let Err(error) = fs::remove_dir_all(&dir) {
             tracing::warn!("cannot delete {} until the next start: {error}", dir.display());
         }
     }
 }
 
+fn folder_name(shard: ShardId) -> String {
+    format!("{shard}.{:016x}", shard.generation.nonce())
+}
+
+fn shard_of_folder(name: &str) -> Option<ShardId> {
+    let (shard, nonce) = name.split_once('.')?;
+    let (counter, number) = shard.split_once('-')?;
+    let generation = Generation::new(counter.parse().ok()?, u64::from_str_radix(nonce, 16).ok()?);
+    Some(ShardId { generation, number: number.parse().ok()? })
+}
+
+/// The generation's counter is left out, because a restored database uses it again. As many of the
+/// nonce's bits are taken as fit below the urgent groups.
 fn group_id(shard: ShardId) -> GroupId {
-    GroupId(shard.generation.0 << SHARD_BITS | u64::from(shard.number))
+    let id = shard.generation.nonce() << SHARD_BITS | u64::from(shard.number);
+    GroupId(id % GroupId::FIRST_URGENT.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_with_the_same_number_share_no_folder_and_no_group() {
+        let [ours, theirs] =
+            [u64::MAX, 7].map(|nonce| ShardId { generation: Generation::new(5, nonce), number: 3 });
+        assert_ne!(folder_name(ours), folder_name(theirs));
+        assert_ne!(group_id(ours), group_id(theirs));
+        for shard in [ours, theirs] {
+            assert_eq!(shard_of_folder(&folder_name(shard)), Some(shard));
+            assert!(group_id(shard) < GroupId::FIRST_URGENT);
+        }
+    }
 }

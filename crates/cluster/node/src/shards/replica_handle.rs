@@ -125,7 +125,7 @@ impl ReplicaHandle {
         let mut empty_range = self.empty_range.clone();
         loop {
             let mut state = published.borrow_and_update().state.clone();
-            state.skip_empty_range(empty_range.range());
+            state.skip_empty_range(&empty_range.range());
             if is_acceptable(&state) {
                 return state;
             }
@@ -144,7 +144,7 @@ impl ReplicaHandle {
         let missed = Position(self.missed.load(Relaxed));
         missed == Position(0) || {
             let mut state = self.published.borrow().state.clone();
-            state.skip_empty_range(self.empty_range.clone().range());
+            state.skip_empty_range(&self.empty_range.clone().range());
             state.is_ready() && state.position() >= missed
         }
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Position, ShardId};
+use snapdex_mvcc::{FeedCursor, Generation, ShardId};
 use snapdex_schema::IndexDefinition;
 
 pub use self::history::{Epoch, MapId};
@@ -56,8 +56,8 @@ pub struct IndexRouting {
     pub generation: Generation,
     /// What it indexes.
     pub definition: IndexDefinition,
-    /// No commit at or before this position concerns it.
-    pub start: Position,
+    /// No commit at or before this place in the feed concerns it.
+    pub start: FeedCursor,
     /// For each shard, the nodes that hold it and may be asked. The first is the preferred leader.
     pub shards: Vec<Vec<MemberId>>,
     /// The processes that were running before the generation existed. Only they can be sure that

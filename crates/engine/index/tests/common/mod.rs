@@ -4,7 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use snapdex_index::{CatchUpError, IndexError, Replica, ReplicaSizeThresholds, ReplicaState};
-use snapdex_mvcc::{Generation, HighWaterMarks, Position, Serial, ShardId, Snapshot};
+use snapdex_mvcc::{
+    FeedBatch, FeedCursor, FeedRecord, Generation, HighWaterMarks, Position, Serial, ShardId,
+    Snapshot,
+};
 use snapdex_schema::{Field, FieldId, FieldType, Key, KeyType, Mapping, Row, Value};
 
 pub const SHARD: ShardId = ShardId { generation: Generation(1), number: 0 };
@@ -31,6 +34,12 @@ pub fn marks(mark: Option<Serial>) -> HighWaterMarks {
     marks
 }
 
+/// A batch of a feed whose nonce never changes.
+pub fn batch(after: Position, through: Position, records: Vec<Arc<FeedRecord>>) -> FeedBatch {
+    let [after, through] = [after, through].map(|position| FeedCursor::default().at(position));
+    FeedBatch { after, through, records }
+}
+
 /// Limits so low that a few rows reach them.
 pub fn limits() -> ReplicaSizeThresholds {
     ReplicaSizeThresholds {
@@ -44,7 +53,7 @@ pub fn limits() -> ReplicaSizeThresholds {
 }
 
 pub fn open(dir: &Path, start: Position) -> Result<Replica, IndexError> {
-    Ok(Replica::open(dir, SHARD, mapping(), start)?.with_limits(limits()))
+    Ok(Replica::open(dir, SHARD, mapping(), FeedCursor::default().at(start))?.with_limits(limits()))
 }
 
 /// Does every job that the replica asks for, and lets ticks pass until it is idle.

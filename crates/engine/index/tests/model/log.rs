@@ -39,12 +39,12 @@ impl FaultyRaftLog {
 
     pub fn restart(&mut self) -> Incarnation {
         self.streams.push(Stream::default());
-        Incarnation(self.streams.len() as u32)
+        Incarnation(self.streams.len() as u128)
     }
 
     /// What a replica that has applied the whole log should say of its stream.
     pub fn stream(&self) -> (Incarnation, Serial) {
-        (Incarnation(self.fence as u32 + 1), Serial(self.streams[self.fence].durable as u64))
+        (Incarnation(self.fence as u128 + 1), Serial(self.streams[self.fence].durable as u64))
     }
 
     pub fn send_all(&mut self) {
@@ -69,7 +69,7 @@ impl FaultyRaftLog {
             stream.durable = stream.durable.max(skip + changes.len());
             self.fence = number;
         }
-        let incarnation = Incarnation(number as u32 + 1);
+        let incarnation = Incarnation(number as u128 + 1);
         let first = Serial(skip as u64 + 1);
         self.entries.push(Some(ChangeBatch { incarnation, first, changes }));
     }

@@ -5,11 +5,11 @@ use std::fs;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, Replica, ReplicaSizeThresholds};
-use snapdex_mvcc::{FeedBatch, Position};
+use snapdex_mvcc::Position;
 use tempfile::TempDir;
 
 use crate::EventCounts;
-use crate::common::{SHARD, limits, mapping, open, settle};
+use crate::common::{SHARD, batch, limits, mapping, open, settle};
 use crate::database::Database;
 
 pub struct Node {
@@ -162,7 +162,7 @@ impl Node {
         let records =
             database.feed.iter().filter(|record| within(record.position)).cloned().collect();
         let before = self.replica.received();
-        let taken = self.replica.feed(&FeedBatch { after, through, records }).is_ok();
+        let taken = self.replica.feed(&batch(after, through, records)).is_ok();
         assert_eq!(self.replica.received(), if taken { before.max(through) } else { before });
     }
 }

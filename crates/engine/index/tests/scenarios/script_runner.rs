@@ -7,7 +7,7 @@ use std::sync::Arc;
 use goldenscript::{Context, Runner};
 use snapdex_index::{CatchUpError, CleanupMode, FinishedJob, Replica};
 use snapdex_mvcc::{
-    Change, ChangeBatch, Command, Commit, FeedBatch, FeedEvent, FeedRecord, Horizon, Incarnation,
+    Change, ChangeBatch, Command, Commit, FeedEvent, FeedRecord, Horizon, Incarnation,
     IncarnationStart, OwnChanges, Position, RolledBackCommands, RunningWriters, Serial, Snapshot,
     Stamp, Writer,
 };
@@ -15,7 +15,7 @@ use snapdex_schema::{Key, Row};
 use tempfile::TempDir;
 
 use crate::ScriptCommand;
-use crate::common::{marks, open, read, row, settle};
+use crate::common::{batch, marks, open, read, row, settle};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -110,7 +110,12 @@ impl ScriptRunner {
             ScriptCommand::Hold(what) => _ = self.held.insert(what.clone()),
             ScriptCommand::Release(what) => _ = self.held.remove(what),
             ScriptCommand::Send(first, last, incarnation) => {
-                self.send(incarnation.map_or(self.incarnation(), Incarnation), first - 1, *last);
+                self.send(
+                    incarnation
+                        .map_or(self.incarnation(), |number| Incarnation::new(number.into(), 0)),
+                    first - 1,
+                    *last,
+                );
                 let (incarnation, serial) = self.replica.stream();
                 return Ok(format!(
                     "the stream is at change {serial} of incarnation {incarnation}"
@@ -247,7 +252,7 @@ impl ScriptRunner {
     }
 
     fn incarnation(&self) -> Incarnation {
-        Incarnation(self.streams.len() as u32)
+        Incarnation::new(self.streams.len() as u64, 0)
     }
 
     fn position(&self) -> Position {
@@ -274,7 +279,7 @@ impl ScriptRunner {
                 let after = std::mem::replace(sent, changes.len());
                 let through = changes.len();
                 if after < through {
-                    self.send(Incarnation(number as u32 + 1), after, through);
+                    self.send(Incarnation::new(number as u64 + 1, 0), after, through);
                 }
             }
         }
@@ -284,14 +289,14 @@ impl ScriptRunner {
     }
 
     fn send(&mut self, incarnation: Incarnation, after: usize, through: usize) {
-        let changes = self.streams[incarnation.0 as usize - 1].0[after..through].to_vec();
+        let changes = self.streams[incarnation.number() as usize - 1].0[after..through].to_vec();
         self.log.push(ChangeBatch { incarnation, first: Serial(after as u64 + 1), changes });
         self.replica.apply(self.log.len() as u64, self.log.last().cloned());
     }
 
     fn hand_over(&mut self, after: u64, through: u64) -> String {
         let records = self.feed[after as usize..through as usize].to_vec();
-        let batch = FeedBatch { after: Position(after), through: Position(through), records };
+        let batch = batch(Position(after), Position(through), records);
         match self.replica.feed(&batch) {
             Ok(()) => format!("the feed is at position {}", self.replica.received()),
             Err(gap) => gap.to_string(),

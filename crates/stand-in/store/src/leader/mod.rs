@@ -22,7 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_link::{Link, PinDeadlines, Token};
 use snapdex_mvcc::{
-    self as mvcc, Generation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
+    self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
@@ -54,6 +54,8 @@ pub struct Leader {
     deadlines: PinDeadlines,
     holders: HorizonHolders,
     last_writer: AtomicU64,
+    /// Cancelled once the nodes have been looked at, and nothing there ends this incarnation.
+    surveyed: CancellationToken,
     ended: CancellationToken,
 }
 
@@ -69,19 +71,17 @@ pub struct ExportedSnapshot {
 }
 
 impl Leader {
-    /// Begins an incarnation in `term`. Nothing is logged until [`Leader::run`].
+    /// Begins an incarnation in `term`, with a higher number than `above`. Nothing more is logged
+    /// until [`Leader::run`].
     pub async fn begin_incarnation(
         replica: StoreReplica,
         term: u64,
+        above: Incarnation,
         network: Network,
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, LeadershipLost> {
-        proposal_queue::log(
-            &replica,
-            term,
-            &[LogOperation::Incarnation { random: rand::random() }],
-        )
-        .await?;
+        let operation = LogOperation::IncarnationAbove { random: rand::random(), above };
+        proposal_queue::log(&replica, term, &[operation]).await?;
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
@@ -102,6 +102,7 @@ impl Leader {
             term,
             nonce,
             last_writer: AtomicU64::new(0),
+            surveyed: CancellationToken::new(),
             ended: CancellationToken::new(),
         };
         for (table, IndexDescriptor { generation, definition, .. }) in indexed() {
@@ -125,6 +126,27 @@ impl Leader {
             LeadershipLost = horizons.run() => {}
             () = self.ended() => {}
         }
+    }
+
+    /// Waits until the nodes turn out to know a later incarnation, from a history that the database
+    /// lacks because it was restored. The next incarnation must be above the result.
+    pub async fn outranked(&self) -> Incarnation {
+        let mut found = self.link.survey().await;
+        loop {
+            if let Some(history) = found {
+                tracing::warn!("the nodes know a history that this database lacks: {history:?}");
+                if let Some(later) = history.later {
+                    return later;
+                }
+            }
+            self.surveyed.cancel();
+            found = Some(self.link.foreign_history().await);
+        }
+    }
+
+    /// Waits until a first look at the nodes has found nothing that ends this incarnation.
+    pub async fn surveyed(&self) -> Result<(), LeadershipLost> {
+        self.ended.run_until_cancelled(self.surveyed.cancelled()).await.ok_or(LeadershipLost)
     }
 
     /// Ends the incarnation.

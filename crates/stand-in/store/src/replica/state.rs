@@ -29,7 +29,7 @@ use super::large_commits::{ReservedPosition, ReservedPositions};
 /// One change to the replicated state. A writer's id is unique within its incarnation.
 #[derive(Serialize, Deserialize)]
 pub enum LogOperation {
-    /// A new leader takes over. This aborts every writer that has not committed.
+    /// What earlier releases logged in place of `IncarnationAbove`.
     Incarnation {
         random: u64,
     },
@@ -75,6 +75,12 @@ pub enum LogOperation {
     Horizon(Arc<Horizon>),
     SetCleanup {
         automatic: bool,
+    },
+    /// A new leader takes over. This aborts every writer that has not committed. The incarnation's
+    /// number is higher than the last one's, and than that of `above`.
+    IncarnationAbove {
+        random: u64,
+        above: Incarnation,
     },
 }
 
@@ -307,10 +313,13 @@ impl ReplicatedState {
         let mut records = Vec::with_capacity(operations.len());
         let mut actions = Vec::with_capacity(operations.len());
         for operation in operations {
+            let first_unassigned = Position(head.0 + 1);
             // First publish the large commits that must take effect before this operation.
             let due_through = |head: Position| match &operation {
                 LogOperation::Publish(position) => *position,
-                LogOperation::Incarnation { .. } => Position(u64::MAX),
+                LogOperation::Incarnation { .. } | LogOperation::IncarnationAbove { .. } => {
+                    Position(u64::MAX)
+                }
                 _ => Position(head.0 + 1),
             };
             while let Some(reserved) = reservations.pop_through(due_through(head)) {
@@ -330,9 +339,16 @@ impl ReplicatedState {
                     take_position(for_feed.map(FeedEvent::Commit));
                     TableApplyAction::Commit { writer, last_piece }
                 }
-                LogOperation::Incarnation { random } => {
-                    let incarnation_start =
-                        self.start_incarnation(IncarnationNonce { since: next, random });
+                LogOperation::Incarnation { random }
+                | LogOperation::IncarnationAbove { random, .. } => {
+                    // The nonce is in force over the gap before a reserved commit too. If this log
+                    // is from a backup, a replica may have been given other commits there.
+                    let nonce = IncarnationNonce { since: first_unassigned, random };
+                    let above = match operation {
+                        LogOperation::IncarnationAbove { above, .. } => above,
+                        _ => Incarnation::default(),
+                    };
+                    let incarnation_start = self.start_incarnation(nonce, above);
                     take_position(Some(FeedEvent::Incarnation(incarnation_start)));
                     TableApplyAction::Perform(operation)
                 }
@@ -358,16 +374,16 @@ impl ReplicatedState {
         actions
     }
 
-    fn start_incarnation(&self, nonce: IncarnationNonce) -> IncarnationStart {
+    fn start_incarnation(&self, nonce: IncarnationNonce, above: Incarnation) -> IncarnationStart {
         let mut last = self.incarnation_start.lock();
-        let incarnation = Incarnation(last.incarnation.0 + 1);
+        let incarnation = last.incarnation.max(above).next(nonce.random);
         *last = IncarnationStart { incarnation, nonce, follows: last.nonce };
         *last
     }
 
     fn perform(&self, database: &Database, operation: LogOperation) -> Result<()> {
         match operation {
-            LogOperation::Incarnation { .. } => {
+            LogOperation::Incarnation { .. } | LogOperation::IncarnationAbove { .. } => {
                 self.staged.lock().clear();
                 database.apply(&CommitRecord::default())?;
             }
@@ -460,7 +476,7 @@ impl ReplicatedState {
         *self.cleanup.lock() = metadata.cleanup;
         *self.staged.lock() = staged;
         *self.incarnation_start.lock() = metadata.incarnation_start;
-        self.feed.restore(metadata.feed);
+        self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
         self.applied.send_replace(metadata.log_index);
         drop(replaced);

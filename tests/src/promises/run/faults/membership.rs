@@ -49,13 +49,21 @@ impl<'a> FaultInjector<'a> {
         let witness = self.witness();
         let index = wait_for("the status", || self.status())?["indexes"][0].take();
         let shards = index["shards"].as_array().context("the index has no shards")?.len();
-        let folder = format!("shards/{}-{}", index["generation"], which as usize % shards);
+        let folder = format!("{}-{}.", index["generation"], which as usize % shards);
         self.note(fault, &[if everything { "every node's folder" } else { &folder }]);
         nodes.iter().try_for_each(|name| self.kill(name))?;
         for name in nodes {
             match everything {
                 true => self.cluster.wipe(name)?,
-                false => _ = fs::remove_dir_all(self.cluster.process(name)?.dir.join(&folder)),
+                false => {
+                    // The folder's name ends with the generation's nonce, which the status leaves out.
+                    let shards = fs::read_dir(self.cluster.process(name)?.dir.join("shards"));
+                    for entry in shards.into_iter().flatten().flatten() {
+                        if entry.file_name().to_string_lossy().starts_with(&folder) {
+                            fs::remove_dir_all(entry.path())?;
+                        }
+                    }
+                }
             }
         }
         self.restart_slowly(nodes)?;

@@ -6,7 +6,6 @@
 
 pub mod repair;
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
 use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica};
-use snapdex_mvcc::{ChangeBatch, FeedBatch, Position, ShardId};
+use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
@@ -42,6 +41,8 @@ use crate::metrics::Stopwatch;
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A replica that has diverged asks again, in case a peer's checkpoint has replaced it meanwhile.
+const PAUSE_AFTER_DIVERGING: Duration = Duration::from_secs(5);
 /// A turn ends with the entries that bring it to this size. It does not linger then, because more
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
@@ -80,7 +81,6 @@ pub struct ReplicaDriver {
     config: ReplicaConfig,
     replica: Replica,
     group: Group,
-    empty_range: EmptyFeedRange,
     waker: ReplicaWaker,
     /// What is wrong with its files, from when that is found until they have been replaced.
     damage: Option<String>,
@@ -109,7 +109,7 @@ impl ReplicaDriver {
             config.shard,
             group.clone(),
             published.subscribe(),
-            empty_range.clone(),
+            empty_range,
             waker.clone(),
         );
         let driver = ReplicaDriver {
@@ -117,7 +117,6 @@ impl ReplicaDriver {
             config,
             replica,
             group,
-            empty_range,
             waker,
             damage: None,
             cleanup_wanted: handle.cleanup_wanted.clone(),
@@ -145,7 +144,7 @@ impl ReplicaDriver {
         let first = Instant::now() + CHECKPOINT_INTERVAL.mul_f64(rand::random());
         let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
         checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut reading: Option<BoxFuture<FeedReply>> = None;
+        let mut reading: Option<BoxFuture<(FeedCursor, FeedReply)>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
         let mut disk = self.node.disk.subscribe();
@@ -154,7 +153,7 @@ impl ReplicaDriver {
         let mut empty_range = inbox.empty_range.clone();
         let mut linger = LingerTimer::new(self.waker.clone());
         loop {
-            let received = self.replica.received();
+            let received = self.replica.cursor();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
             let takes_log = !self.replica.is_backlogged();
             let input = async {
@@ -169,15 +168,9 @@ impl ReplicaDriver {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
-                Some(reply) = OptionFuture::from(reading.as_mut()) => {
-                    let taken = match reply {
-                        FeedReply::Batch(batch) => self.feed_what_was_read(&batch),
-                        FeedReply::Trimmed(trimmed) => {
-                            self.copy_from_peer(trimmed, &mut events).await?;
-                            self.replica.received() >= trimmed
-                        }
-                    };
-                    reading = (!taken).then(|| self.read_feed(RETRY_PAUSE));
+                Some((after, reply)) = OptionFuture::from(reading.as_mut()) => {
+                    let pause = self.take_reply(after, reply, &mut events).await?;
+                    reading = pause.map(|pause| self.read_feed(pause));
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
@@ -231,7 +224,7 @@ impl ReplicaDriver {
             }
             let takes_log = bytes < TURN_BYTES && !self.replica.is_backlogged();
             let events = takes_log.then_some(&mut *events);
-            let received = self.replica.received();
+            let received = self.replica.cursor();
             next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
         }
         Ok(true)
@@ -242,12 +235,32 @@ impl ReplicaDriver {
         self.group.abstain(self.node.disk.state() != DiskState::Healthy);
     }
 
-    fn feed_what_was_read(&mut self, batch: &FeedBatch) -> bool {
-        let is_incarnation = |event: &_| matches!(event, snapdex_mvcc::FeedEvent::Incarnation(_));
-        if batch.records.iter().any(|record| is_incarnation(&record.event)) {
-            self.empty_range.invalidate();
-        }
-        self.is_intact() && self.feed(batch)
+    /// Acts on what the replica has read by itself from `after`. If it must read again, the result
+    /// is the pause before that.
+    async fn take_reply(
+        &mut self,
+        after: FeedCursor,
+        reply: FeedReply,
+        events: &mut Events,
+    ) -> Result<Option<Duration>> {
+        let is_taken = match reply {
+            FeedReply::Batch(batch) => self.is_intact() && self.feed(&batch),
+            FeedReply::Trimmed(trimmed) => {
+                self.copy_from_peer(trimmed.position, events).await?;
+                self.replica.received() >= trimmed.position
+            }
+            FeedReply::Diverged(_) if self.replica.cursor() == after => {
+                if self.replica.state().failure().is_none() {
+                    let shard = self.config.shard;
+                    tracing::error!("shard {shard} has followed a history that the database lacks");
+                    self.replica.fail_as_diverged();
+                }
+                return Ok(Some(PAUSE_AFTER_DIVERGING));
+            }
+            // The verdict is about a state that has been replaced since.
+            FeedReply::Diverged(_) => false,
+        };
+        Ok((!is_taken).then_some(RETRY_PAUSE))
     }
 
     /// Returns whether the replica accepted the batch.
@@ -283,8 +296,7 @@ impl ReplicaDriver {
     /// Advances the replica over the range of the feed that has nothing for it, if it has reached
     /// that range.
     fn pass(&mut self, empty_range: &mut EmptyFeedRange) {
-        let Range { start: after, end: through } = empty_range.range();
-        let _ = self.replica.feed(&FeedBatch { after, through, records: Vec::new() });
+        let _ = self.replica.feed(&empty_range.range());
     }
 
     /// Starts an operator's cleanup once the replica has reached its position. The state is
@@ -376,7 +388,6 @@ impl ReplicaDriver {
         }
         let shard = self.config.shard;
         let mapping = self.config.mapping.clone();
-        self.empty_range.invalidate();
         match block_in_place(|| Replica::install(&self.config.dir, fetched, shard, mapping)) {
             Ok(replica) => self.replica = replica,
             Err(error @ IndexError::Damaged { .. }) => {
@@ -390,16 +401,16 @@ impl ReplicaDriver {
         Ok(true)
     }
 
-    /// Reads the feed for this replica alone, after a pause.
-    fn read_feed(&self, pause: Duration) -> BoxFuture<'static, FeedReply> {
+    /// Reads the feed for this replica alone, after a pause. The result says where it read from.
+    fn read_feed(&self, pause: Duration) -> BoxFuture<'static, (FeedCursor, FeedReply)> {
         let database = self.node.database.clone();
-        let received = self.replica.received();
+        let received = self.replica.cursor();
         let shard = self.config.shard;
         Box::pin(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            database.read_feed(received, Some(vec![shard])).await
+            (received, database.read_feed(received, Some(vec![shard])).await)
         })
     }
 
@@ -481,7 +492,7 @@ fn decode_batch(entry: &Entry) -> Result<Option<ChangeBatch>> {
 async fn next_input(
     events: Option<&mut Events>,
     inbox: Option<&mut FeedInbox>,
-    received: Position,
+    received: FeedCursor,
 ) -> ReplicaInput {
     let batch = inbox.map(|inbox| inbox.next(received));
     tokio::select! {

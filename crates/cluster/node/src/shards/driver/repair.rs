@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use snapdex_consensus::Events;
 use snapdex_disk::{DamagedFile, DiskMonitor};
 use snapdex_index::{IndexError, Replica};
-use snapdex_mvcc::Position;
+use snapdex_mvcc::FeedCursor;
 use snapdex_protocol::status::DiskState;
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 pub fn open(
     disk: &DiskMonitor,
     ReplicaConfig { shard, dir, mapping }: &ReplicaConfig,
-    start: Position,
+    start: FeedCursor,
     has_peers: bool,
 ) -> Result<Option<Replica>> {
     let open = || Replica::open(dir, *shard, mapping.clone(), start);

@@ -66,7 +66,10 @@ fn a_checkpoint_in_the_midst_of_a_commit_keeps_its_pieces_and_the_pins() {
     assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
     assert_eq!(count(&state, &state.pins.lock()[&token].snapshot), 0);
     assert_eq!((state.feed.head().0, state.database().position().0), (2, 2));
-    assert_eq!((state.incarnation_start().incarnation, state.log_index()), (Incarnation(1), 3));
+    assert_eq!(
+        (state.incarnation_start().incarnation, state.log_index()),
+        (Incarnation::new(1, 0), 3)
+    );
 }
 
 #[test]
@@ -175,6 +178,20 @@ fn a_large_commit_takes_effect_when_its_gap_is_used_up_or_its_leader_is_gone() {
     apply(&state, vec![LogOperation::Incarnation { random: 0 }]);
     assert_eq!(present(&state), (14, 302, 5));
     assert_eq!(state.cleanup().last_change, Position(13));
+}
+
+/// If the log is from a backup, a replica may have been given other commits within the gap.
+#[test]
+fn the_gap_before_an_inherited_large_commit_belongs_to_the_new_incarnation() {
+    let state = with_table();
+    apply(&state, vec![insert(&state, 1, 100, Some(10))]);
+    apply(
+        &state,
+        vec![LogOperation::IncarnationAbove { random: 7, above: Incarnation::new(4, 9) }],
+    );
+    let IncarnationStart { incarnation, nonce, .. } = state.incarnation_start();
+    assert_eq!((incarnation, nonce.since), (Incarnation::new(5, 7), Position(2)));
+    assert_eq!((state.feed.head(), restarted(&state).feed.end().nonce), (Position(12), nonce));
 }
 
 #[test]
