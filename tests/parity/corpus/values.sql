@@ -134,3 +134,12 @@ SELECT nullif(1, 2.5) / 2, nullif(1, 2::bigint) / 2, nullif(1, 2::real) / 2, nul
 SELECT '{a\b  , c\  , d\ e }'::text[], substr('abc123', '2'), substring('abc123', '2', 1), substring('abc' FOR 2)
 CREATE TABLE constants (id int PRIMARY KEY, a text DEFAULT 'a' || E'\\n\n''', b bigint DEFAULT 1.5, c numeric DEFAULT -1.50, d float8 DEFAULT 0.1, e text[] DEFAULT ARRAY['"', NULL], f boolean DEFAULT 1 < 2, g text DEFAULT NULL, h text DEFAULT 1 < 2)
 INSERT INTO constants VALUES (1, DEFAULT), (2, DEFAULT) RETURNING *
+
+SELECT x FROM (VALUES (1), (2)) v(x) ORDER BY -(-1) DESC
+SELECT x FROM (VALUES (1), (2)) v(x) ORDER BY -1
+SELECT x FROM (VALUES (1), (2)) v(x) ORDER BY 'x'
+SELECT 0.1::real IN (0.1, 0.2), 0.1::real IN (0.1), 0.1 IN (0.1::real, 2), 0.1::real IN (0.1::float8, 2)
+SELECT '{"a": 1e2, "b": -0, "c": 1.0E-2, "d": [-1.50, {}, []]}'::jsonb
+SELECT '"a"'::jsonb -> 0, '1'::jsonb ->> -1, '1'::jsonb -> 1, '{}'::jsonb -> 0, '1'::json -> 0, '{"": 1}'::jsonb #> '{NULL}'
+SELECT x + 1.0, x + 1.00, x * interval '1 day', x * interval '24 hours' FROM (VALUES (1)) v(x) GROUP BY 1, 2, 3, 4
+SELECT -interval '2501999:47:34.740993', interval '0' - interval '2501999:47:34.740993'

@@ -12,7 +12,7 @@ use crate::function::{ArithmeticOperator, Function, FunctionContext, Volatility}
 use crate::scheduling::count_work;
 use crate::value::{Type, TypeModifier, Value, collect_values};
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(crate) struct Expr {
     pub op: ExprKind,
     pub args: Vec<Expr>,
@@ -121,6 +121,17 @@ impl ComparisonOperator {
             Self::Greater => Self::Less,
             Self::AtLeast => Self::AtMost,
         }
+    }
+}
+
+/// Equal expressions can replace each other, so it is not enough that their constants are equal.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        let is_same_op = match (&self.op, &other.op) {
+            (ExprKind::Constant(a), ExprKind::Constant(b)) => a.is_identical(b),
+            (a, b) => a == b,
+        };
+        is_same_op && self.kind == other.kind && self.args == other.args
     }
 }
 

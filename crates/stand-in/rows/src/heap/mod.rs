@@ -102,6 +102,7 @@ impl Heap {
         let keys = self.int_keys.len() + self.text_keys.len();
         self.content_bytes
             + (keys + self.history.len() + self.redirects.len()) * VERSION_OVERHEAD_BYTES
+            + self.free.len() * size_of::<(NewestVersion, RowSlot)>()
             + self.version_count() * self.secondaries.len() * INDEX_ENTRY_BYTES
     }
 

@@ -94,7 +94,13 @@ impl Binder<'_> {
             InTarget::List(items) => {
                 let items = self.exprs(items, scope)?;
                 let mut kinds = items.iter().map(|item| item.kind).filter(|k| *k != Type::Unknown);
-                let kind = kinds.try_fold(value.kind, comparable)?;
+                // PostgreSQL converts a list of constants to the common type, which may be `real`
+                // although `=` would widen that.
+                let is_real = items.len() > 1
+                    && items.iter().all(Expr::is_fixed)
+                    && kinds.clone().try_fold(value.kind, Type::common) == Some(Type::Float4);
+                let kind =
+                    if is_real { Type::Float4 } else { kinds.try_fold(value.kind, comparable)? };
                 let kind = comparable(kind, kind)?;
                 let items = items.into_iter().map(|item| self.convert(item, kind));
                 let items = items.collect::<Result<_>>()?;

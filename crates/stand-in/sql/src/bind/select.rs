@@ -45,6 +45,15 @@ impl Binder<'_> {
         let scope = Scope::of(String::new(), fields.clone());
         let mut bound = Query::all_of(source, fields);
         self.last_clauses(&mut bound, query, &scope)?;
+        // PostgreSQL would look for the columns of an expression in the inner query's source.
+        if let (QuerySource::Query(_), Some(OrderByKind::Expressions(keys))) =
+            (&bound.source, query.order_by.as_ref().map(|order| &order.kind))
+        {
+            for key in keys {
+                let is_expression = named_output(&key.expr, &bound, "ORDER BY")?.is_none();
+                error::refuse([(is_expression, "ORDER BY an expression after brackets")])?;
+            }
+        }
         check(&bound).map(|()| bound)
     }
 
@@ -296,15 +305,29 @@ fn check(query: &Query) -> Result<()> {
 
 /// The output that `key` names by its number or its bare name, if it does.
 fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<usize>> {
-    match without_brackets(key) {
+    // PostgreSQL takes minus signs for a part of the number.
+    let mut key = without_brackets(key);
+    let mut signs = 0;
+    while let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } = key {
+        key = without_brackets(expr);
+        signs += 1;
+    }
+    match key {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
             let ordinal = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
-            ordinal.filter(|ordinal| *ordinal < query.fields.len()).map(Some).ok_or_else(|| {
-                SqlState::INVALID_COLUMN_REFERENCE
-                    .because(format!("{clause} position {digits} is not in select list"))
-            })
+            ordinal
+                .filter(|ordinal| *ordinal < query.fields.len() && signs % 2 == 0)
+                .map(Some)
+                .ok_or_else(|| {
+                    let sign = if signs % 2 == 0 { "" } else { "-" };
+                    SqlState::INVALID_COLUMN_REFERENCE
+                        .because(format!("{clause} position {sign}{digits} is not in select list"))
+                })
         }
-        ast::Expr::Identifier(ident) => {
+        ast::Expr::Value(ast::ValueWithSpan {
+            value: ast::Value::SingleQuotedString(_), ..
+        }) => Err(error::syntax(format!("non-integer constant in {clause}"))),
+        ast::Expr::Identifier(ident) if signs == 0 => {
             let wanted = name(ident);
             let mut found = (0..query.fields.len()).filter(|at| query.fields[*at].name == wanted);
             let Some(first) = found.next() else { return Ok(None) };

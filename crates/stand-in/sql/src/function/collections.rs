@@ -38,11 +38,11 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("->", &[Json, Text], Json, |x, _| Ok(child(x).into())),
     function("->", &[Json, Int4], Json, |x, _| Ok(child(x).into())),
     function("->", &[Jsonb, Text], Jsonb, |x, _| Ok(child(x).into())),
-    function("->", &[Jsonb, Int4], Jsonb, |x, _| Ok(child(x).into())),
+    function("->", &[Jsonb, Int4], Jsonb, |x, _| Ok(jsonb_child(x).into())),
     function("->>", &[Json, Text], Text, |x, _| Ok(child(x).map(json::unquote).into())),
     function("->>", &[Json, Int4], Text, |x, _| Ok(child(x).map(json::unquote).into())),
     function("->>", &[Jsonb, Text], Text, |x, _| Ok(child(x).map(json::unquote).into())),
-    function("->>", &[Jsonb, Int4], Text, |x, _| Ok(child(x).map(json::unquote).into())),
+    function("->>", &[Jsonb, Int4], Text, |x, _| Ok(jsonb_child(x).map(json::unquote).into())),
     function("#>", &[Json, PATH], Json, |x, _| Ok(descendant(x)?.into())),
     function("#>", &[Jsonb, PATH], Jsonb, |x, _| Ok(descendant(x)?.into())),
     function("#>>", &[Json, PATH], Text, |x, _| Ok(descendant(x)?.map(json::unquote).into())),
@@ -63,6 +63,10 @@ fn join(first: &[Value], second: &[Value]) -> Result<Value> {
 
 fn child(x: &[Value]) -> Option<&str> {
     json::child(x[0].text(), &x[1])
+}
+
+fn jsonb_child(x: &[Value]) -> Option<&str> {
+    json::jsonb_child(x[0].text(), &x[1])
 }
 
 fn descendant(x: &[Value]) -> Result<Option<&str>> {

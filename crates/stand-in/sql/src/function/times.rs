@@ -48,9 +48,9 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("-", &[Timestamptz, Timestamptz], SPAN, |x, _| difference(x)),
     function("+", &[SPAN, SPAN], SPAN, |x, _| Ok(x[0].interval().plus(x[1].interval())?.into())),
     function("-", &[SPAN, SPAN], SPAN, |x, _| {
-        Ok(x[0].interval().plus(x[1].interval().times(-1.0)?)?.into())
+        Ok(x[0].interval().plus(x[1].interval().negated()?)?.into())
     }),
-    function("-", &[SPAN], SPAN, |x, _| Ok(x[0].interval().times(-1.0)?.into())),
+    function("-", &[SPAN], SPAN, |x, _| Ok(x[0].interval().negated()?.into())),
     function("*", &[SPAN, Float8], SPAN, |x, _| Ok(x[0].interval().times(x[1].float())?.into())),
     function("*", &[Float8, SPAN], SPAN, |x, _| Ok(x[1].interval().times(x[0].float())?.into())),
 ];
@@ -64,7 +64,7 @@ fn add(x: &[Value], zone: &TimeZone) -> Result<Value> {
 }
 
 fn subtract(x: &[Value], zone: &TimeZone) -> Result<Value> {
-    Ok(x[1].interval().times(-1.0)?.after(x[0].int(), zone)?.into())
+    Ok(x[1].interval().negated()?.after(x[0].int(), zone)?.into())
 }
 
 fn difference(x: &[Value]) -> Result<Value> {

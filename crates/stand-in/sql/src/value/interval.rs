@@ -7,7 +7,7 @@ use jiff::Span;
 use jiff::tz::TimeZone;
 
 use super::time::{self, DAY, HOUR, MINUTE, SECOND};
-use crate::error::{Error, Result, SqlState};
+use crate::error::{self, Error, Result, SqlState};
 
 const DAYS_IN_MONTH: f64 = 30.0;
 
@@ -31,7 +31,7 @@ impl Interval {
         let mut sum = Interval::default();
         while let Some(word) = words.next() {
             sum = match word {
-                "ago" if words.peek().is_none() => sum.times(-1.0)?,
+                "ago" if words.peek().is_none() => sum.negated()?,
                 _ if word.contains(':') => sum.plus(Self::clock(word).ok_or_else(malformed)?)?,
                 _ => {
                     let (count, unit) =
@@ -65,6 +65,8 @@ impl Interval {
 
     /// `count` of a unit. A fraction of a year is rounded to whole months.
     fn quantity(count: f64, unit: Interval) -> Result<Interval> {
+        let is_exact = (count * unit.micros as f64).abs() < 2_f64.powi(53);
+        error::refuse([(!is_exact, "a quantity of over 285 years in hours or smaller units")])?;
         match unit.months {
             12 => Interval { months: 1, ..unit }.times((count * 12.0).round_ties_even()),
             _ => unit.times(count),
@@ -103,6 +105,14 @@ impl Interval {
             months: self.months.checked_add(other.months).ok_or_else(overflow)?,
             days: self.days.checked_add(other.days).ok_or_else(overflow)?,
             micros: self.micros.checked_add(other.micros).ok_or_else(overflow)?,
+        })
+    }
+
+    pub fn negated(self) -> Result<Interval> {
+        Ok(Interval {
+            months: self.months.checked_neg().ok_or_else(overflow)?,
+            days: self.days.checked_neg().ok_or_else(overflow)?,
+            micros: self.micros.checked_neg().ok_or_else(overflow)?,
         })
     }
 

@@ -6,12 +6,14 @@ use std::collections::HashMap;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
-use super::Value;
+use super::{Value, numeric};
 use crate::error::{Error, Result, SqlState};
 use crate::scheduling::count_work;
 
 /// Each value takes a few hundred bytes while a document is normalised.
 const MAX_JSONB_VALUES: usize = 2_000_000;
+/// A number's normal form has no exponent, so it can be far longer than its input.
+const MAX_JSONB_BYTES: usize = 64 << 20;
 
 pub(super) fn check(text: &str) -> Result<()> {
     serde_json::from_str::<&RawValue>(text).map(drop).map_err(malformed)
@@ -19,10 +21,11 @@ pub(super) fn check(text: &str) -> Result<()> {
 
 pub(super) fn normalise(text: &str) -> Result<String> {
     if text.len() > MAX_JSONB_VALUES && count_values(text) > MAX_JSONB_VALUES {
-        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
-            .because(format!("a jsonb may hold at most {MAX_JSONB_VALUES} values; use json")));
+        return Err(too_large());
     }
-    Ok(normal_form(&serde_json::from_str(text).map_err(malformed)?))
+    let mut normal = String::new();
+    write_normal_form(&serde_json::from_str(text).map_err(malformed)?, &mut normal)?;
+    count_work(normal.len()).map(|()| normal)
 }
 
 /// About how many values a document has: one for each comma or opening bracket outside a string.
@@ -42,21 +45,37 @@ fn count_values(text: &str) -> usize {
 }
 
 /// The recursion is safe, because the JSON parser has limited the depth.
-fn normal_form(json: &Json) -> String {
+fn write_normal_form(json: &Json, out: &mut String) -> Result<()> {
     match json {
         Json::Array(items) => {
-            format!("[{}]", items.iter().map(normal_form).collect::<Vec<_>>().join(", "))
+            out.push('[');
+            for (at, item) in items.iter().enumerate() {
+                out.push_str(if at > 0 { ", " } else { "" });
+                write_normal_form(item, out)?;
+            }
+            out.push(']');
         }
         Json::Object(members) => {
             let mut members: Vec<_> = members.iter().collect();
             members.sort_by_key(|(name, _)| (name.len(), *name));
-            let member = |(name, value): (&String, _)| {
-                format!("{}: {}", Json::from(name.as_str()), normal_form(value))
-            };
-            format!("{{{}}}", members.into_iter().map(member).collect::<Vec<_>>().join(", "))
+            out.push('{');
+            for (at, (name, value)) in members.into_iter().enumerate() {
+                out.push_str(if at > 0 { ", " } else { "" });
+                out.push_str(&format!("{}: ", Json::from(name.as_str())));
+                write_normal_form(value, out)?;
+            }
+            out.push('}');
         }
-        scalar => scalar.to_string(),
+        Json::Number(number) => out.push_str(&numeric::parse(number.as_str())?.to_plain_string()),
+        scalar => out.push_str(&scalar.to_string()),
     }
+    if out.len() > MAX_JSONB_BYTES { Err(too_large()) } else { Ok(()) }
+}
+
+/// Like [`child`], but as in PostgreSQL, a scalar `jsonb` acts as an array of one element.
+pub(crate) fn jsonb_child<'a>(jsonb: &'a str, step: &Value) -> Option<&'a str> {
+    let is_itself = matches!(step, Value::Int(0 | -1)) && !jsonb.starts_with(['[', '{']);
+    if is_itself { Some(jsonb) } else { child(jsonb, step) }
 }
 
 /// An object's member or an array's element, as JSON. Negative indexes count from the end.
@@ -78,6 +97,7 @@ pub(crate) fn descendant<'a>(mut json: &'a str, path: &[Value]) -> Result<Option
         // Each step reads all of what is left.
         count_work(json.len())?;
         let next = match step.text().parse() {
+            _ if step.is_null() => None,
             Ok(index) if json.trim_start().starts_with('[') => child(json, &Value::Int(index)),
             _ => child(json, step),
         };
@@ -90,6 +110,12 @@ pub(crate) fn descendant<'a>(mut json: &'a str, path: &[Value]) -> Result<Option
 /// A string without its quotes, NULL for `null`, and anything else unchanged.
 pub(crate) fn unquote(json: &str) -> Value {
     serde_json::from_str::<Option<String>>(json).map_or_else(|_| json.into(), Value::from)
+}
+
+fn too_large() -> Error {
+    SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+        "a jsonb may have at most {MAX_JSONB_VALUES} values and {MAX_JSONB_BYTES} bytes; use json"
+    ))
 }
 
 fn malformed(error: serde_json::Error) -> Error {

@@ -84,6 +84,24 @@ impl Value {
         if let Value::Array(items) = self { items } else { &[] }
     }
 
+    /// Whether nothing can tell the two apart. 1.0 and 1.00 are equal, but not identical.
+    pub fn is_identical(&self, other: &Value) -> bool {
+        self == other
+            && match (self, other) {
+                (Value::Float(a), Value::Float(b)) => a.is_nan() || a.to_bits() == b.to_bits(),
+                (Value::Numeric(a), Value::Numeric(b)) => {
+                    a.fractional_digit_count() == b.fractional_digit_count()
+                }
+                (Value::Interval(a), Value::Interval(b)) => {
+                    (a.months, a.days) == (b.months, b.days)
+                }
+                (Value::Array(a), Value::Array(b)) => {
+                    a.iter().zip(&**b).all(|(a, b)| a.is_identical(b))
+                }
+                _ => true,
+            }
+    }
+
     /// The approximate memory that the value uses, for memory accounting.
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()

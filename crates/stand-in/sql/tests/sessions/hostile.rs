@@ -173,6 +173,7 @@ async fn a_cast_builds_a_value_of_limited_size() {
     let session = Server::start().await.session().await;
     for value in [
         "('[' || repeat('[[[[0]]]],', 500000) || '0]')::jsonb",
+        "('[' || repeat('1e-999,', 70000) || '0]')::jsonb",
         "('{' || repeat('1e-999,', 300000) || '1}')::numeric[]",
         "ARRAY(SELECT '1e-999' FROM generate_series(1, 300000))::numeric[]",
     ] {
