@@ -183,6 +183,17 @@ impl Leader {
         self.queue.push(LogOperation::Publish(position)).await
     }
 
+    /// Makes visible all large commits that have been queued. It waits until their rows have been
+    /// written, because an earlier `Publish` would stop all other commits until then.
+    pub async fn publish_queued(&self) -> Result<(), LeadershipLost> {
+        // This publishes nothing. Once it is applied, each of those commits has its reservation.
+        self.queue.push(LogOperation::Publish(Position(0))).await?;
+        match self.replica.state.last_large_commit() {
+            Some(writer) => self.publish(writer).await,
+            None => Ok(()),
+        }
+    }
+
     /// Whether the stores are so low on disk space that no row may be added.
     pub fn is_low_on_disk(&self) -> bool {
         self.replica.is_low_on_disk.load(Ordering::Relaxed)

@@ -290,6 +290,12 @@ impl ReplicatedState {
         Ok(())
     }
 
+    /// The writer of the last large commit that is not visible yet. Its rows are written last, and
+    /// publishing it publishes all the others.
+    pub fn last_large_commit(&self) -> Option<u64> {
+        self.reservations.lock().iter().last().map(|reserved| reserved.writer)
+    }
+
     /// Waits until this store has written the rows of `writer`'s large commit, whose entry it has
     /// applied, and returns the position to publish.
     pub async fn has_written(&self, writer: u64) -> Position {

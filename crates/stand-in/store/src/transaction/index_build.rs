@@ -75,7 +75,7 @@ impl IndexBuild {
 
         // A large commit that is logged but not yet visible has sent nothing to this generation. It
         // is published first, so that the backfill includes it.
-        leader.queue.push(LogOperation::Publish(snapdex_mvcc::Position(u64::MAX))).await?;
+        leader.publish_queued().await?;
         // The barrier. Once it is applied, so is every commit that was queued before the capture.
         let writer = leader.new_writer();
         let last_piece = Default::default();

@@ -167,6 +167,19 @@ fn small_commits_go_ahead_of_a_large_one_which_then_appears_all_at_once() {
 }
 
 #[test]
+fn the_last_large_commit_is_written_last_and_publishes_the_others() {
+    let state = with_table();
+    apply(&state, vec![insert(&state, 1, 100, Some(10)), insert(&state, 2, 100, Some(10))]);
+    let mut written = Box::pin(state.has_written(state.last_large_commit().unwrap()));
+    state.write_rows(1000).unwrap();
+    assert_eq!(written.as_mut().now_or_never(), None);
+    state.write_rows(1000).unwrap();
+    apply(&state, vec![LogOperation::Publish(written.now_or_never().unwrap())]);
+    assert_eq!(present(&state).1, 200);
+    assert_eq!(state.last_large_commit(), None);
+}
+
+#[test]
 fn a_large_commit_takes_effect_when_its_gap_is_used_up_or_its_leader_is_gone() {
     let state = with_table();
     apply(&state, vec![insert(&state, 1, 100, Some(2)), insert(&state, 2, 200, Some(10))]);
