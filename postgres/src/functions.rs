@@ -53,6 +53,12 @@ pub extern "C-unwind" fn snapdex_trigger_installer(_argument: pg_sys::Datum) {
     backend::trigger_installer::run();
 }
 
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_rebuilder(_argument: pg_sys::Datum) {
+    backend::rebuilder::run();
+}
+
 #[pg_extern]
 fn create_index(table: &str, body: &str) {
     indexes::create(table, body);

@@ -34,4 +34,6 @@ pub enum WalRecord {
     Checkpoint {
         nonce: u64,
     },
+    /// The cluster has lost this generation, so its index is to be rebuilt.
+    Lost(Generation),
 }

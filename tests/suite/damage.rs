@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use serde_json::Value;
 use snapdex_tests::{Cluster, FaultShim, Process, wait_for};
 
 use crate::sample_table::{self, disk_of, expect_error, expect_prices, reprice, wait_for_disk};
@@ -104,8 +105,51 @@ fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> R
     expect_prices(&cluster.http(0), 3)
 }
 
+/// A write through a mapping stands for a bad read, since the node is not told of it.
 #[test]
-fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
+fn a_replica_that_fails_on_a_misread_key_copies_a_peer() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE t (id text PRIMARY KEY, n bigint)")?;
+    sql.run("INSERT INTO t SELECT 'row ' || n, n FROM generate_series(1, 4000) n")?;
+    sql.run("INSERT INTO t VALUES ('the-chosen-row', 0)")?;
+    let body = r#"{"mappings": {"properties": {"n": {"type": "long"}}}}"#;
+    sql.run(&format!("SELECT snapdex.create_index('t', '{body}')"))?;
+    settle(&cluster)?;
+    let generation = cluster.status()?["indexes"][0]["generation"].take();
+
+    let dir = &cluster.process("node-1")?.dir;
+    let (mut bytes, at) = wait_for("a segment with the key", || {
+        let segment = files(dir, ".segment").pop().context("there is no segment")?;
+        let file = File::options().read(true).write(true).open(segment)?;
+        // SAFETY: a node never truncates a segment.
+        let bytes = unsafe { memmap2::MmapMut::map_mut(&file)? };
+        let at =
+            bytes.windows(10).position(|it| it == b"chosen-row").context("it lacks the key")?;
+        Ok((bytes, at))
+    })?;
+    bytes[at] ^= 1;
+    sql.run("UPDATE t SET n = 1 WHERE id = 'the-chosen-row'")?;
+    wait_for("the replica to fail or to get past the commit", || {
+        let status = cluster.status()?;
+        let replicas = status["indexes"][0]["shards"][0]["replicas"].as_array();
+        let has_applied = |it: &Value| it["lag"] == 0 || it["report"]["failed"] == true;
+        ensure!(replicas.is_some_and(|all| all.iter().all(has_applied)), "{status}");
+        Ok(())
+    })?;
+    bytes[at] ^= 1;
+
+    cluster.wait_for_green()?;
+    assert_eq!(cluster.status()?["indexes"][0]["generation"], generation, "it was rebuilt");
+    ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    let response = cluster.http(0).search("t", r#"{"query": {"term": {"n": 1}}}"#)?;
+    assert_eq!(sample_table::total(&response), 2);
+    Ok(())
+}
+
+#[test]
+fn the_last_copies_of_a_shard_refuse_to_answer_and_are_kept_until_the_index_is_stale() -> Result<()>
+{
     let cluster = Cluster::options().nodes(2).stores(1).start()?;
     sample_table::create(&cluster, 1)?;
     settle(&cluster)?;
@@ -116,16 +160,21 @@ fn the_last_copies_of_a_shard_are_kept_and_refuse_to_answer() -> Result<()> {
         contents.sort();
         Ok(contents)
     };
+    let hold = sample_table::hold_rebuilds(&cluster, "shop")?;
+    // The link gives the index up only once it has heard from both nodes.
+    cluster.kill("node-2")?;
     names.iter().try_for_each(|name| FileDamage::Flip.strike_all(&cluster, name, ".segment"))?;
     let damaged = segments()?;
     for _ in 0..2 {
         expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
-        sample_table::expect_broken(&cluster, &["shop"])?;
         assert_eq!(segments()?, damaged);
         cluster.kill("node-1").and_then(|()| cluster.restart("node-1"))?;
     }
-    ensure!(cluster.command(&["rebuild", "shop"])?.status.success());
-    expect_prices(&cluster.http(0), 0)
+    cluster.restart("node-2")?;
+    expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
+    sample_table::expect_stale(&cluster, &["shop"])?;
+    drop(hold);
+    sample_table::expect_recovery(&cluster, 0)
 }
 
 #[test]

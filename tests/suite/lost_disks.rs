@@ -1,5 +1,5 @@
-//! More disks are lost than a cluster can survive. It must then refuse to answer, and it must be possible
-//! to repair it.
+//! More disks are lost than a cluster can survive. It must then refuse to answer until the index has
+//! been rebuilt.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -9,7 +9,10 @@ use serde_json::json;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use crate::sample_table::{self, ROWS, expect_broken, expect_error, expect_state, total};
+use crate::sample_table::{
+    self, ROWS, expect_broken, expect_error, expect_recovery, expect_stale, expect_state,
+    hold_rebuilds, total,
+};
 
 const REBUILD: &str = "snapdex rebuild";
 
@@ -27,14 +30,12 @@ fn nodes_that_are_ahead_of_a_restored_database_refuse_it() -> Result<()> {
         let mut sql = cluster.sql()?;
         for key in 0..20 {
             sql.run(&format!("INSERT INTO other VALUES ({})", 20 * round + key))?;
-            expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
-            expect_state(sql.search("shop", "{}"), "57014")?;
+            expect_all_rows_or_refusal(&cluster, &mut sql, "{}", ROWS)?;
         }
-        expect_broken(&cluster, &["shop"])?;
         cluster.kill("store-1")?;
         cluster.restart("store-1")?;
     }
-    rebuild(&cluster, &mut cluster.sql()?)
+    expect_recovery(&cluster, 0)
 }
 
 /// Both sets of changes have the same numbers, and so have their incarnations.
@@ -46,10 +47,11 @@ fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Res
     cluster.sql()?.run("UPDATE shop SET price = 1000 WHERE id = 1")?;
     cluster.verify("shop")?;
     restore(&cluster, "store-1", backup)?;
-    // The stream is another one, so the commit is logged. The replica had the forgotten commit.
-    cluster.sql()?.run("UPDATE shop SET price = 2000 WHERE id = 1")?;
-    expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
-    rebuild(&cluster, &mut cluster.sql()?)
+    let mut sql = cluster.sql()?;
+    sql.run("UPDATE shop SET price = 2000 WHERE id = 1")?;
+    expect_all_rows_or_refusal(&cluster, &mut sql, r#"{"query": {"term": {"price": 2000}}}"#, 1)?;
+    sql.run("UPDATE shop SET price = id")?;
+    expect_recovery(&cluster, 0)
 }
 
 #[test]
@@ -58,9 +60,13 @@ fn a_lone_copy_with_an_older_disk_never_answers() -> Result<()> {
     let mut sql = sample_table::create(&cluster, 0)?;
     let backup = back_up(&cluster, "node-1")?;
     sql.run("DELETE FROM shop WHERE id <= 50")?;
+    let hold = hold_rebuilds(&cluster, "shop")?;
     restore(&cluster, "node-1", backup)?;
-    expect_state(sql.run("DELETE FROM shop"), "57014")?;
-    expect_error(cluster.http(0).get("/shop/_search?timeout=2s")?, 503, "2s")?;
+    expect_error(cluster.http(0).get("/shop/_search?timeout=2s")?, 503, "")?;
+    expect_stale(&cluster, &["shop"])?;
+    sql.run("DELETE FROM shop WHERE id <= 60")?;
+    expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
+    drop(hold);
     rebuild(&cluster, &mut sql)
 }
 
@@ -77,6 +83,8 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
     create_index(&mut sql, "other")?;
     sql.run("CREATE TABLE remade (id bigint PRIMARY KEY, title text, price bigint)")?;
     create_index(&mut sql, "remade")?;
+    let [shop, other, remade] = ["shop", "other", "remade"].map(|it| hold_rebuilds(&cluster, it));
+    let (shop, other, mut remade) = (shop?, other?, remade?);
     let nodes = cluster.nodes();
     for node in &nodes {
         cluster.kill(&node.name).and_then(|()| cluster.wipe(&node.name))?;
@@ -85,22 +93,25 @@ fn an_index_can_be_built_again_after_every_node_is_emptied() -> Result<()> {
 
     expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
     expect_state(sql.search("shop", r#"{"timeout": "1s"}"#), "57014")?;
-    expect_state(sql.run("DELETE FROM shop"), "57014")?;
-    expect_broken(&cluster, &["other", "remade", "shop"])?;
+    expect_stale(&cluster, &["other", "remade", "shop"])?;
+    sql.run("DELETE FROM shop WHERE id = 2")?;
 
-    sql.run("SELECT snapdex.drop_index('remade')")?;
+    // That session has dropped the index.
+    remade.run("COMMIT")?;
     create_index(&mut sql, "remade")?;
-    // The new map now has a later generation than those that were lost. They have not been dropped.
+    // The new map now has a later generation than those that were lost.
     expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;
     let pin = cluster.http(1).post("/shop/_search/point_in_time?keep_alive=1m", "")?;
     expect_error(pin, 503, REBUILD)?;
     expect_state(sql.search("shop", "{}"), "57014")?;
     sql.run("INSERT INTO remade SELECT * FROM shop")?;
     cluster.verify("remade")?;
+    drop(shop);
     sql.run("SELECT snapdex.rebuild_index('shop')")?;
     sql.run("DELETE FROM shop WHERE id = 1")?;
     cluster.verify("shop")?;
     expect_broken(&cluster, &["other"])?;
+    drop(other);
     sql.run("DROP TABLE other")?;
     cluster.wait_for_green()
 }
@@ -154,6 +165,24 @@ fn emptied_nodes_do_not_wait_for_one_that_was_removed() -> Result<()> {
         empty_the_rest(&cluster)?;
         wait_for("a rebuild", || sql.run("SELECT snapdex.rebuild_index('shop')"))?;
         assert_eq!(total(&cluster.http(1).search("shop", "{}")?), ROWS);
+    }
+    Ok(())
+}
+
+/// Fails unless each way of searching finds just so many rows, or is refused as unavailable.
+fn expect_all_rows_or_refusal(
+    cluster: &Cluster,
+    sql: &mut Sql,
+    body: &str,
+    rows: u64,
+) -> Result<()> {
+    match cluster.http(0).post("/shop/_search", body)? {
+        response if response.status == 200 => assert_eq!(total(&response.ok()?), rows),
+        response => expect_error(response, 503, "")?,
+    }
+    match sql.search("shop", body) {
+        Ok(response) => assert_eq!(total(&response), rows),
+        refused => expect_state(refused, "57014")?,
     }
     Ok(())
 }

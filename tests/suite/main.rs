@@ -26,6 +26,7 @@ mod restores;
 mod sample_table;
 mod shard_pruning;
 mod slow_searches;
+mod stale_indexes;
 mod status;
 mod third_party_clients;
 mod upgrade;

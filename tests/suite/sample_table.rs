@@ -100,3 +100,29 @@ pub fn expect_broken(cluster: &Cluster, names: &[&str]) -> Result<()> {
         Ok(())
     })
 }
+
+/// Waits until the database has marked these indexes as stale, and no others.
+pub fn expect_stale(cluster: &Cluster, names: &[&str]) -> Result<()> {
+    wait_for("the status to name the stale indexes", || {
+        let status = cluster.status()?;
+        ensure!(status["health"] == "red" && status["stale_indexes"] == json!(names), "{status}");
+        Ok(())
+    })
+}
+
+/// Keeps the index of `table` from being rebuilt until the session is dropped. It blocks no writer.
+pub fn hold_rebuilds(cluster: &Cluster, table: &str) -> Result<Sql> {
+    let mut sql = cluster.sql()?;
+    sql.run(&match cluster.is_postgres() {
+        true => format!("BEGIN; LOCK TABLE {table} IN SHARE UPDATE EXCLUSIVE MODE"),
+        false => format!("BEGIN; SELECT snapdex.drop_index('{table}')"),
+    })?;
+    Ok(sql)
+}
+
+/// Waits until the first node answers, with every price `raised` above its key, and health is green.
+pub fn expect_recovery(cluster: &Cluster, raised: u64) -> Result<()> {
+    wait_for("an answer", || expect_prices(&cluster.http(0), raised))?;
+    cluster.wait_for_green()?;
+    cluster.verify("shop")
+}

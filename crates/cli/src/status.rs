@@ -52,11 +52,6 @@ fn describe(status: &ClusterStatus) -> String {
     sections.extend(status.stores.iter().chain(&status.nodes).filter_map(damage));
     sections.extend(moves(status));
     sections.extend(status.indexes.iter().map(index));
-    sections.extend(status.broken_indexes.iter().map(|name| {
-        format!(
-            "Index {name} is lost, or no longer matches its table: run `snapdex rebuild {name}`."
-        )
-    }));
     sections.push(snapshots(&status.snapshots));
     sections.extend(status.cleanup.iter().map(describe_cleanup));
     if status.lock_waits > 0 {

@@ -243,7 +243,7 @@ fn forget(entry: &CatalogueRow) {
 }
 
 /// The entry's generation, unless it is stale.
-fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
+pub(super) fn live_generation(entry: &CatalogueRow) -> Option<Generation> {
     let generation = entry.descriptor.as_ref()?.generation;
     let captures = with_session(|session| session.captures(entry.table)).or_raise();
     captures.iter().any(|capture| capture.generation == generation).then_some(generation)

@@ -16,6 +16,7 @@ mod concurrent_overwrites;
 mod connection;
 mod index_changes;
 pub mod indexes;
+pub mod rebuilder;
 pub mod searches;
 mod session;
 pub mod trigger_installer;

@@ -81,6 +81,16 @@ impl TableId {
         unsafe { string(pg_sys::get_rel_name(self.oid())) }
     }
 
+    /// Its name with its schema, as SQL would write it. The caller must have locked it.
+    pub fn qualified_name(self) -> String {
+        // SAFETY: the table exists, so each of these returns a string.
+        let name = unsafe {
+            let schema = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(self.oid()));
+            string(pg_sys::quote_qualified_identifier(schema, pg_sys::get_rel_name(self.oid())))
+        };
+        name.unwrap_or_default()
+    }
+
     pub fn is_owned(self) -> bool {
         // SAFETY: it raises an error if there is no such table.
         unsafe { pg_sys::pg_class_ownercheck(self.oid(), pg_sys::GetUserId()) }

@@ -1,13 +1,16 @@
-//! Background workers: the relay, and the trigger installer that adds a table's triggers.
+//! Background workers: the relay, the trigger installer that adds a table's triggers, and the
+//! rebuilder of a lost index.
 
 use std::ffi::{CStr, c_int};
 use std::panic::AssertUnwindSafe;
 use std::ptr::null;
 use std::time::Duration;
 
-use pgrx::bgworkers::{BackgroundWorker, BackgroundWorkerBuilder};
+use pgrx::bgworkers::{
+    BackgroundWorker, BackgroundWorkerBuilder, BackgroundWorkerStatus, DynamicBackgroundWorker,
+};
 use pgrx::pg_sys::{self, Oid};
-use pgrx::{PgSqlErrorCode, PgTryBuilder};
+use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 
 use super::{TableId, c_string, shared_memory};
 
@@ -51,7 +54,7 @@ pub fn trigger_installer_main(work: fn(TableId)) {
     install_signal_handlers();
     // SAFETY: this is a worker that has not connected yet.
     unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
-    set(c"lock_timeout", &c_string(&timeout_ms.to_string()));
+    set_lock_timeout(Duration::from_millis(timeout_ms.into()));
     // This is how soon an autovacuum is told to make way.
     set(c"deadlock_timeout", c"100ms");
     set(c"synchronous_commit", c"local");
@@ -60,6 +63,44 @@ pub fn trigger_installer_main(work: fn(TableId)) {
     PgTryBuilder::new(|| in_transaction(|| work(TableId(table))))
         .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| ())
         .execute();
+}
+
+/// A worker that rebuilds one table's index.
+pub struct Rebuilder(DynamicBackgroundWorker);
+
+impl Rebuilder {
+    pub fn start(table: TableId) -> Result<Rebuilder, String> {
+        // SAFETY: it is set when the relay connects.
+        let database = unsafe { pg_sys::MyDatabaseId.to_u32() };
+        let task = format!("{database} {}", table.0);
+        let builder = builder("snapdex rebuilder", "snapdex_rebuilder").set_extra(&task);
+        // SAFETY: the handle is allocated in this context, so it outlives the transaction.
+        let worker =
+            unsafe { PgMemoryContexts::TopMemoryContext.switch_to(|_| builder.load_dynamic()) };
+        worker.map(Rebuilder).map_err(|_| "no worker is free; raise max_worker_processes".into())
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.0.pid(), Ok(_) | Err(BackgroundWorkerStatus::NotYetStarted))
+    }
+}
+
+/// The rebuilder's main function. It runs one transaction, and logs the error if that fails.
+pub fn rebuilder_main(work: fn(TableId)) {
+    let task: Vec<u32> = BackgroundWorker::get_extra().split(' ').flat_map(str::parse).collect();
+    let [database, table] = task[..] else { unreachable!("Rebuilder::start wrote those") };
+    install_signal_handlers();
+    // SAFETY: this is a worker that has not connected yet.
+    unsafe { pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, 0) };
+    set(c"search_path", c"pg_catalog");
+    set(c"default_transaction_isolation", c"read committed");
+    set(c"default_transaction_read_only", c"off");
+    in_transaction(|| work(TableId(table)));
+}
+
+/// Limits each of this worker's later waits for a lock.
+pub fn set_lock_timeout(timeout: Duration) {
+    set(c"lock_timeout", &c_string(&timeout.as_millis().to_string()));
 }
 
 /// Connects the relay. Threads that were started before this take none of PostgreSQL's signals,

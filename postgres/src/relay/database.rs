@@ -5,17 +5,21 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use snapdex_link::{CommitFeed, Database, FeedTrim, Token};
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, TableVersionCounts};
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 
 use super::Relay;
+use super::main_thread::MainThread;
+use crate::pg::worker::Rebuilder;
 use crate::wal_record::WalRecord;
 
 /// A report lists no more snapshots than this, oldest first.
 const MAX_REPORTED_SNAPSHOTS: usize = 1000;
+
+const REBUILDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[async_trait]
 impl Database for Relay {
@@ -110,6 +114,42 @@ impl Database for Relay {
         self.feed.trim(trim);
     }
 
+    async fn fail_build(&self, generation: Generation) {
+        self.ask(move |main_thread| {
+            if main_thread.generations.fail_build(generation) {
+                main_thread.drop_generations(&[generation]);
+            }
+        })
+        .await;
+    }
+
+    async fn mark_stale(&self, generation: Generation) {
+        self.ask(move |main_thread| main_thread.mark_stale(generation)).await;
+    }
+
+    /// A server that may be a copy has no link, so it is never asked.
+    async fn indexes_to_rebuild(&self) -> Vec<String> {
+        self.ask(|main_thread| main_thread.generations.lost().map(|it| it.1.clone()).collect())
+            .await
+    }
+
+    async fn rebuild(&self, index: &str) -> Result<(), String> {
+        let index = index.to_owned();
+        let start = move |main_thread: &mut MainThread| {
+            let table = main_thread.generations.lost().find(|it| it.1 == index).map(|it| it.0);
+            main_thread.rebuilder = table.map(Rebuilder::start).transpose()?;
+            Ok::<_, String>(table)
+        };
+        let Some(table) = self.ask(start).await? else { return Ok(()) };
+        while self.ask(|it| it.rebuilder.as_ref().is_some_and(Rebuilder::is_running)).await {
+            tokio::time::sleep(REBUILDER_POLL_INTERVAL).await;
+        }
+        match self.ask(move |it| it.generations.lost().any(|lost| lost.0 == table)).await {
+            true => Err("see what the snapdex rebuilder wrote in PostgreSQL's log".into()),
+            false => Ok(()),
+        }
+    }
+
     async fn describe(&self) -> StoreReport {
         let group = GroupReport {
             term: self.incarnation_start.incarnation.number(),
@@ -121,7 +161,7 @@ impl Database for Relay {
             holds_promise: false,
             membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
-        let lost_generations = self.link.get().map_or(Vec::new(), |link| link.lost_generations());
+        let rebuilds = self.link.get().map_or(Vec::new(), |link| link.rebuilds());
         self.ask(|main_thread| {
             let processes = main_thread.poll_backends();
             let mut snapshots: Vec<_> = main_thread.open_snapshots().collect();
@@ -132,7 +172,7 @@ impl Database for Relay {
                 present: main_thread.fresh().ok(),
                 snapshots,
                 cleanup: Some(main_thread.cleanup_status()),
-                lost_generations,
+                rebuilds,
                 versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
                 lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
                     as u64,

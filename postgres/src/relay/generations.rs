@@ -4,10 +4,12 @@
 //! before its backfill is scanned until no row names it and its builder has ended, or until its
 //! table no longer has the identity that the row records.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use snapdex_link::failed_build_error;
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::IndexCatalogueEntry;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::catalogue::{CatalogueRow, IndexDescriptor};
@@ -16,14 +18,13 @@ use crate::pg::{Snapshot, TableId};
 use crate::wire::CaptureTarget;
 use crate::xid::{PgSnapshot, Xid};
 
-/// No cluster has this one, so the nodes report a stale index as lost.
-const NO_GENERATION: Generation = Generation(0);
-
 #[derive(Default)]
 pub struct GenerationRegistry {
     served: Vec<IndexDescriptor>,
     /// The tables whose rows are stale, with their names.
     stale: Vec<(TableId, String)>,
+    /// Those of them whose generations the cluster has lost. Only these are rebuilt automatically.
+    lost: Vec<TableId>,
     builds: Vec<PendingBuild>,
 }
 
@@ -34,6 +35,16 @@ pub struct PendingBuild {
     pub name: String,
     pub capture: CaptureTarget,
     pub backfill: BackfillSnapshot,
+    pub stage: BuildStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BuildStage {
+    Open,
+    /// It gets no more changes, so its builder can neither search it nor commit.
+    Failed,
+    /// Its builder has begun to commit, so it can no longer be failed.
+    Committing,
 }
 
 /// What cleanup must keep for a build. A REPEATABLE READ builder may search at the backfill in
@@ -57,13 +68,19 @@ impl GenerationRegistry {
 
     /// Applies the catalogue as `latest` sees it. Only a generation that `has_every_change`, having
     /// received every change, can serve. Call [`GenerationRegistry::verify`] before using the
-    /// result.
+    /// result. It forgets those of the `lost` generations that no row names.
     pub fn follow(
         &mut self,
         entries: Vec<CatalogueRow>,
         latest: &PgSnapshot,
         has_every_change: impl Fn(&IndexDescriptor) -> bool,
+        lost: &mut BTreeSet<Generation>,
     ) {
+        let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
+        (self.lost, *lost) = descriptors
+            .filter(|it| lost.contains(&it.generation))
+            .map(|it| (it.table, it.generation))
+            .unzip();
         self.served.clear();
         self.stale.clear();
         self.builds.retain(|build| !latest.includes(build.builder));
@@ -82,6 +99,42 @@ impl GenerationRegistry {
         for IndexDescriptor { table, .. } in self.served.extract_if(.., differs) {
             self.stale.extend(table.name().map(|name| (table, name)));
         }
+    }
+
+    /// Stops serving a generation that the cluster has lost.
+    pub fn mark_stale(&mut self, generation: Generation) {
+        for it in self.served.extract_if(.., |it| it.generation == generation) {
+            self.stale.push((it.table, it.definition.name.clone()));
+            self.lost.push(it.table);
+        }
+    }
+
+    /// The tables whose indexes the cluster has lost, with their names.
+    pub fn lost(&self) -> impl Iterator<Item = &(TableId, String)> {
+        self.stale.iter().filter(|(table, _)| self.lost.contains(table))
+    }
+
+    /// Fails the build of `generation`, and returns whether there was one that could still fail.
+    pub fn fail_build(&mut self, generation: Generation) -> bool {
+        let mut open = self.builds.iter_mut().filter(|build| build.stage == BuildStage::Open);
+        let build = open.find(|build| build.capture.generation == generation);
+        build.map(|build| build.stage = BuildStage::Failed).is_some()
+    }
+
+    /// Fails if `builder` has a build that has failed. Otherwise its generations have been sent
+    /// every commit so far.
+    pub fn expect_no_failed_build(&self, builder: Xid) -> Result<()> {
+        let mut own = self.builds.iter().filter(|build| build.builder == builder);
+        let failed = own.find(|build| build.stage == BuildStage::Failed);
+        failed.map_or(Ok(()), |build| Err(failed_build_error(&build.name)))
+    }
+
+    /// The same, and none of its builds can fail from now on.
+    pub fn begin_commit(&mut self, builder: Xid) -> Result<()> {
+        self.expect_no_failed_build(builder)?;
+        let own = self.builds.iter_mut().filter(|build| build.builder == builder);
+        own.for_each(|build| build.stage = BuildStage::Committing);
+        Ok(())
     }
 
     pub fn serves(&self, table: TableId) -> bool {
@@ -137,7 +190,10 @@ impl GenerationRegistry {
             generation: it.generation,
             projection: it.projection.clone(),
         });
-        let builds = self.builds.iter().filter(|build| build.table == table);
+        let builds = self
+            .builds
+            .iter()
+            .filter(|build| build.table == table && build.stage != BuildStage::Failed);
         served.chain(builds.map(|build| build.capture.clone())).collect()
     }
 

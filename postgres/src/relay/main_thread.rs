@@ -31,7 +31,7 @@ use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
 use super::incarnation_floor::restart_when_outranked;
-use super::wal_state::ClusterOwnership;
+use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::catalogue::IndexDescriptor;
 use crate::pg::{
     self, BackendTransaction, IndexesTable, InvalidatedTables, transaction, wal, worker,
@@ -68,6 +68,8 @@ pub struct MainThread {
     /// Whether `generations` is up to date with the latest snapshot. No search is allowed
     /// otherwise.
     pub is_current: bool,
+    /// The worker of the last automatic rebuild.
+    pub rebuilder: Option<worker::Rebuilder>,
 }
 
 impl MainThread {
@@ -93,6 +95,7 @@ impl MainThread {
             wants_catalogue: false,
             must_verify: false,
             is_current: false,
+            rebuilder: None,
         };
         main_thread.round([]);
         // A link removes from the cluster whatever it is not told of.
@@ -227,6 +230,15 @@ impl MainThread {
         self.relay.shared.captures_changed();
     }
 
+    /// Makes the index stale that `generation` serves, and then lets commits go on without it.
+    pub fn mark_stale(&mut self, generation: Generation) {
+        if self.generations.served().iter().any(|it| it.generation == generation) {
+            self.write_record(&WalRecord::Lost(generation));
+            self.generations.mark_stale(generation);
+            self.drop_generations(&[generation]);
+        }
+    }
+
     fn start_link(&self) -> Link {
         let start = || {
             let relay = self.relay.clone();
@@ -268,11 +280,16 @@ impl MainThread {
             return is_current;
         }
         if (must_read || self.wants_catalogue) && IndexesTable::try_lock() {
-            let wal_state = &self.log.wal_state;
+            let WalReplayState { feed_id, capturing, lost, .. } = &mut self.log.wal_state;
             let has_every_change = |it: &IndexDescriptor| {
-                it.feed_id == wal_state.feed_id && wal_state.capturing.contains_key(&it.generation)
+                it.feed_id == *feed_id && capturing.contains_key(&it.generation)
             };
-            self.generations.follow(catalogue::read(snapshot), &self.latest, has_every_change);
+            self.generations.follow(
+                catalogue::read(snapshot),
+                &self.latest,
+                has_every_change,
+                lost,
+            );
             self.edits_read = Some(edits_ended);
         } else if must_read {
             return false;

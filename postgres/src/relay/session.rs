@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use super::Relay;
 use super::frame_reader::FrameReader;
-use super::generations::{BackfillSnapshot, PendingBuild};
+use super::generations::{BackfillSnapshot, BuildStage, PendingBuild};
 use super::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use super::main_thread::MainThread;
 use super::writer::{self, Writer};
@@ -38,6 +38,8 @@ struct RelaySession {
     /// Its tokens, each with the first command that it does not see.
     tokens: Vec<(Command, Token)>,
     xid: Xid,
+    /// The last of its transactions that began a build.
+    builder: Option<Xid>,
     /// Its writer, once that has changed something; or why a change could not be passed on.
     writer: Result<Option<Writer>>,
     /// The build whose backfill it is sending, or why that failed.
@@ -60,6 +62,7 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         pid,
         tokens: Vec::new(),
         xid: Xid(0),
+        builder: None,
         writer: Ok(None),
         backfill: Ok(None),
     };
@@ -171,6 +174,11 @@ impl RelaySession {
     }
 
     async fn prepare(&mut self, rolled_back: RolledBackCommands) -> Result<Option<Commit>> {
+        if let Some(builder) = self.builder.filter(|&builder| builder == self.xid) {
+            self.relay
+                .ask(move |main_thread| main_thread.generations.begin_commit(builder))
+                .await?;
+        }
         match std::mem::replace(&mut self.writer, Ok(None))? {
             Some(writer) => writer.prepare(&self.relay, rolled_back).await,
             None => Ok(None),
@@ -187,7 +195,9 @@ impl RelaySession {
             view.clone();
         let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
         let own = writer.and_then(|writer| writer.own(command, hidden));
+        let builder = self.builder;
         Ok(move |main_thread: &mut MainThread| {
+            builder.map_or(Ok(()), |it| main_thread.generations.expect_no_failed_build(it))?;
             let feed_snapshot = instead.map_or_else(
                 || main_thread.map_backend_snapshot(&pg_snapshot, only_snapshot_of),
                 Ok,
@@ -321,7 +331,7 @@ impl RelaySession {
         let index = link.create_generation(definition).await?;
         let generation = index.generation();
         self.backfill = Ok(Some((index.clone(), BackfillSender::new(index.clone()))));
-        let builder = self.xid;
+        let builder = *self.builder.insert(self.xid);
         let capture = CaptureTarget { generation, projection };
         let begin = move |main_thread: &mut MainThread| {
             let backfill = BackfillSnapshot::After(main_thread.settled());
@@ -331,6 +341,7 @@ impl RelaySession {
                 name,
                 capture,
                 backfill,
+                stage: BuildStage::Open,
             });
             begun.inspect_err(|_| main_thread.drop_generations(&[generation]))?;
             main_thread.write_record(&WalRecord::CaptureStarted(generation, DatabaseId::current()));
@@ -354,7 +365,10 @@ impl RelaySession {
             })
         };
         let snapshot = self.relay.ask(map_snapshot).await?;
-        index.complete_backfill(&snapshot).await.map(|()| snapshot)
+        index.complete_backfill(&snapshot).await?;
+        let builder = self.xid;
+        self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
+        Ok(snapshot)
     }
 
     fn link(&self) -> Result<&Link> {

@@ -41,6 +41,8 @@ pub struct WalReplayState {
     /// The generations that have received every change since they were created. No other may serve,
     /// whatever the catalogue says, because its rows can come back from a copy of the database.
     pub capturing: BTreeMap<Generation, DatabaseId>,
+    /// The generations that the cluster has lost. They are kept while the catalogue names them.
+    pub lost: BTreeSet<Generation>,
     head: Position,
     pending_commits: BTreeMap<Xid, PendingCommit>,
 }
@@ -167,6 +169,10 @@ impl WalReplayState {
                 self.capturing.retain(|it, _| !stopped.contains(it))
             }
             WalRecord::Checkpoint { .. } => {}
+            WalRecord::Lost(generation) => {
+                self.capturing.remove(&generation);
+                self.lost.insert(generation);
+            }
             WalRecord::StartOver => return Err("snapdex.start_over was called".into()),
         }
         Ok(None)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Router;
 use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
@@ -68,6 +68,22 @@ pub trait Database: Send + Sync + 'static {
 
     /// Makes every process of the database call [`CommitFeed::trim`]. A failure does no harm.
     async fn trim_feed(&self, trim: FeedTrim);
+
+    /// Drops a generation if a transaction that has not begun to commit is building it. That
+    /// transaction can then neither search it nor commit.
+    async fn fail_build(&self, generation: Generation);
+
+    /// If a lost generation serves an index, durably marks that index as stale, so that it never
+    /// answers again, and only then calls [`Link::drop_generation`](crate::Link::drop_generation).
+    /// The link calls again if nothing comes of it.
+    async fn mark_stale(&self, generation: Generation);
+
+    /// The names of the stale indexes that the link should have rebuilt.
+    async fn indexes_to_rebuild(&self) -> Vec<String>;
+
+    /// Rebuilds an index in a transaction of its own, if it is still stale. Otherwise it says why it
+    /// could not. It must not wait long for another transaction's lock on the index.
+    async fn rebuild(&self, index: &str) -> Result<(), String>;
 
     /// The status of this process.
     async fn describe(&self) -> StoreReport;

@@ -1,8 +1,8 @@
 //! One generation of an index: its change streams, and the routing of rows to them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use snapdex_mvcc::{Change, Generation, ShardId, Snapshot};
+use snapdex_mvcc::{Change, Generation, Serial, ShardId, Snapshot};
 use snapdex_protocol::shard_of;
 use snapdex_schema::{ErrorKind, IndexDefinition, Result, Row, Value};
 
@@ -21,6 +21,8 @@ pub struct Index {
     generation: Generation,
     definition: Arc<IndexDefinition>,
     streams: Arc<[Arc<ChangeStream>]>,
+    /// For each shard, the serial that its backfill does not go beyond, once that is durable.
+    backfill_ends: Arc<OnceLock<Vec<Serial>>>,
 }
 
 impl Index {
@@ -34,7 +36,18 @@ impl Index {
                 capacity_bytes,
             ))
         };
-        Index { generation, streams: (0..definition.shards).map(stream).collect(), definition }
+        let streams = (0..definition.shards).map(stream).collect();
+        Index { generation, streams, definition, backfill_ends: Arc::default() }
+    }
+
+    /// Records that an earlier incarnation sent the backfill.
+    pub(crate) fn inherit_backfill(&self) {
+        self.backfill_ends.get_or_init(|| vec![Serial(0); self.streams.len()]);
+    }
+
+    /// Where each shard's backfill ends in this incarnation's stream, if it is complete.
+    pub(crate) fn backfill_ends(&self) -> Option<&[Serial]> {
+        self.backfill_ends.get().map(Vec::as_slice)
     }
 
     /// The generation.
@@ -57,9 +70,10 @@ impl Index {
             serial
         };
         let serials: Vec<_> = self.streams.iter().map(complete).collect();
-        for (stream, serial) in self.streams.iter().zip(serials) {
+        for (stream, &serial) in self.streams.iter().zip(&serials) {
             stream.durable(serial).await?;
         }
+        self.backfill_ends.get_or_init(|| serials);
         Ok(())
     }
 

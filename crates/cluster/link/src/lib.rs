@@ -22,6 +22,9 @@
 //! 5. When [`Link::foreign_history`] names a later incarnation, it ends its own, and begins one with
 //!    a higher number than that.
 //!
+//! When a generation can never answer again, the link has the database mark its index as stale, so
+//! that commits can go on without it, and then has the database rebuild it.
+//!
 //! Nodes ask for snapshots and read the feed through the [`Database`] trait: see [`routes`].
 
 mod backfill;
@@ -36,8 +39,10 @@ mod index;
 mod latch;
 mod leases;
 mod link;
+mod loss_detection;
 mod node_client;
 mod pin_deadlines;
+mod rebuild_schedule;
 mod retention;
 mod stream;
 mod token;
@@ -50,7 +55,7 @@ pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
 pub use foreign_history::ForeignHistory;
 pub use index::{Index, MAX_ROW_BYTES};
 pub use leases::HorizonLeases;
-pub use link::Link;
+pub use link::{Link, failed_build_error};
 pub use pin_deadlines::PinDeadlines;
 pub use stream::{AckOutcome, ChangeQueue, EncodedChanges, FlushUrgency, SendWindow, SentBatch};
 pub use token::Token;

@@ -7,23 +7,26 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Serial, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
-use snapdex_protocol::status::{NodeReport, ReplicaReport};
+use snapdex_protocol::status::{NodeReport, RebuildStatus, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, SearchAtSnapshot};
 use snapdex_protocol::{MemberId, Network, essential};
-use snapdex_schema::{ErrorKind, IndexDefinition, Result};
+use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::foreign_history::ForeignHistoryDetector;
 use crate::group_commit::GroupCommit;
+use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
+use crate::rebuild_schedule::RebuildSchedule;
 use crate::retention::FeedRetention;
 use crate::stream::ReplicationProgress;
 use crate::{Database, FeedTrim, ForeignHistory, Index, Transaction};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A generation's number is its incarnation's followed by this many bits of counter.
 const GENERATION_BITS: u32 = 20;
@@ -46,6 +49,7 @@ struct SharedLinkState {
     /// map.
     indexes: Mutex<BTreeMap<Generation, Index>>,
     dropped_one: Notify,
+    rebuilds: Mutex<RebuildSchedule>,
     foreign_history: ForeignHistoryDetector,
     /// The number of the last generation handed out. It is locked while one is added, because the cluster map
     /// accepts generations only in order.
@@ -73,15 +77,20 @@ impl Link {
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
             dropped_one: Notify::new(),
+            rebuilds: Mutex::default(),
             foreign_history: ForeignHistoryDetector::new(incarnation),
             last_generation: (incarnation.number() << GENERATION_BITS).into(),
         }));
         for (generation, definition) in indexes {
-            link.open(generation, definition);
+            link.open(generation, definition).inherit_backfill();
         }
         let shared = link.0.clone();
         link.spawn(async move {
-            tokio::join!(shared.nodes.map.follow(&shared.nodes.network), shared.maintain());
+            tokio::join!(
+                shared.nodes.map.follow(&shared.nodes.network),
+                shared.maintain(),
+                shared.rebuild_stale_indexes()
+            );
         });
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });
@@ -173,11 +182,9 @@ impl Link {
         self.0.nodes.search(&SearchAtSnapshot { generation, body: body.into(), snapshot }).await
     }
 
-    /// The generations to which nothing can commit any more, because a shard has lost changes.
-    pub fn lost_generations(&self) -> Vec<Generation> {
-        let indexes = self.0.indexes.lock();
-        let lost = indexes.values().filter(|index| index.streams().iter().any(|it| it.is_lost()));
-        lost.map(Index::generation).collect()
+    /// The automatic rebuilds that are running or waiting.
+    pub fn rebuilds(&self) -> Vec<RebuildStatus> {
+        self.0.rebuilds.lock().status(Instant::now())
     }
 
     /// Takes a first look at the nodes, for at most a few seconds. A database that may have been
@@ -231,23 +238,29 @@ impl SharedLinkState {
         self.indexes.lock().contains_key(&replica.shard.generation)
     }
 
-    /// Removes unwanted generations from the cluster map, and unneeded records from the feed.
+    /// Gives up lost generations, and removes unwanted ones from the cluster map and unneeded
+    /// records from the feed.
     async fn maintain(&self) {
         let mut retention = FeedRetention::default();
+        let mut losses = LossDetector::default();
         let mut trimmed = FeedTrim::default();
         let network = &self.nodes.network;
         let report = GetNodeReport::default();
         loop {
             let _ = timeout(MAINTENANCE_INTERVAL, self.dropped_one.notified()).await;
+            // These were all in the map before the nodes are asked, so none can be too new for them.
+            let indexes: Vec<_> = self.indexes.lock().values().cloned().collect();
             let reports = network
                 .call_all(&self.nodes.map.get().nodes(), &report, MAINTENANCE_INTERVAL)
                 .await;
+
+            self.give_up_lost_generations(&indexes, &reports, &mut losses).await;
 
             // This lock ensures that no generation is being added to the map while we decide.
             let not_adding = self.last_generation.lock().await;
             let (map, is_confirmed) = self.nodes.map.get_with_confirmation();
             let (map, unwanted) = self.split_map(map);
-            self.record_replication(&map, &reports);
+            self.record_replication(&map, &NodePoll::new(self.incarnation, &map, &reports));
             // A follower's disk may be from an abandoned history, and is not in the way.
             self.foreign_history.note_streams(&reports, |it| it.group.leading && self.wants(it));
             retention.update(&map, reports);
@@ -269,12 +282,70 @@ impl SharedLinkState {
         }
     }
 
+    /// Has the database mark as stale those of `indexes` that can never answer again.
+    async fn give_up_lost_generations(
+        &self,
+        indexes: &[Index],
+        reports: &HashMap<MemberId, NodeReport>,
+        losses: &mut LossDetector,
+    ) {
+        let map = self.nodes.map.get();
+        let poll = NodePoll::new(self.incarnation, &map, reports);
+        let mut lost = losses.update(indexes, &poll, Instant::now());
+        // Our copy of the map may be old, or from nodes that have all been emptied since. Only its
+        // leader can say what it lacks, and a change that drops nothing asks for that.
+        if indexes.iter().any(|index| poll.may_lack(index.generation())) {
+            let change = ChangeMap::Drop(Vec::new());
+            if let Ok(Ok(map)) = timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await
+            {
+                let generations = indexes.iter().map(Index::generation);
+                let missing = generations.filter(|it| !map.routings.contains_key(it));
+                lost.extend(missing.map(|it| (it, "the cluster map does not have it".into())));
+            }
+        }
+        for (generation, reason) in lost {
+            let Some(index) = self.indexes.lock().get(&generation).cloned() else { continue };
+            let name = &index.definition().name;
+            tracing::error!("generation {generation} of index [{name}] is lost: {reason}");
+            self.database.fail_build(generation).await;
+            self.database.mark_stale(generation).await;
+        }
+        // A build must not stop the commits that the serving generation could take.
+        for index in indexes {
+            if index.streams().iter().filter(|stream| stream.take_blocked_writer()).count() > 0 {
+                self.database.fail_build(index.generation()).await;
+            }
+        }
+    }
+
+    /// Has the database rebuild its stale indexes, one at a time.
+    async fn rebuild_stale_indexes(&self) {
+        let follow = async {
+            loop {
+                let stale = self.database.indexes_to_rebuild().await;
+                self.rebuilds.lock().follow(stale, Instant::now());
+                sleep(REBUILD_POLL_INTERVAL).await;
+            }
+        };
+        let rebuild = async {
+            loop {
+                let Some(name) = self.rebuilds.lock().start_next(Instant::now()) else {
+                    sleep(REBUILD_POLL_INTERVAL).await;
+                    continue;
+                };
+                tracing::info!("rebuilding the stale index [{name}]");
+                let outcome = self.database.rebuild(&name).await;
+                if let Err(error) = &outcome {
+                    tracing::warn!("cannot rebuild index [{name}] yet: {error}");
+                }
+                self.rebuilds.lock().finish(&name, outcome, Instant::now());
+            }
+        };
+        tokio::join!(follow, rebuild);
+    }
+
     /// Tells each stream how far its shard's replicas have got.
-    fn record_replication(&self, map: &ClusterMap, reports: &HashMap<MemberId, NodeReport>) {
-        let replicas = reports.iter().flat_map(|(&node, report)| {
-            report.replicas.iter().map(move |replica| ((replica.shard, node), replica))
-        });
-        let replicas: HashMap<_, _> = replicas.collect();
+    fn record_replication(&self, map: &ClusterMap, poll: &NodePoll) {
         let serial = |replica: &ReplicaReport| match replica.stream.incarnation == self.incarnation
         {
             true => replica.stream.serial,
@@ -282,7 +353,7 @@ impl SharedLinkState {
         };
         for stream in self.indexes.lock().values().flat_map(|index| index.streams()) {
             let hosts = map.member_nodes(ReplicaGroup::Shard(stream.shard()));
-            let reports = hosts.iter().map(|&node| replicas.get(&(stream.shard(), node)).copied());
+            let reports = hosts.iter().map(|&node| poll.replica(stream.shard(), node));
             let serials = reports.clone().map(|report| report.map_or(Serial(0), serial));
             stream.record_replication(ReplicationProgress {
                 everywhere: serials.min().unwrap_or_default(),
@@ -312,6 +383,14 @@ fn random_nonce() -> Result<u64> {
 /// The number of the incarnation that created `generation`, without a nonce.
 pub(crate) fn incarnation_of(generation: Generation) -> Incarnation {
     Incarnation::new(generation.number() >> GENERATION_BITS, 0)
+}
+
+/// The error for a transaction whose build of `index` has ended in [`Database::fail_build`].
+pub fn failed_build_error(index: &str) -> Error {
+    ErrorKind::Unavailable.because(format!(
+        "the build of index [{index}] has failed, because one of its shards stopped taking changes; \
+         roll back, and run `snapdex status` to see which nodes are down"
+    ))
 }
 
 /// Fails if indexes with these numbers of shards and of extra copies are too much for the nodes.

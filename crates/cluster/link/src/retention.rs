@@ -172,6 +172,7 @@ mod tests {
             group: GroupReport { term: 1, voting: true, ..GroupReport::default() },
             ready: true,
             failed: false,
+            needs_copy: false,
             position: feed.head(),
             durable_position: Position(durable),
             stream: Default::default(),
@@ -197,6 +198,7 @@ mod tests {
                     disk: Default::default(),
                     copied_bytes: 0,
                     replicas,
+                    unusable_shards: Vec::new(),
                 },
             )
         });

@@ -149,7 +149,7 @@ impl Transaction {
     /// Waits until the changes are durable, or returns why they cannot be. It does not flush them.
     pub async fn durable(&self) -> Result<()> {
         for (stream, serial) in self.touched.values() {
-            stream.durable(*serial).await?;
+            stream.as_writer(stream.durable(*serial)).await?;
         }
         Ok(())
     }

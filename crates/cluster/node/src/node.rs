@@ -113,6 +113,7 @@ impl Node {
             disk: self.shards.disk.state(),
             copied_bytes: self.shards.copied_bytes(),
             replicas: join_all(replicas).await,
+            unusable_shards: self.shards.unusable(),
         }
     }
 

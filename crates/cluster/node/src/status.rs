@@ -14,8 +14,8 @@ use snapdex_protocol::failure_detector::GetPeerHealth;
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::map::{ClusterMap, DesiredNodeState, IndexRouting, MoveStage, ReplicaGroup};
 use snapdex_protocol::status::{
-    ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus, NodeReport,
-    NodeState, ReplicaStatus, ShardStatus, StoreReport,
+    ClusterProblem, ClusterStatus, GroupReport, Health, IndexStatus, MemberStatus, MoveStatus,
+    NodeReport, NodeState, ProblemKind, ReplicaStatus, ShardStatus, StoreReport,
 };
 use snapdex_protocol::to_database::{GetStoreReport, IndexCatalogueEntry, SearchSnapshot};
 use snapdex_protocol::to_node::GetNodeReport;
@@ -37,7 +37,8 @@ pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
     }
-    status.problems = problem_diagnosis::diagnose(&status, &links);
+    let of_members = problem_diagnosis::diagnose(&status, &links);
+    status.problems.extend(of_members);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);
     status
@@ -62,15 +63,18 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         map.member_nodes(ReplicaGroup::Map).into_iter().map(|id| nodes.get(&id)?.map.clone());
     let all_know_the_map = map.roster.contains_key(&me) && builder.all_know_the_map();
     let mut broken_indexes = failed_indexes(&indexes, leader);
+    let stale = present.iter().flat_map(|it| it.indexes.iter()).filter(|index| index.is_stale());
+    let stale_indexes: Vec<_> = stale.map(|index| index.name.clone()).collect();
+    broken_indexes.extend(stale_indexes.iter().cloned());
     if let Some(present) = present.filter(|_| all_know_the_map) {
         broken_indexes.extend(lost_indexes(network, present, &map).await);
     }
+    broken_indexes.sort();
     let health = [
         group_health(&store_groups.collect::<Vec<_>>()),
         group_health(&map_groups.collect::<Vec<_>>()),
         builder.placing_health(ReplicaGroup::Map),
         if all_know_the_map { Health::Green } else { Health::Yellow },
-        if broken_indexes.is_empty() { Health::Green } else { Health::Red },
     ];
     let shards = indexes.iter().flat_map(|index| &index.shards).map(|shard| shard.health);
 
@@ -94,7 +98,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     ClusterStatus {
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
-        problems: Vec::new(),
+        problems: broken_indexes.iter().map(|name| broken_index(name, leader)).collect(),
         position,
         stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
@@ -107,6 +111,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         settled: all_know_the_map
             && placement::is_settled(&map, &NodeReports::new(&nodes, &NodeReports::default())),
         broken_indexes,
+        stale_indexes,
         snapshots: leader.map(|leader| leader.snapshots.clone()).unwrap_or_default(),
         cleanup: leader.and_then(|leader| leader.cleanup.clone()),
         lock_waits: leader.map_or(0, |leader| leader.lock_waits),
@@ -117,8 +122,26 @@ fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
     stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
 }
 
-/// The database's indexes that have a failed replica, a shard of which every copy is damaged, or
-/// one that has lost changes permanently.
+/// Says what is being done about an index that cannot answer.
+fn broken_index(name: &str, leader: Option<&StoreReport>) -> ClusterProblem {
+    let rebuild = leader.and_then(|it| it.rebuilds.iter().find(|rebuild| rebuild.index == name));
+    let mut message = match rebuild.map(|rebuild| rebuild.starts_in_seconds) {
+        None => format!(
+            "Index {name} is lost, or no longer matches its table: run `snapdex rebuild {name}`."
+        ),
+        Some(None) => format!("Index {name} is stale, and its automatic rebuild is under way."),
+        Some(Some(seconds)) => {
+            format!("Index {name} is stale, and its automatic rebuild starts in {seconds} s.")
+        }
+    };
+    if let Some(error) = rebuild.and_then(|rebuild| rebuild.last_error.as_ref()) {
+        message += &format!(" The last attempt failed: {error}.");
+    }
+    ClusterProblem { kind: ProblemKind::BrokenIndex, members: vec![], health: Health::Red, message }
+}
+
+/// The database's indexes that have a shard of which every copy has failed or is damaged. They are
+/// about to be marked as stale.
 fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<String> {
     let present = leader.and_then(|leader| leader.present.as_ref());
     let is_wanted = |index: &&IndexStatus| {
@@ -126,18 +149,19 @@ fn failed_indexes(indexes: &[IndexStatus], leader: Option<&StoreReport>) -> Vec<
             .is_some_and(|present| present.generation(&index.name).ok() == Some(index.generation))
     };
     let has_failed = |index: &&IndexStatus| {
-        let replicas = index.shards.iter().flat_map(|shard| &shard.replicas);
-        let is_unfit = |replica: &ReplicaStatus| replica.report.as_ref().is_some_and(|r| !r.ready);
-        replicas.filter_map(|replica| replica.report.as_ref()).any(|report| report.failed)
-            || index.shards.iter().any(|shard| shard.replicas.iter().all(is_unfit))
-            || leader.is_some_and(|leader| leader.lost_generations.contains(&index.generation))
+        let is_unfit = |replica: &ReplicaStatus| {
+            replica.report.as_ref().is_some_and(|report| !report.ready || report.failed)
+        };
+        index.shards.iter().any(|shard| shard.replicas.iter().all(is_unfit))
     };
     indexes.iter().filter(is_wanted).filter(has_failed).map(|index| index.name.clone()).collect()
 }
 
 /// The indexes that the database had `before` the map was read, and still has, but the map lacks.
 async fn lost_indexes(network: &Network, before: &SearchSnapshot, map: &ClusterMap) -> Vec<String> {
-    let is_missing = |index: &&IndexCatalogueEntry| !map.routings.contains_key(&index.generation);
+    let is_missing = |index: &&IndexCatalogueEntry| {
+        !index.is_stale() && !map.routings.contains_key(&index.generation)
+    };
     let missing: Vec<_> = before.indexes.iter().filter(is_missing).collect();
     if missing.is_empty() {
         return Vec::new();
@@ -215,7 +239,8 @@ impl StatusBuilder<'_> {
         let group =
             |replica: &ReplicaStatus| replica.report.as_ref().map(|report| report.group.clone());
         let is_current = |replica: &ReplicaStatus| {
-            replica.lag == Some(0) && replica.report.as_ref().is_some_and(|report| report.ready)
+            replica.lag == Some(0)
+                && replica.report.as_ref().is_some_and(|it| it.ready && !it.failed)
         };
         let currency = if replicas.iter().all(is_current) { Health::Green } else { Health::Yellow };
         let leaders = replicas.iter().filter(|replica| group(replica).is_some_and(|g| g.leading));

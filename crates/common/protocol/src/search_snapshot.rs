@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Position, Snapshot};
-use snapdex_schema::{ErrorKind, Result};
+use snapdex_schema::{Error, ErrorKind, Result};
+
+/// The generation of a stale index. No cluster has it.
+pub const NO_GENERATION: Generation = Generation::new(0, 0);
 
 /// An open snapshot, with the indexes that may be searched at it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub struct SearchSnapshot {
 pub struct IndexCatalogueEntry {
     /// Its name.
     pub name: String,
-    /// The generation that serves it.
+    /// The generation that serves it, or [`NO_GENERATION`].
     pub generation: Generation,
     /// The index does not exist in snapshots before this position.
     pub since: Position,
@@ -30,6 +33,22 @@ pub struct IndexCatalogueEntry {
     /// transaction's token needs one for an index that the transaction built after taking its
     /// snapshot.
     pub instead: Option<Box<Snapshot>>,
+}
+
+impl IndexCatalogueEntry {
+    /// Whether nothing serves it until it has been rebuilt.
+    pub fn is_stale(&self) -> bool {
+        self.generation == NO_GENERATION
+    }
+
+    /// The error for a search of it, if it is stale.
+    pub fn stale_error(&self) -> Error {
+        ErrorKind::Unavailable.because(format!(
+            "index [{}] is stale and needs a rebuild; see in `snapdex status` whether one is under \
+             way, or run `snapdex rebuild`",
+            self.name
+        ))
+    }
 }
 
 impl SearchSnapshot {
@@ -47,6 +66,7 @@ impl SearchSnapshot {
     /// The generation that serves the index `name` at this snapshot.
     pub fn generation(&self, name: &str) -> Result<Generation> {
         match self.indexes.iter().find(|entry| entry.name == name) {
+            Some(entry) if entry.is_stale() => Err(entry.stale_error()),
             Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
             Some(_) => Err(ErrorKind::NoIndex
                 .because(format!("index [{name}] was created after this snapshot was taken"))),

@@ -30,6 +30,8 @@ pub struct ClusterStatus {
     pub settled: bool,
     /// The indexes that the nodes have lost, or that no longer match their tables.
     pub broken_indexes: Vec<String>,
+    /// Those of them that the database has marked as stale, so that their tables can be written.
+    pub stale_indexes: Vec<String>,
     /// The snapshots that are open in the database.
     pub snapshots: Vec<OpenSnapshot>,
     /// The state of cleanup, if the database has a leader.
@@ -63,6 +65,8 @@ pub enum ProblemKind {
     Slow,
     /// The member's disk is nearly full, has failed or is damaged.
     Disk,
+    /// An index cannot answer until it has been rebuilt. It concerns no member.
+    BrokenIndex,
 }
 
 /// The health of the cluster or of a shard.
@@ -225,6 +229,8 @@ pub struct NodeReport {
     pub copied_bytes: u64,
     /// The replicas that it has open.
     pub replicas: Vec<ReplicaReport>,
+    /// The shards of which it has the only replica, and found that too damaged to open.
+    pub unusable_shards: Vec<ShardId>,
 }
 
 /// A store's report about itself.
@@ -238,12 +244,23 @@ pub struct StoreReport {
     pub snapshots: Vec<OpenSnapshot>,
     /// The state of cleanup, if it leads.
     pub cleanup: Option<CleanupStatus>,
-    /// The generations that take no more commits because a shard has lost changes, if it leads.
-    pub lost_generations: Vec<Generation>,
+    /// The stale indexes that it rebuilds by itself, if it leads.
+    pub rebuilds: Vec<RebuildStatus>,
     /// What its tables hold.
     pub versions: TableVersionCounts,
     /// How many transactions are waiting for a lock, if it leads.
     pub lock_waits: u64,
+}
+
+/// The automatic rebuild of a stale index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RebuildStatus {
+    /// The index's name.
+    pub index: String,
+    /// How long it is until the next attempt, unless one is running.
+    pub starts_in_seconds: Option<u64>,
+    /// Why the last attempt failed, if it did.
+    pub last_error: Option<String>,
 }
 
 /// One member's report about its role in a Raft group.
@@ -276,8 +293,11 @@ pub struct ReplicaReport {
     pub group: GroupReport,
     /// Whether its backfill is complete, so that it can answer.
     pub ready: bool,
-    /// Whether it will never answer again, because it does not match its table.
+    /// Whether it has stopped answering, because it does not match its table.
     pub failed: bool,
+    /// Whether only a peer's files can help it, because it has failed, is damaged, or needs feed
+    /// that is no longer kept.
+    pub needs_copy: bool,
     /// It has applied the feed up to here.
     pub position: Position,
     /// After a restart it would need the feed from here.

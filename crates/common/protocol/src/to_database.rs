@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_schema::{Error, ErrorKind, Result};
 
-pub use crate::search_snapshot::{IndexCatalogueEntry, SearchSnapshot};
+pub use crate::search_snapshot::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
 use crate::{MemberId, requests};
 

@@ -53,6 +53,11 @@ impl ReplicaState {
                 ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),
             }
         }
+        if self.is_ready()
+            && let Some(writer) = outcomes.stranded_writer(&self.progress.streams)
+        {
+            self.fail_on(Err(format!("writer {writer} committed, but its changes were lost")));
+        }
         assert!(outcomes.applied() >= self.position, "the applied position cannot move back");
         self.position = outcomes.applied();
     }

@@ -77,6 +77,16 @@ impl PendingFeedEventQueue {
         })
     }
 
+    /// The writer of the next commit, if its changes are missing and can never arrive, because the
+    /// stream has moved on to a later incarnation.
+    pub fn stranded_writer(&self, streams: &StreamProgress) -> Option<Writer> {
+        let (_, ShardFeedEvent::Commit { writer, mark, .. }) = self.queue.front()? else {
+            return None;
+        };
+        let has_ended = writer.incarnation < streams.newest().0;
+        (has_ended && !streams.reached(writer.incarnation, *mark)).then_some(*writer)
+    }
+
     /// How far the feed has been received.
     pub fn received(&self) -> Position {
         self.received

@@ -20,7 +20,7 @@ use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
 use crate::checkpoint::{Checkpoint, Manifest};
-use crate::error::{FeedGap, Result};
+use crate::error::{FeedGap, IndexError, Result};
 use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
 use crate::job::{BackgroundJob, CheckpointInput, FinishedJob, JobKind, JobResult};
 use crate::merge_policy::{
@@ -83,8 +83,9 @@ impl Replica {
     }
 
     /// Replaces whatever is in `dir` with a peer's checkpoint, whose files are in `fetched`. If
-    /// they are damaged, or there is a crash, `dir` is as it was. After success the replica that
-    /// was open there must be dropped, though its states can still be searched.
+    /// they are damaged or from a failed replica, or there is a crash, `dir` is as it was. After
+    /// success the replica that was open there must be dropped, though its states can still be
+    /// searched.
     pub fn install(
         dir: &Path,
         fetched: &Path,
@@ -95,6 +96,9 @@ impl Replica {
         staged.import(fetched)?;
         let manifest = Manifest::read(&staged, shard)?;
         let state = manifest.load(&staged, &mapping)?;
+        if let Some(reason) = state.failure() {
+            return Err(IndexError::damaged(fetched, format!("its replica had failed: {reason}")));
+        }
         let folder = staged.promote(dir)?;
         ReplicaFolder::remove_set_aside(dir)?;
         Ok(Replica::resume(folder, manifest, state, mapping))
@@ -203,6 +207,11 @@ impl Replica {
     /// See [`ReplicaState::is_intact`].
     pub fn is_intact(&self) -> bool {
         self.state.is_intact()
+    }
+
+    /// See [`ReplicaState::failure`].
+    pub fn failure(&self) -> Option<&str> {
+        self.state.failure()
     }
 
     /// Applies an entry of the Raft log, which need not hold a batch. Changes that were applied

@@ -194,6 +194,18 @@ fn a_bad_transfer_is_not_installed() {
 }
 
 #[test]
+fn the_checkpoint_of_a_failed_replica_is_not_installed() {
+    let ((_, dir), (mut peer, _peer_dir)) = (built(), built());
+    update(&mut peer, ROWS..ROWS + 1);
+    assert!(peer.state().failure().is_some());
+    checkpoint(&mut peer);
+
+    let result = Replica::install(dir.path(), fetch(&peer).path(), SHARD, mapping());
+    assert!(matches!(result, Err(IndexError::Damaged { .. })));
+    assert_eq!(updated(&open(dir.path(), Position(0)).unwrap()), 0);
+}
+
+#[test]
 fn a_failed_checkpoint_can_be_tried_again() {
     let (mut replica, dir) = built();
     update(&mut replica, 0..10);

@@ -110,6 +110,11 @@ pub enum SnapdexFunctionCall<'a> {
 pub struct NoticeSender(pub(crate) mpsc::Sender<Error>);
 
 impl NoticeSender {
+    /// For work that has no client.
+    pub fn discarding() -> NoticeSender {
+        NoticeSender(mpsc::channel(1).0)
+    }
+
     /// Sends a notice without waiting. The notice is dropped if the client is far behind.
     pub fn send(&self, message: impl Into<String>) {
         self.send_as(SqlState::SUCCESSFUL_COMPLETION, message);

@@ -6,9 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_link::{BackfillSender, MAX_ROW_BYTES};
 use snapdex_mvcc::{Generation, Position};
-use snapdex_protocol::to_database::IndexCatalogueEntry;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_query as query;
-use snapdex_rows::{self as rows, ColumnType, Datum, Result, Schema, SqlState, Table};
+use snapdex_rows::{
+    self as rows, ColumnType, CommitRecord, Database, Datum, Result, Schema, SqlState, Table,
+    Transaction,
+};
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
 /// A row of at most this packed size cannot exceed the link's limit, because each packed byte
@@ -18,6 +21,7 @@ const MAX_UNCHECKED_ROW_BYTES: usize = MAX_ROW_BYTES / (2 * size_of::<Value>());
 /// The description of a search index that is stored with its table.
 #[derive(Serialize, Deserialize)]
 pub struct IndexDescriptor {
+    /// It is [`NO_GENERATION`] while the index is stale.
     pub generation: Generation,
     /// The first position that it can answer at, if it replaced an index with the same mapping.
     pub answers_since: Option<Position>,
@@ -54,6 +58,24 @@ pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
         since,
         instead: None,
     })
+}
+
+/// The commit that makes the index which `generation` serves stale. It is empty if there is none.
+///
+/// It is made as it is applied, from the tables as they are then, so it needs no lock. A transaction
+/// that is replacing or dropping the index meanwhile just overwrites the stale descriptor.
+pub fn stale_marking(database: &Database, generation: Generation) -> CommitRecord {
+    let mut transaction = Transaction::begin(database, "marking an index as stale");
+    for table in database.tables() {
+        if let Some(entry) = catalogue_entry(&table).filter(|entry| entry.generation == generation)
+            && let Some(IndexDescriptor { definition, .. }) = IndexDescriptor::of(&table)
+        {
+            let answers_since = Some(entry.since);
+            let stale = IndexDescriptor { generation: NO_GENERATION, answers_since, definition };
+            transaction.attach(&table, Some(stale.to_bytes()));
+        }
+    }
+    transaction.record()
 }
 
 /// Reads the body of `create_index`.

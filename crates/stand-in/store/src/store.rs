@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use parking_lot::RwLock;
 use snapdex_consensus::Status;
 use snapdex_link::{CommitFeed, FeedTrim};
-use snapdex_mvcc::{Incarnation, Position};
+use snapdex_mvcc::{Generation, Incarnation, Position};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, StoreReport, TableVersionCounts,
@@ -249,6 +249,32 @@ impl snapdex_link::Database for Store {
         }
     }
 
+    async fn fail_build(&self, generation: Generation) {
+        if let Ok(leader) = self.leader() {
+            leader.captures.fail_build(generation, &leader.link);
+        }
+    }
+
+    async fn mark_stale(&self, generation: Generation) {
+        if let Ok(leader) = self.leader() {
+            let _ = leader.mark_stale(generation).await;
+        }
+    }
+
+    async fn indexes_to_rebuild(&self) -> Vec<String> {
+        let Ok(leader) = self.leader() else { return Vec::new() };
+        leader.indexes().filter(|index| index.is_stale()).map(|index| index.name).collect()
+    }
+
+    async fn rebuild(&self, index: &str) -> Result<(), String> {
+        let rebuilding = async {
+            Box::new(StoreTransaction::new(self.leader()?, self.budgets.clone()))
+                .rebuild_stale_index(index)
+                .await
+        };
+        rebuilding.await.map_err(|error| error.message)
+    }
+
     async fn describe(&self) -> StoreReport {
         let group = self.replica.group.report().await;
         let VersionCounts { live, pinned, removable } =
@@ -258,7 +284,7 @@ impl snapdex_link::Database for Store {
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),
-            lost_generations: self.leader().map_or(Vec::new(), |it| it.link.lost_generations()),
+            rebuilds: self.leader().map_or(Vec::new(), |leader| leader.link.rebuilds()),
             versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
         }

@@ -16,6 +16,7 @@ mod queue;
 mod send_window;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -42,6 +43,10 @@ const LINGER: Duration = Duration::from_millis(20);
 /// committed entry.
 const NOTIFY_DELAY: Duration = Duration::from_millis(50);
 
+/// A writer counts as blocked when its shard has made no progress for this long. That leaves time
+/// to give up a build before the writer fails, at [`PROGRESS_TIMEOUT`].
+const BLOCKED_WRITER_DELAY: Duration = Duration::from_secs(6);
+
 /// A queue is much shorter than the window, since a commit waits for all that is ahead of it.
 const QUEUES_PER_WINDOW: usize = 4;
 
@@ -63,6 +68,8 @@ pub struct ChangeStream {
     /// if all of them watched `state`, most wake-ups would be useless.
     waiters: Mutex<Vec<(Serial, DurabilityWaiter)>>,
     advanced_at: Mutex<Instant>,
+    /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
+    has_blocked_writer: AtomicBool,
 }
 
 /// How far a shard's replicas have applied this stream.
@@ -90,6 +97,7 @@ enum StreamState {
     /// A later incarnation has taken over.
     Fenced,
     /// The shard lacks changes that it was sent: its disks or the database's were reverted.
+    /// Callers wait for the generation to be dropped.
     Lost,
 }
 
@@ -106,6 +114,7 @@ impl ChangeStream {
             state: watch::Sender::new(StreamState::Durable(Serial(0))),
             waiters: Mutex::default(),
             advanced_at: Mutex::new(Instant::now()),
+            has_blocked_writer: AtomicBool::new(false),
         }
     }
 
@@ -113,9 +122,9 @@ impl ChangeStream {
         self.shard
     }
 
-    /// Queues a change, once there is room.
+    /// Queues a writer's change, once there is room.
     pub async fn send(&self, change: Change) -> Result<Serial> {
-        self.room().await?;
+        self.as_writer(self.room()).await?;
         Ok(self.push(change))
     }
 
@@ -191,13 +200,10 @@ impl ChangeStream {
                 let now = *self.state.borrow();
                 match now {
                     StreamState::Durable(serial) if is_done(serial) => return Ok(()),
-                    StreamState::Durable(_) => {}
+                    StreamState::Durable(_) | StreamState::Lost => {}
                     StreamState::Dropped => return Ok(()),
                     StreamState::Fenced => {
                         break "rejects this database process, because there is a new leader";
-                    }
-                    StreamState::Lost => {
-                        break "has lost step with the database; run `snapdex rebuild`";
                     }
                 }
                 // Remove waiters that have given up, so that they do not pile up on a stuck shard.
@@ -229,6 +235,28 @@ impl ChangeStream {
         true
     }
 
+    /// Runs a writer's wait for this stream, and notes if the shard makes no progress meanwhile.
+    pub async fn as_writer(&self, wait: impl Future<Output = Result<()>>) -> Result<()> {
+        let watch = async {
+            sleep(BLOCKED_WRITER_DELAY).await;
+            loop {
+                let is_stalled = self.advanced_at.lock().elapsed() >= BLOCKED_WRITER_DELAY;
+                self.has_blocked_writer.fetch_or(is_stalled, Relaxed);
+                sleep(BLOCKED_WRITER_DELAY / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            never = watch => never,
+        }
+    }
+
+    /// Whether a writer has been blocked since the last call.
+    pub fn take_blocked_writer(&self) -> bool {
+        self.has_blocked_writer.swap(false, Relaxed)
+    }
+
     /// Records what the shard's replicas have reported. Call it about once per second.
     pub fn record_replication(&self, replicated: ReplicationProgress) {
         self.replicated.send_replace(replicated);
@@ -254,10 +282,15 @@ impl ChangeStream {
         self.queue.lock().close();
     }
 
-    /// Moves to `next`, unless the stream has ended. Only progress restarts a waiter's timeout.
+    /// Moves to `next`, unless the stream has ended. A lost one can still be dropped or fenced. Only
+    /// progress restarts a waiter's timeout.
     fn advance(&self, next: StreamState) {
         let has_moved = self.state.send_if_modified(|state| {
-            let moves = matches!(state, StreamState::Durable(_)) && *state != next;
+            let moves = match state {
+                StreamState::Durable(_) => *state != next,
+                StreamState::Lost => matches!(next, StreamState::Dropped | StreamState::Fenced),
+                StreamState::Dropped | StreamState::Fenced => false,
+            };
             if moves {
                 *state = next;
             }
@@ -308,7 +341,12 @@ impl ChangeStream {
         let mut replicated = self.replicated.subscribe();
         let mut durable_at_last_report = Serial(0);
         let mut calls = FuturesUnordered::new();
-        self.wait_for_queue(|due| due != FlushUrgency::Never).await;
+        // The first batch does not wait for a write. It tells the replicas that no more will come
+        // from earlier incarnations, so one that still lacks some of that finds out.
+        tokio::select! {
+            () = self.wait_for_queue(|due| due != FlushUrgency::Never) => {}
+            _ = replicated.wait_for(|replicated| replicated.at_leader.is_some()) => {}
+        }
         let mut unannounced = None;
         let mut notify_timer = Box::pin(sleep(NOTIFY_DELAY));
         let mut read_waits_for = self.read_waits_for.subscribe();

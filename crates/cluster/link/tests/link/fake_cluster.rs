@@ -211,6 +211,18 @@ impl Database for IdleDatabase {
 
     async fn trim_feed(&self, _: snapdex_link::FeedTrim) {}
 
+    async fn fail_build(&self, _: Generation) {}
+
+    async fn mark_stale(&self, _: Generation) {}
+
+    async fn indexes_to_rebuild(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    async fn rebuild(&self, _: &str) -> Result<(), String> {
+        unreachable!("no index is stale")
+    }
+
     async fn describe(&self) -> StoreReport {
         unreachable!("these nodes ask nothing")
     }

@@ -104,6 +104,7 @@ mod tests {
             map_version: 1,
             disk: Default::default(),
             copied_bytes,
+            unusable_shards: Vec::new(),
             replicas: Vec::new(),
         };
         let is_resting = |&at: &u64| {

@@ -59,6 +59,8 @@ pub struct LocalReplicas {
     /// What the database last said of cleanup.
     pub cleanup: watch::Sender<CleanupStatus>,
     open: RwLock<HashMap<ShardId, Arc<ReplicaHandle>>>,
+    /// The shards whose only replica is here, and could not be opened.
+    unusable: RwLock<HashSet<ShardId>>,
     /// Changes whenever a replica has been opened.
     opened: watch::Sender<()>,
 }
@@ -92,6 +94,7 @@ impl LocalReplicas {
             searched,
             cleanup,
             open,
+            unusable: RwLock::default(),
             opened,
         }
     }
@@ -120,6 +123,11 @@ impl LocalReplicas {
     /// Every open replica.
     pub fn all(&self) -> Vec<Arc<ReplicaHandle>> {
         self.open.read().values().cloned().collect()
+    }
+
+    /// The shards whose only replica is here, and could not be opened.
+    pub fn unusable(&self) -> Vec<ShardId> {
+        self.unusable.read().iter().copied().collect()
     }
 
     /// How much this node has received of its peers' checkpoints.
@@ -228,11 +236,13 @@ impl LocalReplicas {
     /// Keeps the files of a shard's only replica, which is unusable, until its generation is
     /// dropped.
     async fn leave_closed(&self, shard: ShardId, maps: CachedMap) -> Result<()> {
-        tracing::error!("shard {shard} has no other copy; run `snapdex rebuild` for its index");
+        tracing::error!("shard {shard} has no other copy, so its index must be rebuilt");
+        self.unusable.write().insert(shard);
         maps.wait_for(|map, is_confirmed| {
             is_confirmed && !map.routings.contains_key(&shard.generation)
         })
         .await;
+        self.unusable.write().remove(&shard);
         block_in_place(|| self.delete(shard));
         Ok(())
     }

@@ -12,6 +12,8 @@ pub struct PublishedReplicaState {
     pub stream: AppliedSerial,
     pub durable_position: Position,
     pub is_cleaning: bool,
+    /// Whether it needs feed that is no longer kept.
+    pub lacks_feed: bool,
     pub cleanup_phase: CleanupPhase,
 }
 
@@ -24,7 +26,12 @@ pub enum CleanupPhase {
 }
 
 impl PublishedReplicaState {
-    pub fn of(replica: &Replica, durable_position: Position, cleanup_phase: CleanupPhase) -> Self {
+    pub fn of(
+        replica: &Replica,
+        durable_position: Position,
+        cleanup_phase: CleanupPhase,
+        feed_trimmed: Position,
+    ) -> Self {
         let (incarnation, serial) = replica.stream();
         let stream = AppliedSerial { incarnation, serial };
         PublishedReplicaState {
@@ -33,6 +40,7 @@ impl PublishedReplicaState {
             stream,
             durable_position,
             is_cleaning: replica.is_cleaning(),
+            lacks_feed: replica.received() < feed_trimmed,
             cleanup_phase,
         }
     }

@@ -32,6 +32,8 @@ pub struct ChangeCapture {
 pub enum ChangeCaptureOwner {
     /// The open transaction that is building it.
     Builder,
+    /// The same, once that has begun to commit, so that the build can no longer be failed.
+    CommittingBuilder,
     /// The committed table that it is attached to, if any.
     Table,
 }
@@ -75,6 +77,22 @@ impl ChangeCaptureRegistry {
         }
     }
 
+    /// Drops `generation` if it is being built, and its builder has not begun to commit.
+    pub fn fail_build(&self, generation: Generation, link: &Link) {
+        let is_failed = |(capture, owner): &mut (Arc<ChangeCapture>, _)| {
+            capture.generation() == generation && *owner == ChangeCaptureOwner::Builder
+        };
+        self.all.write().extract_if(.., is_failed).for_each(|_| link.drop_generation(generation));
+    }
+
+    /// Keeps the build of `generation` from being failed from now on, unless it has been already.
+    pub fn begin_commit(&self, generation: Generation) {
+        let mut all = self.all.write();
+        for (_, owner) in all.iter_mut().filter(|(capture, _)| capture.generation() == generation) {
+            *owner = ChangeCaptureOwner::CommittingBuilder;
+        }
+    }
+
     /// Drops every generation that has no owner. The transaction that was building `finished` no
     /// longer owns it.
     pub fn sweep(&self, finished: Option<Generation>, database: &Database, link: &Link) {
@@ -87,7 +105,7 @@ impl ChangeCaptureRegistry {
             if finished == Some(generation) {
                 *owner = ChangeCaptureOwner::Table;
             }
-            let is_kept = *owner == ChangeCaptureOwner::Builder
+            let is_kept = *owner != ChangeCaptureOwner::Table
                 || attached.iter().any(|entry| entry.generation == generation);
             if !is_kept {
                 link.drop_generation(generation);

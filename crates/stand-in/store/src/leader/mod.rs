@@ -27,7 +27,9 @@ use snapdex_mvcc::{
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
-use snapdex_protocol::to_database::{DatabaseError, IndexCatalogueEntry, SearchSnapshot};
+use snapdex_protocol::to_database::{
+    DatabaseError, IndexCatalogueEntry, NO_GENERATION, SearchSnapshot,
+};
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
 use tokio_util::sync::CancellationToken;
 
@@ -87,8 +89,10 @@ impl Leader {
         let tables = database.tables();
         // If we had lost leadership since our entry, the state just read could be a later leader's.
         confirm(&replica, term).await?;
-        let indexed =
-            || tables.iter().filter_map(|table| Some((table, IndexDescriptor::of(table)?)));
+        let indexed = || {
+            let all = tables.iter().filter_map(|table| Some((table, IndexDescriptor::of(table)?)));
+            all.filter(|(_, index)| index.generation != NO_GENERATION)
+        };
         let indexes = indexed().map(|(_, index)| (index.generation, index.definition));
         let leader = Leader {
             database,
@@ -210,6 +214,15 @@ impl Leader {
         if !self.has_ended() {
             self.captures.sweep(finished, &self.database, &self.link);
         }
+    }
+
+    /// Makes the index stale that `generation` serves, and then lets commits go on without it.
+    pub async fn mark_stale(&self, generation: Generation) -> Result<(), LeadershipLost> {
+        if self.indexes().any(|index| index.generation == generation) {
+            self.queue.push(LogOperation::MarkStale(generation)).await?;
+            self.sweep_generations(None);
+        }
+        Ok(())
     }
 
     pub fn pins(&self) -> PinManager<'_> {

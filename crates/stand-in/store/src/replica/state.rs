@@ -16,8 +16,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim, Token};
 use snapdex_mvcc::{
-    Commit, FeedEvent, FeedRecord, Horizon, Incarnation, IncarnationNonce, IncarnationStart,
-    Position,
+    Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
+    IncarnationStart, Position,
 };
 use snapdex_rows::{
     self as rows, Checkpoint, CommitRecord, Database, PendingCommit, Snapshot, VersionCounts,
@@ -25,6 +25,7 @@ use snapdex_rows::{
 use tokio::sync::watch;
 
 use super::large_commits::{ReservedPosition, ReservedPositions};
+use crate::index_descriptor::stale_marking;
 
 /// One change to the replicated state. A writer's id is unique within its incarnation.
 #[derive(Serialize, Deserialize)]
@@ -82,6 +83,9 @@ pub enum LogOperation {
         random: u64,
         above: Incarnation,
     },
+    /// Makes the index stale that this generation serves, if any. No snapshot from this position on
+    /// is searched in the generation, so later commits need not reach it.
+    MarkStale(Generation),
 }
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
@@ -367,6 +371,10 @@ impl ReplicatedState {
                     let position = reservations.reserve(head, gap, writer, for_feed);
                     TableApplyAction::BeginLargeCommit { writer, last_piece, position }
                 }
+                LogOperation::MarkStale(_) => {
+                    take_position(None);
+                    TableApplyAction::Perform(operation)
+                }
                 LogOperation::Publish(_) => continue,
                 _ => TableApplyAction::Perform(operation),
             });
@@ -421,6 +429,9 @@ impl ReplicatedState {
             LogOperation::TrimFeed(trim) => self.feed.trim(trim),
             LogOperation::Horizon(_) => _ = database.apply(&CommitRecord::default())?,
             LogOperation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
+            LogOperation::MarkStale(generation) => {
+                database.apply(&stale_marking(database, generation))?;
+            }
         }
         Ok(())
     }

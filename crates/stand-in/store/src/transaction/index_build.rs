@@ -17,7 +17,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::BackfillSender;
+use snapdex_link::{BackfillSender, failed_build_error};
 use snapdex_mvcc::Generation;
 use snapdex_rows::{
     CommandId, Position, Result, RowIterator, Snapshot, SqlState, Table, TableView, Version,
@@ -95,7 +95,17 @@ impl IndexBuild {
             .index
             .complete_backfill(&leader.sign(backfill_snapshot.position(), None))
             .await?;
-        Ok(IndexBuild { guard, command, backfill_snapshot, same_since })
+        let build = IndexBuild { guard, command, backfill_snapshot, same_since };
+        build.expect_capturing().map(|()| build)
+    }
+
+    /// Fails if the generation has been given up. Otherwise it has been sent every commit so far.
+    pub fn expect_capturing(&self) -> Result<()> {
+        let GenerationKeepAliveGuard { leader, capture } = &self.guard;
+        match leader.captures.find(|other| other.generation() == capture.generation()) {
+            Some(_) => Ok(()),
+            None => Err(failed_build_error(&capture.index.definition().name).into()),
+        }
     }
 
     pub fn generation(&self) -> Generation {

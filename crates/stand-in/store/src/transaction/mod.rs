@@ -133,6 +133,8 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
             is_unconfirmed,
         } = *self;
         drop(exports);
+        builds.iter().for_each(|build| leader.captures.begin_commit(build.generation()));
+        builds.iter().try_for_each(IndexBuild::expect_capturing)?;
         let outcome = if transaction.has_changes() {
             CommitStage::Commit
                 .time(commit::commit(&leader, &budgets.tables, forwarder, transaction))

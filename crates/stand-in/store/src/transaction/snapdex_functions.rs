@@ -1,17 +1,23 @@
 //! The `snapdex.*` functions.
 
+use std::time::Duration;
+
 use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
 use snapdex_schema::{ErrorKind, IndexDefinition};
-use snapdex_sql::NoticeSender;
+use snapdex_sql::{NoticeSender, TransactionHooks};
+use tokio::time::timeout;
 
 use super::index_build::IndexBuild;
 use super::{StoreTransaction, oracle_scan};
 use crate::index_descriptor::{IndexDescriptor, Projection, catalogue_entry, parse_definition};
 use crate::leader::ExportedSnapshot;
+
+/// An automatic rebuild waits this long for its locks, while those of other indexes wait for it.
+const REBUILD_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl StoreTransaction {
     pub(super) async fn create_index(
@@ -64,6 +70,24 @@ impl StoreTransaction {
         Ok(())
     }
 
+    /// Rebuilds an index in this transaction, which no session has, unless it is no longer stale.
+    pub async fn rebuild_stale_index(mut self: Box<Self>, name: &str) -> Result<()> {
+        let owner = format!("the automatic rebuild of [{name}]");
+        let mut transaction = Transaction::begin(&self.leader.database, owner);
+        transaction.begin_statement()?;
+        let Ok(table) = timeout(REBUILD_LOCK_TIMEOUT, transaction.open_to_attach(name)).await
+        else {
+            let reason = "an open transaction is changing the index or its table";
+            return Err(ErrorKind::Unavailable.because(reason).into());
+        };
+        if !catalogue_entry(&table?).is_some_and(|entry| entry.is_stale()) {
+            return Ok(());
+        }
+        self.rebuild_index(&mut transaction, name, None, &NoticeSender::discarding()).await?;
+        transaction.end_statement();
+        self.commit(transaction).await
+    }
+
     pub(super) async fn drop_index(&self, transaction: &mut Transaction, name: &str) -> Result<()> {
         let table = transaction.open_to_attach(name).await?;
         table.attachment().ok_or_else(|| no_index(name))?;
@@ -79,6 +103,9 @@ impl StoreTransaction {
     ) -> Result<String> {
         loop {
             let table = transaction.open(name).await?;
+            if let Some(entry) = catalogue_entry(&table).filter(IndexCatalogueEntry::is_stale) {
+                return Err(entry.stale_error().into());
+            }
             let (generation, position) = self.locate(transaction, &table)?;
             // A node would also reject the body, but only after it had been copied several times
             // and sent.
@@ -88,6 +115,7 @@ impl StoreTransaction {
                 return Err(ErrorKind::Invalid.because(reason).into());
             }
             self.forwarder.catch_up(&self.leader, transaction).await?;
+            self.own_build(generation).map_or(Ok(()), IndexBuild::expect_capturing)?;
             let snapshot = self.leader.sign(position, self.forwarder.own(transaction));
             let error = match self.leader.link.search(generation, snapshot, body).await {
                 Ok(answer) => return Ok(answer),
@@ -129,6 +157,7 @@ impl StoreTransaction {
         // can be used with.
         let snapshot = transaction.snapshot();
         self.forwarder.catch_up(&self.leader, transaction).await?;
+        self.builds.iter().try_for_each(IndexBuild::expect_capturing)?;
         let meter = AllocationMeter::start();
         let own_index = |table: &Table| {
             let entry = catalogue_entry(table)?;

@@ -7,13 +7,14 @@ use std::fs;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::RngExt;
 use serde_json::{Value, json};
 
 use super::{FaultInjector, without};
+use crate::promises::history::{Micros, TimeSpan};
 use crate::promises::run::client::Client;
-use crate::promises::run::{Fault, HASTY};
+use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{TIMEOUT, wait_for};
 
 const USUAL_COPY_RATE: u64 = 100 << 20;
@@ -52,6 +53,7 @@ impl<'a> FaultInjector<'a> {
         let folder = format!("{}-{}.", index["generation"], which as usize % shards);
         self.note(fault, &[if everything { "every node's folder" } else { &folder }]);
         nodes.iter().try_for_each(|name| self.kill(name))?;
+        let lost_at = self.shared.now();
         for name in nodes {
             match everything {
                 true => self.cluster.wipe(name)?,
@@ -68,14 +70,43 @@ impl<'a> FaultInjector<'a> {
         }
         self.restart_slowly(nodes)?;
         match everything {
-            true => self.hold_outage(witness, |_| Ok(()))?,
+            true => self.hold_outage_until_stale(witness, lost_at, &index["generation"])?,
             false => thread::sleep(2 * HASTY),
         }
-        self.rebuild_by_command()
+        self.rebuild_by_command(lost_at)
     }
 
-    pub(super) fn rebuild_by_command(&self) -> Result<()> {
-        let from = self.shared.now();
+    /// Records that nothing may commit from `from` until the last moment at which the database is
+    /// seen to have the lost `generation` still.
+    fn hold_outage_until_stale(
+        &self,
+        mut witness: Client,
+        from: Micros,
+        generation: &Value,
+    ) -> Result<()> {
+        let mut outage = TimeSpan { from, until: from };
+        thread::scope(|scope| {
+            scope.spawn(move || witness.write(&[PROBE_LANE], PROBE));
+            wait_for("the index to be marked as stale", || {
+                let asked = self.shared.now();
+                let status = self.status()?;
+                ensure!(!status["position"].is_null(), "the database has no leader");
+                let mut indexes = status["indexes"].as_array().into_iter().flatten();
+                if status["stale_indexes"] == json!([])
+                    && indexes.all(|index| index["generation"] == *generation)
+                {
+                    outage.until = asked;
+                    bail!("the status is {status}");
+                }
+                Ok(())
+            })
+        })?;
+        self.shared.record().outages.push(outage);
+        Ok(())
+    }
+
+    /// Rebuilds the index. An automatic rebuild may have taken over at any time since `from`.
+    pub(super) fn rebuild_by_command(&self, from: Micros) -> Result<()> {
         let rebuilt =
             wait_for("`snapdex rebuild` to succeed", || self.shared.command(&["rebuild", "items"]));
         self.shared.record().takeovers.push(self.shared.since(from));

@@ -257,7 +257,7 @@ impl<'a> FaultInjector<'a> {
             Ok(())
         })?;
         thread::sleep(HASTY);
-        self.rebuild_by_command()
+        self.rebuild_by_command(self.shared.now())
     }
 
     fn insist(&mut self, statement: &str) -> Result<()> {

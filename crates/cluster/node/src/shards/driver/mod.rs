@@ -29,6 +29,7 @@ use tokio::task::{JoinError, JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox};
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
 use super::jobs::{JobPool, JobPools};
@@ -41,8 +42,6 @@ use crate::metrics::Stopwatch;
 /// This bounds how much log and feed a restart replays, and so how much of each must be kept.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A replica that has diverged asks again, in case a peer's checkpoint has replaced it meanwhile.
-const PAUSE_AFTER_DIVERGING: Duration = Duration::from_secs(5);
 /// A turn ends with the entries that bring it to this size. It does not linger then, because more
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
@@ -84,6 +83,9 @@ pub struct ReplicaDriver {
     waker: ReplicaWaker,
     /// What is wrong with its files, from when that is found until they have been replaced.
     damage: Option<String>,
+    repair_backoff: RepairBackoff,
+    /// How far the database said that it has trimmed the feed, when it last refused to give it.
+    feed_trimmed: Position,
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
@@ -101,8 +103,12 @@ impl ReplicaDriver {
         empty_range: EmptyFeedRange,
     ) -> (ReplicaDriver, ReplicaHandle) {
         let cleanup_phase = CleanupPhase::None;
-        let state =
-            PublishedReplicaState::of(&replica, replica.checkpoint().position, cleanup_phase);
+        let state = PublishedReplicaState::of(
+            &replica,
+            replica.checkpoint().position,
+            cleanup_phase,
+            Position(0),
+        );
         let published = watch::Sender::new(state);
         let waker = ReplicaWaker::new(node.searched.clone());
         let handle = ReplicaHandle::new(
@@ -119,6 +125,8 @@ impl ReplicaDriver {
             group,
             waker,
             damage: None,
+            repair_backoff: RepairBackoff::default(),
+            feed_trimmed: Position(0),
             cleanup_wanted: handle.cleanup_wanted.clone(),
             cleanup_phase,
             jobs: JoinSet::new(),
@@ -169,8 +177,8 @@ impl ReplicaDriver {
                     }
                 }
                 Some((after, reply)) = OptionFuture::from(reading.as_mut()) => {
-                    let pause = self.take_reply(after, reply, &mut events).await?;
-                    reading = pause.map(|pause| self.read_feed(pause));
+                    let is_taken = self.take_reply(after, reply, &mut events).await?;
+                    reading = (!is_taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
                 _ = checkpoints.tick() => {
@@ -235,32 +243,28 @@ impl ReplicaDriver {
         self.group.abstain(self.node.disk.state() != DiskState::Healthy);
     }
 
-    /// Acts on what the replica has read by itself from `after`. If it must read again, the result
-    /// is the pause before that.
+    /// Acts on what the replica has read by itself from `after`. Returns false if it must read again.
     async fn take_reply(
         &mut self,
         after: FeedCursor,
         reply: FeedReply,
         events: &mut Events,
-    ) -> Result<Option<Duration>> {
-        let is_taken = match reply {
+    ) -> Result<bool> {
+        Ok(match reply {
             FeedReply::Batch(batch) => self.is_intact() && self.feed(&batch),
             FeedReply::Trimmed(trimmed) => {
+                self.feed_trimmed = trimmed.position;
+                self.publish();
                 self.copy_from_peer(trimmed.position, events).await?;
                 self.replica.received() >= trimmed.position
             }
             FeedReply::Diverged(_) if self.replica.cursor() == after => {
-                if self.replica.state().failure().is_none() {
-                    let shard = self.config.shard;
-                    tracing::error!("shard {shard} has followed a history that the database lacks");
-                    self.replica.fail_as_diverged();
-                }
-                return Ok(Some(PAUSE_AFTER_DIVERGING));
+                self.replica.fail_as_diverged();
+                false
             }
             // The verdict is about a state that has been replaced since.
             FeedReply::Diverged(_) => false,
-        };
-        Ok((!is_taken).then_some(RETRY_PAUSE))
+        })
     }
 
     /// Returns whether the replica accepted the batch.
@@ -290,6 +294,7 @@ impl ReplicaDriver {
             &self.replica,
             durable_position,
             self.cleanup_phase,
+            self.feed_trimmed,
         ));
     }
 
@@ -467,6 +472,7 @@ impl ReplicaDriver {
             &self.replica,
             checkpoint.position,
             self.cleanup_phase,
+            self.feed_trimmed,
         ));
     }
 

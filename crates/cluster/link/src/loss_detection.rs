@@ -1,0 +1,247 @@
+//! Decides which generations can never answer again, or never take another commit.
+//!
+//! A generation is lost if one of its shards is. A shard is lost if:
+//!
+//! - it lacks changes that its stream can no longer send;
+//! - none of its replicas is sound, and either most have failed or none can become sound by itself;
+//! - it has no leader, and waits for nodes that the cluster map has given up.
+//!
+//! A node that is merely silent may come back with a sound replica, so it is waited for until the
+//! map gives it up. No answer depends on these decisions. A wrong one costs a needless rebuild.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup, RosterEntry};
+use snapdex_protocol::status::{DiskState, NodeReport, ReplicaReport};
+use tokio::time::Instant;
+
+use crate::Index;
+
+/// A shard that might still recover by itself is given up if it makes no progress for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What the nodes said in one round.
+pub struct NodePoll<'a> {
+    incarnation: Incarnation,
+    map: &'a ClusterMap,
+    reports: &'a HashMap<MemberId, NodeReport>,
+    replicas: HashMap<(ShardId, MemberId), &'a ReplicaReport>,
+}
+
+/// Remembers since when each stalled shard has made no progress.
+#[derive(Default)]
+pub struct LossDetector(HashMap<ShardId, (u64, Instant)>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+enum ReplicaCondition {
+    Sound,
+    /// It has yet to apply its backfill, which may still be in the shard's log.
+    Filling(Serial),
+    /// It no longer matches the table.
+    Failed,
+    /// Only a peer's files could help it.
+    Unusable,
+    /// Its node is silent, or is still opening it.
+    Unknown,
+    /// The map has given its node up.
+    Gone,
+}
+
+#[derive(PartialEq, Eq, Debug)]
+enum ShardVerdict {
+    MayServe,
+    /// It is lost unless this measure of its progress changes.
+    Stalled(&'static str, u64),
+    Lost(&'static str),
+}
+
+impl LossDetector {
+    /// The lost generations among `indexes`, each with the reason.
+    pub fn update(
+        &mut self,
+        indexes: &[Index],
+        poll: &NodePoll,
+        now: Instant,
+    ) -> BTreeMap<Generation, String> {
+        let stalled_before = std::mem::take(&mut self.0);
+        let mut lost = BTreeMap::new();
+        for index in indexes {
+            for (number, stream) in index.streams().iter().enumerate() {
+                let shard = stream.shard();
+                let verdict = match stream.is_lost() {
+                    true => ShardVerdict::Lost("lacks changes that cannot be sent again"),
+                    false => poll.judge(shard, index.backfill_ends().map(|ends| ends[number])),
+                };
+                let reason = match verdict {
+                    ShardVerdict::MayServe => continue,
+                    ShardVerdict::Lost(reason) => reason,
+                    ShardVerdict::Stalled(reason, progress) => {
+                        let same = stalled_before.get(&shard).filter(|(was, _)| *was == progress);
+                        let since = same.map_or(now, |(_, since)| *since);
+                        self.0.insert(shard, (progress, since));
+                        if now < since + STALL_TIMEOUT {
+                            continue;
+                        }
+                        reason
+                    }
+                };
+                lost.insert(shard.generation, format!("shard {number} {reason}"));
+            }
+        }
+        lost
+    }
+}
+
+impl<'a> NodePoll<'a> {
+    pub fn new(
+        incarnation: Incarnation,
+        map: &'a ClusterMap,
+        reports: &'a HashMap<MemberId, NodeReport>,
+    ) -> Self {
+        let replicas = reports.iter().flat_map(|(&node, report)| {
+            report.replicas.iter().map(move |replica| ((replica.shard, node), replica))
+        });
+        NodePoll { incarnation, map, reports, replicas: replicas.collect() }
+    }
+
+    /// The report of `node`'s replica of `shard`, if it gave one.
+    pub fn replica(&self, shard: ShardId, node: MemberId) -> Option<&'a ReplicaReport> {
+        self.replicas.get(&(shard, node)).copied()
+    }
+
+    /// Whether the nodes that answered know so little of `generation` that their map may lack it.
+    pub fn may_lack(&self, generation: Generation) -> bool {
+        let is_unheard_of = |(shard, nodes): (ShardId, &[MemberId])| {
+            nodes.iter().all(|&node| self.replica(shard, node).is_none())
+        };
+        let routing = self.map.routings.get(&generation);
+        !self.reports.is_empty() && routing.is_none_or(|routing| routing.iter().any(is_unheard_of))
+    }
+
+    /// Judges a shard whose backfill ends at `backfill_end`, unless that is still being sent.
+    fn judge(&self, shard: ShardId, backfill_end: Option<Serial>) -> ShardVerdict {
+        let group = ReplicaGroup::Shard(shard);
+        let nodes = self.map.replica_nodes(group);
+        // With no report at all, it may be the database that is cut off.
+        if nodes.is_empty() || self.reports.is_empty() {
+            return ShardVerdict::MayServe;
+        }
+        let replicas: Vec<_> =
+            nodes.iter().map(|&node| self.condition(shard, node, backfill_end)).collect();
+        let leads = |node| self.replica(shard, node).is_some_and(|report| report.group.leading);
+        judge(&replicas, self.map.member_nodes(group).into_iter().any(leads))
+    }
+
+    fn condition(
+        &self,
+        shard: ShardId,
+        node: MemberId,
+        backfill_end: Option<Serial>,
+    ) -> ReplicaCondition {
+        let Some(report) = self.reports.get(&node) else {
+            let is_gone = self.map.roster.get(&node).is_none_or(RosterEntry::is_gone);
+            return if is_gone { ReplicaCondition::Gone } else { ReplicaCondition::Unknown };
+        };
+        let Some(replica) = self.replica(shard, node) else {
+            let is_unusable = report.unusable_shards.contains(&shard);
+            return if is_unusable {
+                ReplicaCondition::Unusable
+            } else {
+                ReplicaCondition::Unknown
+            };
+        };
+        let applied = (replica.stream.incarnation, replica.stream.serial);
+        match backfill_end {
+            _ if replica.failed => ReplicaCondition::Failed,
+            _ if replica.needs_copy => ReplicaCondition::Unusable,
+            // It takes no part in its group until its disk has been seen to.
+            _ if report.disk != DiskState::Healthy => ReplicaCondition::Unknown,
+            Some(end) if !replica.ready && applied >= (self.incarnation, end) => {
+                ReplicaCondition::Unusable
+            }
+            Some(_) if !replica.ready => ReplicaCondition::Filling(replica.stream.serial),
+            _ => ReplicaCondition::Sound,
+        }
+    }
+}
+
+fn judge(replicas: &[ReplicaCondition], has_leader: bool) -> ShardVerdict {
+    let count = |condition| replicas.iter().filter(|&&replica| replica == condition).count();
+    let majority = replicas.len() / 2 + 1;
+    let gone = count(ReplicaCondition::Gone);
+    let are_all_known = count(ReplicaCondition::Unknown) == 0;
+    if !has_leader && replicas.len() - gone < majority {
+        return ShardVerdict::Lost("has lost its majority to nodes that are gone");
+    }
+    if count(ReplicaCondition::Sound) > 0 {
+        // One of the others has lost its disk or its place, and only the node that is gone could
+        // vouch for it.
+        return match !has_leader && gone > 0 && are_all_known {
+            true => ShardVerdict::Stalled("cannot elect a leader without a node that is gone", 0),
+            false => ShardVerdict::MayServe,
+        };
+    }
+    let filled = replicas.iter().filter_map(|replica| match replica {
+        ReplicaCondition::Filling(serial) => Some(serial.0),
+        _ => None,
+    });
+    match filled.reduce(u64::wrapping_add) {
+        // Most have failed independently, so the cause is in the stream, and the rest will fail too.
+        _ if count(ReplicaCondition::Failed) >= majority => {
+            ShardVerdict::Lost("no longer matches its table")
+        }
+        _ if !are_all_known => ShardVerdict::MayServe,
+        Some(progress) => ShardVerdict::Stalled("has no replica with all its rows", progress),
+        None => ShardVerdict::Lost("has no sound replica"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ReplicaCondition::{Failed, Filling, Gone, Sound, Unknown, Unusable};
+    use super::*;
+
+    fn verdict(replicas: &[ReplicaCondition], has_leader: bool) -> &'static str {
+        match judge(replicas, has_leader) {
+            ShardVerdict::MayServe => "may serve",
+            ShardVerdict::Stalled(..) => "stalled",
+            ShardVerdict::Lost(_) => "lost",
+        }
+    }
+
+    #[test]
+    fn a_shard_is_not_lost_while_a_sound_replica_may_come_back_or_refill_the_others() {
+        for replicas in [
+            &[Unknown][..],
+            &[Unknown, Unknown, Unknown],
+            &[Sound, Unknown, Unknown],
+            &[Sound, Unknown, Gone],
+            &[Sound, Failed, Failed],
+            &[Unknown, Unusable, Unusable],
+            &[Unknown, Filling(Serial(0)), Failed],
+            &[Unknown, Failed],
+        ] {
+            assert_eq!(verdict(replicas, false), "may serve", "{replicas:?}");
+        }
+        assert_eq!(verdict(&[Sound, Sound, Gone, Gone], true), "may serve");
+    }
+
+    #[test]
+    fn a_shard_is_lost_once_nothing_that_it_waits_for_can_help() {
+        for replicas in [
+            &[Gone][..],
+            &[Sound, Gone],
+            &[Sound, Gone, Gone],
+            &[Failed, Failed, Unknown],
+            &[Failed, Unusable, Gone],
+            &[Unusable],
+        ] {
+            assert_eq!(verdict(replicas, false), "lost", "{replicas:?}");
+        }
+        assert_eq!(verdict(&[Filling(Serial(0)), Unusable], false), "stalled");
+        assert_eq!(verdict(&[Sound, Unusable, Gone], false), "stalled");
+    }
+}

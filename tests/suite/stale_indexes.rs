@@ -1,0 +1,144 @@
+//! An index that can never answer again is marked as stale, so that its table can be written, and is
+//! rebuilt with no operator. A build that cannot go on fails, and stops nobody else.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use snapdex_tests::{Cluster, wait_for};
+
+use crate::sample_table::{
+    self, expect_error, expect_prices, expect_recovery, expect_stale, expect_state, hold_rebuilds,
+    reprice,
+};
+
+#[test]
+fn a_lost_index_is_marked_as_stale_and_rebuilt() -> Result<()> {
+    loses_its_index(Cluster::options().nodes(1).stores(1).start()?)
+}
+
+#[test]
+fn a_lost_index_is_marked_as_stale_and_rebuilt_beside_postgres() -> Result<()> {
+    loses_its_index(Cluster::options().nodes(1).postgres().start()?)
+}
+
+fn loses_its_index(cluster: Cluster) -> Result<()> {
+    let mut sql = sample_table::create(&cluster, 0)?;
+    let hold = hold_rebuilds(&cluster, "shop")?;
+    cluster.kill("node-1").and_then(|()| cluster.wipe("node-1"))?;
+    cluster.restart("node-1")?;
+
+    // It is noticed although nothing is written.
+    expect_stale(&cluster, &["shop"])?;
+    expect_failed_attempt(&cluster)?;
+    sql.run("UPDATE shop SET price = id + 1")?;
+    expect_error(cluster.http(0).get("/shop/_search")?, 503, "needs a rebuild")?;
+    expect_state(sql.search("shop", "{}"), "57014")?;
+
+    // The mark is durable, so the next incarnation needs no node to commit, and rebuilds too.
+    let store = &cluster.stores()[0].name;
+    ["node-1", store].iter().try_for_each(|name| cluster.kill(name))?;
+    drop(hold);
+    cluster.restart(store)?;
+    reprice(&cluster, 2)?;
+    cluster.restart("node-1")?;
+    expect_recovery(&cluster, 2)
+}
+
+/// The one replica that is left waits for changes which no later incarnation can send.
+#[test]
+fn a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    cluster.kill("node-3")?;
+    reprice(&cluster, 1)?;
+    cluster.kill("store-1").and_then(|()| cluster.restart("store-1"))?;
+    for name in ["node-1", "node-2"] {
+        cluster.kill(name).and_then(|()| cluster.wipe(name))?;
+    }
+    cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
+    expect_recovery(&cluster, 1)
+}
+
+#[test]
+fn a_shard_without_a_majority_is_waited_for_until_its_nodes_are_given_up() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    cluster.kill("node-3")?;
+    expect_state(sql.run("UPDATE shop SET price = 0"), "57014")?;
+    assert_eq!(cluster.status()?["stale_indexes"], json!([]));
+
+    ensure!(cluster.command(&["settings", "--replace-after", "2s"])?.status.success());
+    reprice(&cluster, 1)?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 1))
+}
+
+/// Every replica fails at the same commit. A rebuild is refused until the key has been repaired.
+#[test]
+fn a_table_with_a_repeated_key_can_be_written_while_its_index_is_stale() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE COLLATION words (provider = icu, locale = 'en')")?;
+    sql.run("CREATE TABLE shop (id text COLLATE words PRIMARY KEY, title text, price bigint)")?;
+    sql.run("INSERT INTO shop SELECT unnest('{aa, aal, b, c, d, e, f, g, h}'::text[]), 'old', 1")?;
+    let body = json!({"mappings": {"properties": sample_table::fields()}});
+    sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
+    // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
+    sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;
+    let mut sql = cluster.sql()?;
+    sql.run("INSERT INTO shop VALUES ('aa', 'new', 2), ('aal', 'new', 2)")?;
+
+    sql.run("BEGIN; DELETE FROM shop WHERE id || title = 'aaold'")?;
+    expect_state(sql.search("shop", "{}"), "22023")?;
+    sql.run("ROLLBACK; DELETE FROM shop WHERE id || title = 'aaold'")?;
+    expect_state(sql.search("shop", "{}"), "57014")?;
+    expect_stale(&cluster, &["shop"])?;
+    expect_failed_attempt(&cluster)?;
+
+    sql.run("DELETE FROM shop WHERE id || title = 'aalold'")?;
+    sql.run("REINDEX TABLE shop")?;
+    cluster.wait_for_green()?;
+    cluster.verify("shop")
+}
+
+#[test]
+fn a_build_that_blocks_a_writer_fails() -> Result<()> {
+    fails_its_build(Cluster::options().stores(1).start()?)
+}
+
+#[test]
+fn a_build_that_blocks_a_writer_fails_beside_postgres() -> Result<()> {
+    fails_its_build(Cluster::options().postgres().start()?)
+}
+
+fn fails_its_build(cluster: Cluster) -> Result<()> {
+    let mut builder = sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let settings = json!({"number_of_shards": 3, "number_of_replicas": 0});
+    let body = json!({"settings": settings, "mappings": {"properties": sample_table::fields()}});
+    builder.run(&format!("BEGIN; SELECT snapdex.rebuild_index('shop', '{body}')"))?;
+    cluster.kill("node-3")?;
+    reprice(&cluster, 1)?;
+
+    // The new generation has missed that commit.
+    for statement in ["SELECT snapdex.search('shop', '{}')", "SELECT snapdex.snapshot()"] {
+        builder.run("SAVEPOINT attempt")?;
+        let error = builder.run(statement).err().context("it should have been refused")?;
+        ensure!(format!("{error:?}").contains("has failed"), "{error:?}");
+        builder.run("ROLLBACK TO attempt")?;
+    }
+    expect_state(builder.run("COMMIT"), "57014")?;
+    expect_prices(&cluster.http(0), 1)
+}
+
+/// Waits until health names the index, and says that an attempt to rebuild it has failed.
+fn expect_failed_attempt(cluster: &Cluster) -> Result<()> {
+    wait_for("health to show a failed attempt", || {
+        let health = cluster.http(0).get("/_cluster/health")?.ok()?;
+        let problem = &health["problems"][0];
+        let message = problem["message"].as_str().unwrap_or_default();
+        ensure!(health["status"] == "red" && problem["kind"] == "broken_index", "{health}");
+        ensure!(message.contains("shop") && message.contains("attempt failed"), "{health}");
+        Ok(())
+    })
+}
