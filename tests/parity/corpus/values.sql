@@ -143,3 +143,12 @@ SELECT '{"a": 1e2, "b": -0, "c": 1.0E-2, "d": [-1.50, {}, []]}'::jsonb
 SELECT '"a"'::jsonb -> 0, '1'::jsonb ->> -1, '1'::jsonb -> 1, '{}'::jsonb -> 0, '1'::json -> 0, '{"": 1}'::jsonb #> '{NULL}'
 SELECT x + 1.0, x + 1.00, x * interval '1 day', x * interval '24 hours' FROM (VALUES (1)) v(x) GROUP BY 1, 2, 3, 4
 SELECT -interval '2501999:47:34.740993', interval '0' - interval '2501999:47:34.740993'
+SELECT 1 IS UNKNOWN
+SELECT NULL IS UNKNOWN, true IS NOT UNKNOWN
+SELECT 1 == 1
+SELECT 10L
+SELECT CASE '1' WHEN 1 THEN 'a' END
+SELECT '1'::jsonb::bool
+SELECT other.constants.id FROM constants
+SELECT public.constants.id FROM constants WHERE id = 1
+CREATE TABLE contradiction (id int PRIMARY KEY, a int NULL NOT NULL)

@@ -81,6 +81,14 @@ impl Binder<'_> {
                 _ => return Err(error::unsupported("a constraint other than NOT NULL or a key")),
             }
         }
+        if column.not_null
+            && written.options.iter().any(|it| matches!(it.option, ColumnOption::Null))
+        {
+            return Err(error::syntax(format!(
+                "conflicting NULL/NOT NULL declarations for column \"{}\"",
+                column.name
+            )));
+        }
         Ok(column)
     }
 

@@ -57,6 +57,12 @@ impl Binder<'_> {
         match expr {
             Sql::Identifier(column) => scope.column(None, &name(column)),
             Sql::CompoundIdentifier(parts) => match &parts[..] {
+                [.., schema, relation, _] if name(schema) != "public" => {
+                    Err(SqlState::UNDEFINED_TABLE.because(format!(
+                        "invalid reference to FROM-clause entry for table \"{}\"",
+                        name(relation)
+                    )))
+                }
                 [.., relation, column] => scope.column(Some(&name(relation)), &name(column)),
                 _ => Err(error::syntax("improper qualified name")),
             },
@@ -103,8 +109,12 @@ impl Binder<'_> {
             self.expr(operand, scope).and_then(|operand| self.is(operand, truth, is_not))
         };
         let (test, is_negated) = match expr {
-            Sql::IsNull(operand) | Sql::IsUnknown(operand) => return is(operand, None, false),
-            Sql::IsNotNull(operand) | Sql::IsNotUnknown(operand) => return is(operand, None, true),
+            Sql::IsNull(operand) => return is(operand, None, false),
+            Sql::IsNotNull(operand) => return is(operand, None, true),
+            Sql::IsUnknown(operand) | Sql::IsNotUnknown(operand) => {
+                let operand = self.condition(operand, scope, "IS UNKNOWN")?;
+                return self.is(operand, None, matches!(expr, Sql::IsNotUnknown(_)));
+            }
             Sql::IsTrue(operand) => return is(operand, Some(true), false),
             Sql::IsNotTrue(operand) => return is(operand, Some(true), true),
             Sql::IsFalse(operand) => return is(operand, Some(false), false),
@@ -191,7 +201,10 @@ impl Binder<'_> {
         Ok(match literal {
             Sql::Null => Expr::constant(Value::Null, Type::Unknown),
             Sql::Boolean(value) => Expr::constant(*value, Type::Bool),
-            Sql::Number(digits, _) => {
+            Sql::Number(_, true) => {
+                return Err(error::syntax("trailing junk after numeric literal"));
+            }
+            Sql::Number(digits, false) => {
                 let number = format!("{sign}{digits}");
                 match number.parse::<i64>() {
                     Ok(value) if i32::try_from(value).is_ok() => Expr::constant(value, Type::Int4),
@@ -286,6 +299,7 @@ impl Binder<'_> {
         scope: &Scope,
     ) -> Result<Expr> {
         let operand = operand.map(|operand| self.expr(operand, scope)).transpose()?;
+        let operand = operand.map(|it| self.resolve_unknown(it, Type::Text)).transpose()?;
         let results = self.exprs(arms.iter().map(|arm| &arm.result).chain(otherwise), scope)?;
         let (results, kind) = self.unify(results, "CASE")?;
         let mut results = results.into_iter();

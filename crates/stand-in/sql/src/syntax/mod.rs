@@ -165,6 +165,8 @@ fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             Token::CustomBinaryOperator(text) if let Some(tokens) = split_signs(text) => {
                 tokens.for_each(push);
             }
+            // The parser would take it for `=`, but PostgreSQL has no such operator.
+            Token::DoubleEq => push(Token::CustomBinaryOperator("==".into())),
             _ => push(token),
         }
     }

@@ -6,7 +6,7 @@ use snapdex_rows::bigdecimal::BigDecimal;
 
 use super::time::{self, DAY};
 use super::{Type, TypeModifier, Value, collect_values, numeric};
-use crate::error::{self, Result};
+use crate::error::{self, Result, SqlState};
 
 impl Type {
     /// Whether a conversion to `target` leaves every value unchanged ("binary coercible").
@@ -31,6 +31,12 @@ impl Value {
             }
             (Value::Text(text), _) if from == Type::Jsonb && to.is_number() => {
                 Value::from(numeric::parse(text)?).cast(Type::Numeric, to, zone)?
+            }
+            (Value::Text(text), Type::Bool)
+                if from == Type::Jsonb && !["true", "false"].contains(&text.as_str()) =>
+            {
+                return Err(SqlState::INVALID_PARAMETER_VALUE
+                    .because("cannot cast this jsonb to type boolean"));
             }
             (Value::Text(text), _) => Value::parse(text, to, zone)?,
             (Value::Bool(value), Type::Int4) => Value::Int((*value).into()),
