@@ -48,6 +48,29 @@ fn every_peer_port_needs_the_secret() -> Result<()> {
 }
 
 #[test]
+fn not_even_members_can_take_all_of_a_nodes_files() -> Result<()> {
+    const MAX_OPEN_FILES: usize = 400;
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    cluster.kill("node-1")?;
+    let mut node = Command::new("prlimit");
+    node.arg(format!("--nofile={MAX_OPEN_FILES}")).args(&cluster.process("node-1")?.command);
+    cluster.spawn("node-1", &mut node)?;
+    cluster.wait_for_green()?;
+
+    let member = cluster.as_member()?;
+    let runtime = Runtime::new()?;
+    let connect = || Ok(runtime.block_on(Network::connect_at(&member, &member.nodes[0].address))?);
+    let mut connections = Vec::new();
+    while connections.len() < MAX_OPEN_FILES + 50 {
+        connections.push(wait_for("a connection", connect)?);
+        let logs = cluster.logs();
+        ensure!(!logs.contains("Too many open files"), "{logs}");
+    }
+    drop(connections);
+    cluster.wait_for_green()
+}
+
+#[test]
 fn no_member_starts_without_a_good_secret_file() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     cluster.kill_all()?;

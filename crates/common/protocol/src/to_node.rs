@@ -11,7 +11,7 @@ use snapdex_schema::{IndexDefinition, Result};
 use crate::map::{ClusterMap, MapId};
 pub use crate::status::AppliedSerial;
 use crate::status::NodeReport;
-use crate::{MemberId, Message, requests};
+use crate::{MAX_SEARCH_SCALAR_BYTES, MemberId, Message, requests};
 
 /// How long a long-polling request is held when there is nothing new.
 pub const LONG_POLL: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ requests! {
     ChangeMap = 21 => Result<Arc<ClusterMap>, NotLeader>;
     WatchMap = 22 => Option<MapOffer>;
     GetNodeReport = 23 => NodeReport;
-    SearchAtSnapshot = 24 => Result<String>;
+    SearchAtSnapshot = 24 => Result<String>, MAX_SEARCH_SCALAR_BYTES;
     Ping = 39 => ();
     IdentifyDatabase = 53 => Option<IncarnationNonce>;
 }

@@ -11,6 +11,8 @@ use tokio::sync::mpsc;
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
 #[derive(Serialize, Deserialize)]
+struct Count(Vec<String>);
+#[derive(Serialize, Deserialize)]
 struct Unserved;
 #[derive(Serialize, Deserialize)]
 struct TestMessage(u32);
@@ -18,6 +20,7 @@ struct TestMessage(u32);
 requests! {
     Echo = 1 => String;
     Unserved = 2 => ();
+    Count = 4 => usize;
 }
 
 impl Message for TestMessage {
@@ -170,6 +173,18 @@ async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
         callee.write_all(&read(&mut caller, PROOF_BYTES).await).await.unwrap();
         expect_refusal(callee).await;
     });
+}
+
+#[tokio::test]
+async fn a_small_frame_cannot_be_decoded_into_a_huge_request() {
+    let (listener, cluster) = listen().await;
+    let counting = Router::default().request(async |Count(texts)| texts.len());
+    tokio::spawn(counting.serve(listener, &cluster));
+    let network = Network::new(&cluster);
+    let count = async |texts| network.call(MemberId::of("a"), &Count(texts)).await;
+    let refusal = count(vec![String::new(); 5 << 20]).await.unwrap_err();
+    assert!(refusal.to_string().contains("cannot read the request"), "{refusal}");
+    assert_eq!(count(vec!["x".repeat(1 << 10); 10_000]).await.unwrap(), 10_000);
 }
 
 #[tokio::test]

@@ -90,6 +90,29 @@ pub fn parse_definition(
     })
 }
 
+/// Refuses a definition that [`parse_definition`] cannot have made. The engine relies on these
+/// limits, so one that comes from another process is checked again.
+pub fn check_definition(definition: &IndexDefinition) -> Result<()> {
+    let IndexDefinition { shards, replicas, mapping, .. } = definition;
+    if !(1..=MAX_SHARDS).contains(shards) || *replicas > IndexDefinition::MAX_REPLICAS {
+        refuse!("an index cannot have {shards} shards with {replicas} replicas each");
+    }
+    let is_possible =
+        |field: &Field| !matches!(field.kind, FieldType::ScaledFloat { scale: 39.., .. });
+    if mapping.fields.len() > MAX_FIELDS || !mapping.fields.iter().all(is_possible) {
+        refuse!("the mapping has too many fields, or a decimal with too many digits");
+    }
+    let can_sort = |key: &IndexSort| mapping.fields.get(key.field.index()).is_some_and(is_sortable);
+    if mapping.sort.len() > MAX_KEYS || !mapping.sort.iter().all(can_sort) {
+        refuse!("the index cannot be sorted by those fields");
+    }
+    Ok(())
+}
+
+fn is_sortable(field: &Field) -> bool {
+    !matches!(field.kind, FieldType::Text | FieldType::Keyword { array: true })
+}
+
 /// The value of `mappings` in the response to `GET /{index}/_mapping`.
 pub fn mapping_json(definition: &IndexDefinition) -> Value {
     let mapping = &definition.mapping;
@@ -206,7 +229,7 @@ fn index_sort(settings: JsonOptions, mapping: &Mapping) -> Result<Vec<IndexSort>
         let Some(field) = mapping.find(name) else {
             refuse!("[sort.field] [{name}] is not mapped")
         };
-        if let FieldType::Text | FieldType::Keyword { array: true } = mapping.field(field).kind {
+        if !is_sortable(mapping.field(field)) {
             refuse!("[sort.field] [{name}] must not be a text field or an array");
         }
         let order = orders.get(place).map(|order| descending("sort.order", order));

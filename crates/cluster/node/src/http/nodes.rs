@@ -14,9 +14,6 @@ use crate::map::{ChangeRoster, ask_leader};
 use crate::node::Node;
 use crate::search::Deadline;
 
-/// Below this rate, the transfer of a single chunk would time out.
-const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
-
 pub async fn drain(
     State(node): State<Arc<Node>>,
     Path(name): Path<String>,
@@ -69,14 +66,6 @@ pub async fn change_settings(
     let SettingsUpdate { replace_after_seconds, copy_bytes_per_second } =
         serde_json::from_str(body)
             .map_err(|error| invalid(format!("the body is not understood: {error}")))?;
-    if replace_after_seconds == Some(0) {
-        Err(invalid("[replace_after_seconds] must be at least 1".into()))?;
-    }
-    if copy_bytes_per_second.is_some_and(|rate| rate < MIN_COPY_BYTES_PER_SECOND) {
-        Err(invalid(format!(
-            "[copy_bytes_per_second] must be at least {MIN_COPY_BYTES_PER_SECOND}"
-        )))?;
-    }
     let set = ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second };
     let map = change(&node, &set, &mut call).await?;
     call.reply(json!(map.settings).to_string())

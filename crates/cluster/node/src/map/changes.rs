@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::Generation;
+use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::map::{
     ClusterMap, DesiredNodeState, IndexRouting, NodeInfo, ReplicaGroup, RosterEntry,
 };
@@ -15,10 +15,13 @@ use snapdex_schema::{Error, ErrorKind, Result};
 
 use super::MapGroupMember;
 use crate::placement::{self, NodeReports};
+use crate::shards::group_id;
 
 /// How long a node may take to answer before it counts as down.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NODES: usize = 1000;
+/// Below this rate, the transfer of a single chunk would time out.
+const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
 
 /// Changes the roster or the settings. The reply is a map from after the change.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +88,9 @@ fn add_generation(map: &mut ClusterMap, node_reports: &NodeReports, mut routing:
     if routing.generation <= map.latest {
         return;
     }
+    if let Err(error) = check_generation(map, &routing) {
+        return tracing::error!("generation {} is refused: {error}", routing.generation);
+    }
     routing.shards =
         placement::place_generation(map, node_reports, routing.generation, &routing.definition);
     let founded =
@@ -92,6 +98,18 @@ fn add_generation(map: &mut ClusterMap, node_reports: &NodeReports, mut routing:
     map.memberships.extend(routing.iter().map(founded));
     map.latest = routing.generation;
     map.routings.insert(routing.generation, routing.into());
+}
+
+/// Every node applies the map again at each start. So a generation that they could not open would
+/// stop them all for good, and must not be logged.
+fn check_generation(map: &ClusterMap, routing: &IndexRouting) -> Result<()> {
+    snapdex_query::check_definition(&routing.definition)?;
+    let first_group = |generation| group_id(ShardId { generation, number: 0 });
+    let first = first_group(routing.generation);
+    if map.routings.keys().any(|&other| first_group(other) == first) {
+        return Err(refusal("its shards would have the ids of other Raft groups".into()));
+    }
+    Ok(())
 }
 
 fn drop_generations(map: &mut ClusterMap, dropped: &[Generation]) {
@@ -109,6 +127,14 @@ fn apply(map: &mut ClusterMap, change: ChangeRoster) -> Result<()> {
         ChangeRoster::Register(info) => register(map, info),
         ChangeRoster::Assign(name, desired_state) => assign(map, &name, desired_state),
         ChangeRoster::Set { replace_after_seconds, copy_bytes_per_second } => {
+            if replace_after_seconds == Some(0) {
+                return Err(refusal("[replace_after_seconds] must be at least 1".into()));
+            }
+            if copy_bytes_per_second.is_some_and(|rate| rate < MIN_COPY_BYTES_PER_SECOND) {
+                return Err(refusal(format!(
+                    "[copy_bytes_per_second] must be at least {MIN_COPY_BYTES_PER_SECOND}"
+                )));
+            }
             let settings = &mut map.settings;
             settings.replace_after_seconds =
                 replace_after_seconds.unwrap_or(settings.replace_after_seconds);
@@ -169,4 +195,47 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> 
 
 fn refusal(reason: String) -> Error {
     ErrorKind::Invalid.because(reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_protocol::Member;
+    use snapdex_query::{Column, ColumnType, parse_definition};
+    use snapdex_schema::{FieldId, IndexDefinition, IndexSort};
+
+    use super::*;
+
+    fn add(map: &mut ClusterMap, generation: Generation, spoil: fn(&mut IndexDefinition)) -> bool {
+        let columns = [Column { name: "id".into(), kind: ColumnType::BigInt }];
+        let mut definition = parse_definition("t", "id", &columns, "{}").unwrap();
+        spoil(&mut definition);
+        let (start, shards, initial_boots) = Default::default();
+        let routing = IndexRouting { generation, definition, start, shards, initial_boots };
+        let before = map.clone();
+        add_generation(map, &NodeReports::default(), routing);
+        *map != before
+    }
+
+    #[test]
+    fn a_change_that_nodes_could_not_apply_leaves_the_map_as_it_was() {
+        let mut map = ClusterMap::default();
+        let member = Member { name: "a".into(), address: "a:1".into() };
+        register(&mut map, NodeInfo { member, zone: None }).unwrap();
+        let spoilers: [fn(&mut IndexDefinition); 4] = [
+            |it| it.shards = 0,
+            |it| it.shards = 5000,
+            |it| it.replicas = u16::MAX,
+            |it| it.mapping.sort.push(IndexSort { field: FieldId(3), descending: false }),
+        ];
+        for spoil in spoilers {
+            assert!(!add(&mut map, Generation::new(1, 5), spoil));
+        }
+        assert!(add(&mut map, Generation::new(1, 5), |_| ()));
+        // A group's id has no room for this bit.
+        assert!(!add(&mut map, Generation::new(2, 1 << 60 | 5), |_| ()));
+        assert!(add(&mut map, Generation::new(2, 6), |_| ()));
+
+        let set = ChangeRoster::Set { replace_after_seconds: None, copy_bytes_per_second: Some(0) };
+        assert!(apply(&mut map, set).is_err());
+    }
 }

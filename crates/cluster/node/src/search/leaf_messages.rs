@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Snapshot};
-use snapdex_protocol::{Message, requests};
+use snapdex_protocol::{MAX_SEARCH_SCALAR_BYTES, Message, requests};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RoundRequest, RoundResponse};
 
@@ -76,7 +76,7 @@ pub struct IsAttemptRunning(pub AttemptId);
 pub struct CancelAttempt(pub AttemptId);
 
 requests! {
-    RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport);
+    RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport), MAX_SEARCH_SCALAR_BYTES;
     IsAttemptRunning = 58 => bool;
 }
 

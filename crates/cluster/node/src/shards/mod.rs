@@ -294,7 +294,7 @@ fn shard_of_folder(name: &str) -> Option<ShardId> {
 
 /// The generation's counter is left out, because a restored database uses it again. As many of the
 /// nonce's bits are taken as fit below the urgent groups.
-fn group_id(shard: ShardId) -> GroupId {
+pub fn group_id(shard: ShardId) -> GroupId {
     let id = shard.generation.nonce() << SHARD_BITS | u64::from(shard.number);
     GroupId(id % GroupId::FIRST_URGENT.0)
 }

@@ -6,6 +6,7 @@
 //! knows whether a retry is safe.
 
 mod client;
+mod decode;
 mod frame;
 mod handshake;
 mod keepalive;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
+pub use decode::MAX_SEARCH_SCALAR_BYTES;
 pub use frame::{RECEIVED, ReceivedFrameTotals};
 pub use server::{BindError, Router, bind};
 
@@ -39,6 +41,9 @@ pub enum Channel {
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Tells this type from every other on the wire.
     const METHOD: u16;
+    /// The most bytes that it may have outside its strings and byte arrays. This bounds the memory
+    /// that decoding it takes.
+    const MAX_SCALAR_BYTES: usize = decode::MAX_SCALAR_BYTES;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -49,12 +54,14 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const METHOD: u16;
 }
 
-/// Declares types to be requests: `Type = method => Reply;`.
+/// Declares types to be requests: `Type = method => Reply;`, or with its own
+/// [`Request::MAX_SCALAR_BYTES`], `Type = method => Reply, limit;`.
 #[macro_export]
 macro_rules! requests {
-    ($($request:ty = $method:literal => $reply:ty;)*) => {$(
+    ($($request:ty = $method:literal => $reply:ty $(, $limit:expr)?;)*) => {$(
         impl $crate::Request for $request {
             const METHOD: u16 = $method;
+            $(const MAX_SCALAR_BYTES: usize = $limit;)?
             type Reply = $reply;
         }
     )*};

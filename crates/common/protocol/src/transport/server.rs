@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::decode::{MAX_SCALAR_BYTES, decode};
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
 use super::outbox::Outbox;
@@ -34,6 +36,10 @@ const PORT_RETRY: Duration = Duration::from_millis(20);
 const MAX_UNGREETED: usize = 128;
 /// At that limit, the oldest is closed once it has had this long. A member needs one round trip.
 const GREETING_GRACE: Duration = Duration::from_millis(50);
+/// The limit on connections that have completed it. Each other member needs one for each channel.
+const MAX_GREETED: u64 = 4096;
+/// They may also take only one in this many of the process's file descriptors.
+const FILES_PER_GREETED: u64 = 4;
 /// Refused callers try again and again, so at most one refusal is logged in this time.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Requests that one connection may have in progress.
@@ -101,7 +107,7 @@ impl Router {
         F: Future<Output = R::Reply> + Send + 'static,
     {
         self.route(R::METHOD, move |frame| {
-            let reply = answer(postcard::from_bytes(&frame.body)?);
+            let reply = answer(decode(&frame.body, R::MAX_SCALAR_BYTES)?);
             let call = frame.call;
             let encode = move |reply| frame::encode(FrameKind::Reply, R::METHOD, call, &reply);
             Ok(Some(reply.map(encode).boxed()))
@@ -125,7 +131,7 @@ impl Router {
     /// Takes messages of type `M`, in order, on the connection's own task: `take` must not block.
     pub fn message<M: Message>(self, take: impl Fn(M) + Send + Sync + 'static) -> Self {
         self.route(M::METHOD, move |frame| {
-            take(postcard::from_bytes(&frame.body)?);
+            take(decode(&frame.body, MAX_SCALAR_BYTES)?);
             Ok(None)
         })
     }
@@ -149,6 +155,8 @@ impl Router {
         let router = Arc::new(self);
         let cluster = Arc::new(cluster.clone());
         let refusals = Arc::new(RefusalLog::default());
+        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        let places = Arc::new(Semaphore::new(MAX_GREETED.min(files / FILES_PER_GREETED) as usize));
         async move {
             let mut connections = JoinSet::new();
             // For each recent connection, the end of its grace, and a channel that closes when it has
@@ -167,11 +175,14 @@ impl Router {
                         let router = router.clone();
                         let cluster = cluster.clone();
                         let refusals = refusals.clone();
+                        let places = places.clone();
                         let (ungreeted, greeted) = oneshot::channel();
                         recent.push_back((Instant::now() + GREETING_GRACE, greeted));
                         connections.spawn(async move {
-                            if let Err(error) = router.accept(stream, &cluster, ungreeted).await
-                                && handshake::is_refusal(&error)
+                            if let Err(error) =
+                                router.accept(stream, &cluster, &places, ungreeted).await
+                                && (handshake::is_refusal(&error)
+                                    || error.kind() == io::ErrorKind::QuotaExceeded)
                             {
                                 refusals.record(from, &error);
                             }
@@ -191,6 +202,7 @@ impl Router {
         self: Arc<Self>,
         mut stream: TcpStream,
         cluster: &Cluster,
+        places: &Semaphore,
         mut ungreeted: oneshot::Sender<()>,
     ) -> io::Result<()> {
         let channel = tokio::select! {
@@ -198,6 +210,10 @@ impl Router {
             channel = handshake::answer(&mut stream, cluster, self.member) => channel?,
             () = ungreeted.closed() => return Err(io::ErrorKind::TimedOut.into()),
         };
+        let _place = places.try_acquire().map_err(|_| {
+            let reason = "members have too many connections open; raise the limit on open files";
+            io::Error::new(io::ErrorKind::QuotaExceeded, reason)
+        })?;
         drop(ungreeted);
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
