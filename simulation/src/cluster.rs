@@ -55,7 +55,13 @@ pub fn servers(founders: u8, joiners: u8) -> Vec<Server> {
     };
     let stores: Vec<_> = (1..=STORES).map(member).collect();
     let nodes = (STORES + 1..=STORES + founders).map(member).collect();
-    let cluster = Cluster { name: "simulated".into(), secret: secret(), nodes, stores };
+    let cluster = Cluster {
+        name: "simulated".into(),
+        secret: secret(),
+        identity: Default::default(),
+        nodes,
+        stores,
+    };
     let server = |number| {
         let role = if number <= STORES { Role::Store } else { Role::Node };
         Server::new(role, MachineId(number), member(number), cluster.clone())

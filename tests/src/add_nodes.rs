@@ -1,5 +1,7 @@
 //! Adds nodes to a running cluster, and changes the addresses of nodes.
 
+use std::process::Command;
+
 use anyhow::{Context, Result};
 use snapdex_protocol::{Member, Secret};
 
@@ -9,6 +11,9 @@ use crate::{Cluster, Process, Role};
 const PEER_PORTS: u16 = 200;
 /// The same for a node that has moved, which is beyond any that a test's cluster uses.
 const MOVED_PEER_PORTS: u16 = 350;
+
+/// From any port of a process to the same port of its twin.
+pub const TWIN_PORTS: u16 = 20;
 
 impl Cluster {
     /// Lists one more node, which will `--join` by way of the stores, and returns its name. It is not
@@ -54,6 +59,7 @@ impl Cluster {
         Ok(snapdex_protocol::Cluster {
             name: self.processes[0].flag("--cluster")?.into(),
             secret: Secret::read(&self.secret_file())?,
+            identity: Default::default(),
             nodes: self.nodes().into_iter().map(member).collect::<Result<_>>()?,
             stores: self.stores().into_iter().map(member).collect::<Result<_>>()?,
         })
@@ -65,6 +71,23 @@ impl Cluster {
         let named = self.processes.iter_mut().filter(|process| process.name == name);
         named.for_each(|process| process.command.extend(["--address".into(), address.clone()]));
         Ok(())
+    }
+
+    /// Starts a process with the same names and secret as `name`, in the folder `twin-NAME` and with
+    /// these lists of members. Returns its address for clients. It is not one of the cluster's.
+    pub fn start_twin(&mut self, name: &str, nodes: &str, stores: &str) -> Result<String> {
+        let mut twin = self.process(name)?.clone();
+        let address = local(twin.port()? + TWIN_PORTS);
+        twin.name = format!("twin-{name}");
+        twin.dir = self.dir().join(&twin.name);
+        twin.address = address.clone();
+        twin.set_flag("--dir", &twin.dir.clone().to_string_lossy())?;
+        twin.set_flag("--nodes", nodes)?;
+        twin.set_flag("--stores", stores)?;
+        twin.set_flag(if twin.role == Role::Node { "--http" } else { "--sql" }, &address)?;
+        self.spawn(&twin.name, Command::new(&twin.command[0]).args(&twin.command[1..]))?;
+        self.twins.push(twin);
+        Ok(address)
     }
 
     /// Runs `dev` again after it has ended, with this many nodes.
@@ -81,7 +104,7 @@ impl Process {
     }
 
     /// The port at which the other members reach it.
-    pub(crate) fn peer_port(&self) -> Result<u16> {
+    pub fn peer_port(&self) -> Result<u16> {
         let lists = ["--nodes", "--stores"].into_iter().filter_map(|list| self.flag(list).ok());
         let mut members =
             lists.flat_map(|list| list.split(',')).filter_map(|it| it.split_once('='));
@@ -90,7 +113,16 @@ impl Process {
         Ok(address.parse::<std::net::SocketAddr>()?.port())
     }
 
-    fn flag(&self, name: &str) -> Result<&str> {
+    /// Changes the value of one of its command's flags.
+    pub fn set_flag(&mut self, name: &str, value: &str) -> Result<()> {
+        let at = self.command.iter().position(|word| word == name);
+        let at = at.with_context(|| format!("{} has no {name}", self.name))?;
+        self.command[at + 1] = value.into();
+        Ok(())
+    }
+
+    /// The value of one of its command's flags.
+    pub fn flag(&self, name: &str) -> Result<&str> {
         let pair = self.command.windows(2).find(|pair| pair[0] == name);
         Ok(&pair.with_context(|| format!("{} has no {name}", self.name))?[1])
     }

@@ -61,6 +61,8 @@ pub enum Role {
 pub struct Cluster {
     pub(crate) options: Options,
     pub(crate) processes: Vec<Process>,
+    /// Processes of other clusters, which end with this one.
+    pub(crate) twins: Vec<Process>,
     running: Mutex<SpawnedProcesses>,
     dir: TempDir,
     ports: Ports,
@@ -117,7 +119,14 @@ impl Options {
         let running =
             Mutex::new(SpawnedProcesses { group: ProcessGroup::new()?, children: HashMap::new() });
         let ports = Ports::reserve()?;
-        let mut cluster = Cluster { options: self, processes: Vec::new(), running, dir, ports };
+        let mut cluster = Cluster {
+            options: self,
+            processes: Vec::new(),
+            twins: Vec::new(),
+            running,
+            dir,
+            ports,
+        };
         secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
         if cluster.is_postgres() {
@@ -329,6 +338,7 @@ impl SpawnedProcesses {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.processes.append(&mut self.twins);
         self.kill_backends();
         self.running().kill();
         // A test that returns an error does not panic. But it has a thread named after it, whose

@@ -47,6 +47,11 @@ impl Http {
         Http { headers, ..self.clone() }
     }
 
+    /// The same client, of the node at another address.
+    pub fn at(&self, address: &str) -> Self {
+        Http { address: address.into(), ..self.clone() }
+    }
+
     /// `GET path`.
     pub fn get(&self, path: &str) -> Result<Response> {
         self.request("GET", path, "")

@@ -37,6 +37,7 @@ pub mod random;
 mod sql;
 mod wait;
 
+pub use add_nodes::TWIN_PORTS;
 pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};
 pub use credentials::{authorization, secret, sql_password, use_secret_file};

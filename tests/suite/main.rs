@@ -6,6 +6,7 @@ mod cache;
 mod checkpoint_transfer;
 mod cleanup;
 mod clock_jumps;
+mod cluster_identity;
 mod command_line;
 mod commit_quorums;
 mod damage;

@@ -127,7 +127,7 @@ fn backup(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.dir().join(format!("backup-{name}"))
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     ensure!(Command::new("cp").arg("-a").arg(from).arg(to).status()?.success());
     Ok(())
 }

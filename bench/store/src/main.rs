@@ -100,7 +100,13 @@ fn main() -> Result<()> {
         rows.into(),
     )))));
 
-    let cluster = Cluster { name: cluster, secret: Secret::read(&secret_file)?, nodes, stores };
+    let cluster = Cluster {
+        name: cluster,
+        secret: Secret::read(&secret_file)?,
+        identity: Default::default(),
+        nodes,
+        stores,
+    };
     let config = snapdex_store::Config {
         cluster,
         name,

@@ -72,6 +72,7 @@ impl Config {
         Cluster {
             name: self.cluster.clone(),
             secret,
+            identity: Default::default(),
             nodes: members(&self.nodes),
             stores: members(&self.stores),
         }

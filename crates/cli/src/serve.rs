@@ -260,7 +260,13 @@ impl MemberArguments {
                 (config.cluster(secret), entry.cloned().unwrap_or_default())
             }
             None => (
-                Cluster { name: cluster.unwrap_or_default(), secret, nodes, stores },
+                Cluster {
+                    name: cluster.unwrap_or_default(),
+                    secret,
+                    identity: Default::default(),
+                    nodes,
+                    stores,
+                },
                 MemberConfigEntry::default(),
             ),
         };

@@ -38,7 +38,7 @@ use snapdex_mvcc::IncarnationStart;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
-use snapdex_protocol::{Cluster, Network, Router, bind, essential};
+use snapdex_protocol::{Cluster, ClusterIdentity, Network, Router, bind, essential};
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
 use tokio::net::UnixListener;
@@ -171,6 +171,8 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         !catalogue::read(&Snapshot::executing()).is_empty()
     }))?;
 
+    let identity = ClusterIdentity::open(Path::new("snapdex"), cluster, &me, &[]);
+    let cluster = &Cluster { identity, ..cluster.clone() };
     let network = Network::with_search_runtime(cluster, search_runtime.handle().clone());
     let (jobs, queue) = mpsc::channel();
     let directory = NodeDiscovery::open(Path::new("snapdex"), network.clone());

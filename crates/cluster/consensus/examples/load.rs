@@ -61,6 +61,7 @@ async fn start(dir: &Path, groups: usize) -> anyhow::Result<Vec<Group>> {
     let mut cluster = Cluster {
         name: "load".into(),
         secret: [7; 32].into(),
+        identity: Default::default(),
         nodes: Vec::new(),
         stores: Vec::new(),
     };

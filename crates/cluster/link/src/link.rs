@@ -123,6 +123,7 @@ impl Link {
     /// backfill, and calls [`Index::complete_backfill`]. If this call fails or is cancelled,
     /// maintenance removes what it left.
     pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
+        self.claim_nodes();
         let mut last = self.0.last_generation.lock().await;
         let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
         let size = |definition: &IndexDefinition| (definition.shards, definition.replicas);
@@ -208,6 +209,7 @@ impl Link {
     }
 
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
+        self.claim_nodes();
         let index = Index::new(generation, definition);
         self.0.indexes.lock().insert(generation, index.clone());
         for stream in index.streams() {
@@ -219,6 +221,10 @@ impl Link {
             self.spawn(async move { stream.run(shared.incarnation, &shared.nodes).await });
         }
         index
+    }
+
+    fn claim_nodes(&self) {
+        self.0.nodes.network.cluster().identity.claim_nodes();
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -37,7 +37,7 @@ use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
 use snapdex_protocol::map::NodeInfo;
-use snapdex_protocol::{Cluster, DataFolder, Network, Router, bind};
+use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Network, Router, bind};
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -116,6 +116,7 @@ pub async fn run(config: Config) -> Result<()> {
         is_open_on_loopback,
     )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
+    cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member, &join);
     if !join.is_empty() {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }

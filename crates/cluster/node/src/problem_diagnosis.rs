@@ -13,9 +13,11 @@ use snapdex_protocol::fitness::LeaderFitness;
 use snapdex_protocol::status::{ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
+/// `is_foreign` says whether another cluster of the same name answers at a member's address.
 pub fn diagnose(
     status: &ClusterStatus,
     reports: &HashMap<MemberId, PeerHealthReport>,
+    is_foreign: impl Fn(MemberId) -> bool,
 ) -> Vec<ClusterProblem> {
     // A node that holds nothing may be switched off, or cut off, without harm.
     let members = status.stores.iter().chain(&status.nodes);
@@ -27,7 +29,11 @@ pub fn diagnose(
             || reports.values().any(|report| report.reachable.contains(&id))
     };
     let (running, down): (Vec<_>, Vec<_>) = members.into_iter().partition(is_running);
-    let mut problems: Vec<_> = down.into_iter().map(|member| is_down(status, member)).collect();
+    let absence = |member: &MemberStatus| match is_foreign(MemberId::of(&member.name)) {
+        true => is_replaced(member),
+        false => is_down(status, member),
+    };
+    let mut problems: Vec<_> = down.into_iter().map(absence).collect();
     problems.extend(broken_links(&running, reports));
     problems.extend(slow_members(status, &status.stores, reports));
     problems.extend(slow_members(status, &status.nodes, reports));
@@ -48,6 +54,16 @@ fn is_down(status: &ClusterStatus, member: &MemberStatus) -> ClusterProblem {
     // The health of its groups already shows how serious this is.
     let health = Health::Green;
     ClusterProblem { kind: ProblemKind::Down, members: vec![name.clone()], health, message }
+}
+
+fn is_replaced(member: &MemberStatus) -> ClusterProblem {
+    let MemberStatus { name, address, .. } = member;
+    let message = format!(
+        "The {name} at {address} belongs to another cluster of the same name. Check its address and \
+         its folder. If it is a new database, the nodes join it when it creates an index."
+    );
+    let members = vec![name.clone()];
+    ClusterProblem { kind: ProblemKind::Down, members, health: Health::Green, message }
 }
 
 fn bad_disk(member: &MemberStatus) -> Option<ClusterProblem> {

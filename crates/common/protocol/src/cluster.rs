@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
+use crate::{ClusterIdentity, Secret};
 
 /// Who belongs to a cluster, and where they listen.
 #[derive(Clone, Debug)]
@@ -14,6 +14,8 @@ pub struct Cluster {
     pub name: String,
     /// What its members prove to each other.
     pub secret: Secret,
+    /// Tells it from others with the same name and secret. A member takes this from its folder.
+    pub identity: ClusterIdentity,
     /// The search nodes of a new cluster. Later they are only seeds for finding the map's roster.
     pub nodes: Vec<Member>,
     /// The replicas of the database, or whatever embeds its link.

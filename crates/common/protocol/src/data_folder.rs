@@ -199,6 +199,7 @@ mod tests {
         Cluster {
             name: name.into(),
             secret: [7; 32].into(),
+            identity: Default::default(),
             nodes: vec![],
             stores: stores.iter().map(member).collect(),
         }

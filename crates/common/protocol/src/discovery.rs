@@ -13,9 +13,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::map::{ClusterMap, NodeInfo};
-use crate::{CachedMap, Cluster, Member, MemberId, Message, Network, Router, requests, state_file};
+use crate::{
+    CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, requests, state_file,
+};
 
 const FILE: &str = "known-map";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -34,6 +37,8 @@ requests! {
 /// What a member knows of the cluster.
 #[derive(Serialize, Deserialize)]
 pub struct ClusterDescription {
+    /// The id of its cluster, if it knows that yet.
+    pub id: Option<ClusterId>,
     /// The nodes, as far as it knows them.
     pub nodes: Vec<Member>,
     /// The stores.
@@ -65,18 +70,21 @@ pub struct NodeDiscovery {
     /// that after a restart they can be opened again although the map has no leader.
     pub saved: CachedMap,
     path: PathBuf,
+    /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
+    _identity_task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl NodeDiscovery {
     /// Starts from the copy of the map in `dir`, if it has an intact one.
     pub fn open(dir: &Path, network: Network) -> NodeDiscovery {
-        let (map, saved) = Default::default();
-        let discovery = NodeDiscovery { network, map, saved, path: dir.join(FILE) };
+        let (map, saved): (CachedMap, CachedMap) = Default::default();
         let known = Arc::new(NodeDiscovery::known_map(dir));
-        discovery.update_peers(&ClusterMap::default(), &known);
-        discovery.map.offer_hint(known.clone());
-        discovery.saved.offer_hint(known);
-        discovery
+        update_peers(&network, &ClusterMap::default(), &known);
+        map.offer_hint(known.clone());
+        saved.offer_hint(known);
+        let keeping = network.cluster().identity.clone().keep(network.clone(), map.clone());
+        let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(keeping)));
+        NodeDiscovery { network, map, saved, path: dir.join(FILE), _identity_task }
     }
 
     /// The copy of the map in `dir`, or an empty map.
@@ -132,8 +140,8 @@ impl NodeDiscovery {
         let newcomer = node.filter(|_| map.is_placeholder()).cloned();
         let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
         let removed = (!map.is_placeholder()).then(|| removed.collect());
-        let Cluster { nodes, stores, .. } = self.cluster();
-        ClusterDescription { nodes, stores, newcomer, removed }
+        let Cluster { identity, nodes, stores, .. } = self.cluster();
+        ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed }
     }
 
     async fn keep_peers_updated(&self) {
@@ -141,20 +149,9 @@ impl NodeDiscovery {
         let mut last = self.saved.get();
         loop {
             let map = maps.borrow_and_update().clone();
-            self.update_peers(&last, &map);
+            update_peers(&self.network, &last, &map);
             last = map;
             let _ = maps.changed().await;
-        }
-    }
-
-    fn update_peers(&self, last: &ClusterMap, map: &ClusterMap) {
-        // A node that a map of another history lacks has not been removed, and may have the live map.
-        let is_successor = !map.conflicts_with(last);
-        let removed =
-            last.roster.keys().filter(|node| is_successor && !map.roster.contains_key(node));
-        removed.for_each(|&node| self.network.forget(node));
-        for (node, entry) in &map.roster {
-            learn(&self.network, &entry.info.member, map.moved.contains(node));
         }
     }
 
@@ -177,6 +174,17 @@ impl NodeDiscovery {
                 }
             }
         }
+    }
+}
+
+fn update_peers(network: &Network, last: &ClusterMap, map: &ClusterMap) {
+    // A node that a map of another history lacks has not been removed, and may have the live map.
+    if !map.conflicts_with(last) {
+        let removed = last.roster.keys().filter(|node| !map.roster.contains_key(node));
+        removed.for_each(|&node| network.forget(node));
+    }
+    for (node, entry) in &map.roster {
+        learn(network, &entry.info.member, map.moved.contains(node));
     }
 }
 

@@ -26,6 +26,7 @@ async fn lookup(routers: [Router; 2]) -> usize {
     let cluster = Cluster {
         name: "shop".into(),
         secret: [7; 32].into(),
+        identity: Default::default(),
         nodes: vec![member(0), member(1)],
         stores: vec![],
     };

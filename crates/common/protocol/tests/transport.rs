@@ -27,7 +27,7 @@ impl Message for TestMessage {
     const METHOD: u16 = 3;
 }
 
-const GREETING_BYTES: usize = 59;
+const GREETING_BYTES: usize = 76;
 const PROOF_BYTES: usize = 32;
 
 async fn listen() -> (TcpListener, Cluster) {
@@ -38,6 +38,7 @@ async fn listen() -> (TcpListener, Cluster) {
         Cluster {
             name: "shop".into(),
             secret: [7; 32].into(),
+            identity: Default::default(),
             nodes: vec![member],
             stores: vec![],
         },

@@ -30,7 +30,7 @@ use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
-use snapdex_protocol::{Cluster, DataFolder, Member, Network, Router, bind};
+use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
 
 use crate::replica::StoreReplica;
@@ -84,6 +84,8 @@ pub async fn run(config: Config) -> Result<()> {
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let sql_listener = SqlListener::bind(&sql, &cluster.secret, is_open_on_loopback).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
+    let identity = ClusterIdentity::open(folder.path(), &cluster, member, &[]);
+    let cluster = Cluster { identity, ..cluster.clone() };
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
     let memory = Arc::new(MemoryBudgets {
         tables: TableMemoryBudget::new(max_tables_bytes),

@@ -40,6 +40,7 @@ impl TransferFixture {
         let cluster = Cluster {
             name: "test".into(),
             secret: [7; 32].into(),
+            identity: Default::default(),
             nodes: vec![peer],
             stores: Vec::new(),
         };

@@ -109,6 +109,7 @@ impl Harness {
             cluster: Cluster {
                 name: "test".into(),
                 secret: [7; 32].into(),
+                identity: Default::default(),
                 nodes,
                 stores: Vec::new(),
             },

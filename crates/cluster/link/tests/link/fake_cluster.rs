@@ -51,8 +51,13 @@ impl FakeCluster {
             nodes.push(Member { name: name.into(), address });
             listeners.push((name, listener));
         }
-        let cluster =
-            Cluster { name: "shop".into(), secret: [7; 32].into(), nodes, stores: vec![] };
+        let cluster = Cluster {
+            name: "shop".into(),
+            secret: [7; 32].into(),
+            identity: Default::default(),
+            nodes,
+            stores: vec![],
+        };
         let generation = Generation(1);
         let definition = definition(shards);
         let layout = IndexRouting {

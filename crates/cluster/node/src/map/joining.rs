@@ -5,10 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{select_all, select_ok};
+use futures::StreamExt;
+use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
 use snapdex_protocol::discovery::{ClusterDescription, DescribeCluster, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
-use snapdex_protocol::{Cluster, Member, MemberId, Network, state_file};
+use snapdex_protocol::{Cluster, ClusterIdentity, Member, MemberId, Network, state_file};
 use snapdex_schema::Result;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,41 +22,75 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(3);
 
-/// Waits until one of `seeds`, or one of the members saved in `dir`, describes the cluster. There
-/// must be at least one seed.
+/// Waits until `seeds`, or the members saved in `dir`, describe the cluster. There must be at least
+/// one seed.
 pub async fn discover_cluster(
     dir: &Path,
     cluster: &Cluster,
     me: &Member,
     seeds: &[String],
 ) -> Cluster {
-    let stores: Vec<Member> = state_file::read(&dir.join(FILE)).ok().flatten().unwrap_or_default();
-    let known = stores.into_iter().chain(NodeDiscovery::known_map(dir).nodes());
-    let seeds: BTreeSet<_> = known.map(|member| member.address).chain(seeds.to_vec()).collect();
-
-    let ask = |seed: String| async move {
-        let mut next_warning = Instant::now();
-        loop {
-            match Network::call_at(cluster, &seed, &DescribeCluster).await {
-                Ok(ClusterDescription { nodes, stores, .. }) => {
-                    return Cluster { nodes, stores, ..cluster.clone() };
-                }
-                Err(error) if Instant::now() >= next_warning => {
-                    tracing::warn!("cannot ask {seed} about the cluster: {error}");
-                    next_warning += REFUSAL_PAUSE;
-                }
-                Err(_) => {}
+    let mut addresses: BTreeSet<_> = seeds.iter().cloned().collect();
+    // A folder without an id may be a copy, and the saved addresses those of its original.
+    if cluster.identity.id().is_some() {
+        let stores: Option<Vec<Member>> = state_file::read(&dir.join(FILE)).ok().flatten();
+        let known = stores.into_iter().flatten().chain(NodeDiscovery::known_map(dir).nodes());
+        addresses.extend(known.map(|member| member.address).filter(|it| *it != me.address));
+    }
+    let mut next_warning = Instant::now();
+    let ClusterDescription { mut nodes, stores, .. } = loop {
+        match ask_for_description(cluster, &addresses).await {
+            Ok(description) => break description,
+            Err(problems) if Instant::now() >= next_warning => {
+                problems.iter().for_each(|problem| tracing::warn!("{problem}"));
+                next_warning += REFUSAL_PAUSE;
             }
-            sleep(RETRY_PAUSE).await;
+            Err(_) => {}
         }
+        sleep(RETRY_PAUSE).await;
     };
-    let (mut cluster, ..) = select_all(seeds.into_iter().map(|seed| Box::pin(ask(seed)))).await;
-    if let Err(error) = state_file::write(&dir.join(FILE), &cluster.stores) {
+    if let Err(error) = state_file::write(&dir.join(FILE), &stores) {
         tracing::warn!("{error}");
     }
-    cluster.nodes.retain(|node| node.name != me.name && node.address != me.address);
-    cluster.nodes.push(me.clone());
-    cluster
+    nodes.retain(|node| node.name != me.name && node.address != me.address);
+    nodes.push(me.clone());
+    Cluster { nodes, stores, ..cluster.clone() }
+}
+
+/// Returns a description from this node's own cluster if there is one, and otherwise one from the
+/// cluster that most of the answers come from. A node that has a cluster does not go by a lone
+/// stranger.
+async fn ask_for_description(
+    cluster: &Cluster,
+    addresses: &BTreeSet<String>,
+) -> Result<ClusterDescription, Vec<String>> {
+    let own = cluster.identity.id();
+    let client = &Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
+    let ask = |address| async move {
+        let reply = timeout(ATTEMPT, Network::call_at(client, address, &DescribeCluster)).await;
+        (address, reply.unwrap_or_else(|elapsed| Err(elapsed.into())))
+    };
+    let mut calls: FuturesUnordered<_> = addresses.iter().map(String::as_str).map(ask).collect();
+    let mut others: Vec<ClusterDescription> = Vec::new();
+    let mut problems = Vec::new();
+    let votes = |others: &[ClusterDescription], id| others.iter().filter(|it| it.id == id).count();
+    while let Some((address, reply)) = calls.next().await {
+        match reply {
+            Ok(reply) if own.is_some() && reply.id == own => return Ok(reply),
+            Ok(reply) if 2 * (votes(&others, reply.id) + 1) > addresses.len() && own.is_none() => {
+                return Ok(reply);
+            }
+            Ok(reply) => {
+                problems.push(format!("{address} belongs to another cluster of the same name"));
+                others.push(reply);
+            }
+            Err(error) => problems.push(format!("cannot ask {address} about the cluster: {error}")),
+        }
+    }
+    let needed = if own.is_some() { addresses.len().min(2) } else { 1 };
+    let best = (0..others.len()).max_by_key(|&at| votes(&others, others[at].id));
+    let best = best.filter(|&at| votes(&others, others[at].id) >= needed);
+    best.map(|at| others.swap_remove(at)).ok_or(problems)
 }
 
 /// Keeps this node's entry in the roster up to date. It never returns.

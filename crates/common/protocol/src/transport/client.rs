@@ -18,9 +18,11 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{self, Frame, FrameKind};
+use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
 use super::{Channel, Message, Request, handshake};
+use crate::identity::Sighting;
 use crate::{Cluster, Member, MemberId, essential};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -70,8 +72,9 @@ struct Connection {
     epoch: Instant,
     started: Once,
     down: AtomicBool,
-    /// Whether the log says, since the peer was last reached, that it has another secret.
-    is_wrong_secret_logged: AtomicBool,
+    sighting: Mutex<Sighting>,
+    /// Whether the log says, since the peer was last reached, why it refuses this process.
+    is_refusal_logged: AtomicBool,
     outbox: Arc<Outbox>,
     next_call: AtomicU64,
     calls: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, String>>>>,
@@ -159,7 +162,8 @@ impl Network {
                 epoch: self.epoch,
                 started: Once::new(),
                 down: AtomicBool::new(false),
-                is_wrong_secret_logged: AtomicBool::new(false),
+                sighting: Mutex::default(),
+                is_refusal_logged: AtomicBool::new(false),
                 outbox: Arc::default(),
                 next_call: AtomicU64::new(0),
                 calls: Mutex::default(),
@@ -191,7 +195,7 @@ impl Network {
     /// Connects to whichever member of `cluster` is at `address`, and completes the handshake.
     pub async fn connect_at(cluster: &Cluster, address: &str) -> io::Result<TcpStream> {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        handshake::call(&mut stream, cluster, None, Channel::Control).await?;
+        handshake::call(&mut stream, cluster, None, Channel::Control).await?.check()?;
         Ok(stream)
     }
 
@@ -226,6 +230,21 @@ impl Network {
             Some((id, timeout(time_limit, self.call(id, request)).await.ok()?.ok()?))
         });
         futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// What the last attempt to reach `id` showed of its cluster. Attempts go on from now on.
+    pub(crate) fn sighting(&self, id: MemberId) -> Sighting {
+        let peer = self.peers.read().get(&id).map(|both| both[Channel::Control as usize].clone());
+        peer.map_or(Sighting::Unreachable, |peer| {
+            peer.outbox();
+            *peer.0.sighting.lock()
+        })
+    }
+
+    /// Whether the member at the address of `id` belongs to another cluster of the same name.
+    pub fn is_foreign(&self, id: MemberId) -> bool {
+        let ids = (self.sighting(id), self.cluster.identity.id());
+        matches!(ids, (Sighting::Member(theirs), Some(ours)) if theirs != ours)
     }
 
     /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
@@ -288,18 +307,24 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let weak = Arc::downgrade(&peer.0);
     let outbox = peer.0.outbox.clone();
     let epoch = peer.0.epoch;
+    let identity = peer.0.cluster.identity.clone();
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;
             let error = match connected {
-                Ok(stream) => {
+                Ok((stream, introduction)) => {
                     let receive = |frame| match weak.upgrade() {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
                     };
                     let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
                     let keepalive = ClientKeepalive::new(epoch, &outbox, has_calls);
-                    frame::run_connection(stream, &outbox, keepalive, receive).await
+                    tokio::select! {
+                        error = frame::run_connection(stream, &outbox, keepalive, receive) => error,
+                        () = identity.clone().changed_from(introduction.ours.id) => {
+                            io::Error::other("this member has taken another cluster id")
+                        }
+                    }
                 }
                 Err(error) => error,
             };
@@ -314,7 +339,22 @@ impl Connection {
         self.addresses.lock()[0].clone()
     }
 
-    async fn connect(&self) -> io::Result<TcpStream> {
+    async fn connect(&self) -> io::Result<(TcpStream, Introduction)> {
+        let greeted = self.greet().await;
+        *self.sighting.lock() = match &greeted {
+            Ok((_, them)) => them.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member),
+            Err(_) => Sighting::Unreachable,
+        };
+        let (stream, introduction) = greeted?;
+        introduction.check()?;
+        self.is_refusal_logged.store(false, Relaxed);
+        if self.down.swap(false, Relaxed) {
+            tracing::info!(channel = ?self.channel, "reached {}", self.name);
+        }
+        Ok((stream, introduction))
+    }
+
+    async fn greet(&self) -> io::Result<(TcpStream, Introduction)> {
         let connecting = TcpStream::connect(self.address());
         let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
         // Connecting to a free local port can pick that same port as the source (a TCP
@@ -322,13 +362,10 @@ impl Connection {
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        handshake::call(&mut stream, &self.cluster, Some(MemberId::of(&self.name)), self.channel)
-            .await?;
-        self.is_wrong_secret_logged.store(false, Relaxed);
-        if self.down.swap(false, Relaxed) {
-            tracing::info!(channel = ?self.channel, "reached {}", self.name);
-        }
-        Ok(stream)
+        let callee = Some(MemberId::of(&self.name));
+        let introduction =
+            handshake::call(&mut stream, &self.cluster, callee, self.channel).await?;
+        Ok((stream, introduction))
     }
 
     fn receive(&self, frame: Frame) -> io::Result<()> {
@@ -344,9 +381,8 @@ impl Connection {
     }
 
     fn fail(&self, error: &io::Error) {
-        // A peer that restarts with the wrong secret is down already, and must be named all the same.
-        let is_news = error.kind() == io::ErrorKind::PermissionDenied
-            && !self.is_wrong_secret_logged.swap(true, Relaxed);
+        // A peer that restarts with the wrong secret or id is down already, but must still be named.
+        let is_news = handshake::is_refusal(error) && !self.is_refusal_logged.swap(true, Relaxed);
         if !self.down.swap(true, Relaxed) || is_news {
             tracing::warn!(channel = ?self.channel, "cannot reach {} at {}: {error}", self.name, self.address());
         }

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! both     greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64
-//!                     | the callee's id u64 | channel u8 | nonce, 32 bytes
+//!                     | the callee's id u64 | channel u8 | role u8
+//!                     | the cluster's id, 16 bytes, or zeros | nonce, 32 bytes
 //! caller   proof      HMAC(secret, "caller" | the caller's greeting | the callee's greeting)
 //! callee   proof      HMAC(secret, "callee" | the same), or zeros if the caller's was wrong
 //! ```
@@ -10,6 +11,9 @@
 //! A proof covers both greetings whole. Each holds a fresh nonce, so a proof is of no use on another
 //! connection, and the labels keep one side's proof from being sent back as the other's. Neither
 //! side reads or sends a frame until it has checked the other's proof.
+//!
+//! Two clusters may have the same name and secret, so frames also need the same id (see
+//! `identity`). Each side learns the other's even if they differ.
 //!
 //! The frames that follow are neither encrypted nor signed, so this does not keep out somebody who
 //! can alter the traffic between two members.
@@ -25,8 +29,9 @@ use tokio::time::timeout;
 
 use super::Channel;
 use super::keepalive::SILENCE_TIMEOUT;
+use crate::identity::{Affiliation, Role};
 use crate::secret::random_bytes;
-use crate::{Cluster, MemberId, stable_hash};
+use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
 const VERSION: u16 = 7;
@@ -45,7 +50,31 @@ struct Greeting {
     callee: Option<MemberId>,
     /// It means something only in the caller's greeting.
     channel: Channel,
+    affiliation: Affiliation,
     nonce: [u8; NONCE_BYTES],
+}
+
+/// What the two sides have proved of themselves.
+pub struct Introduction {
+    pub ours: Affiliation,
+    pub theirs: Affiliation,
+    /// The caller's channel.
+    pub channel: Channel,
+}
+
+impl Introduction {
+    /// Fails unless the two sides may exchange frames.
+    pub fn check(&self) -> io::Result<()> {
+        if self.ours.admits(self.theirs) {
+            Ok(())
+        } else if self.ours.id.is_some() && self.theirs.id.is_some() {
+            Err(mismatch(
+                "it belongs to another cluster of the same name; check its address and its folder",
+            ))
+        } else {
+            Err(io::Error::other("one of the two does not know its cluster's id yet"))
+        }
+    }
 }
 
 /// The caller's side. It fails unless the other side is `callee`, or any member if that is `None`.
@@ -54,20 +83,21 @@ pub async fn call(
     cluster: &Cluster,
     callee: Option<MemberId>,
     channel: Channel,
-) -> io::Result<()> {
+) -> io::Result<Introduction> {
     let ours = Greeting::new(cluster, callee, channel)?;
     let theirs = exchange_greetings(stream, &ours).await?;
     let proof = |side| proof(cluster, side, &ours, &theirs);
     stream.write_all(&proof(CALLER).finalize().into_bytes()).await?;
-    check_proof(proof(CALLEE), &read(stream).await?)
+    check_proof(proof(CALLEE), &read(stream).await?)?;
+    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel })
 }
 
-/// The callee's side. It fails unless the caller is a member, and returns the caller's channel.
+/// The callee's side. It fails unless the caller has the secret.
 pub async fn answer(
     stream: &mut TcpStream,
     cluster: &Cluster,
     me: Option<MemberId>,
-) -> io::Result<Channel> {
+) -> io::Result<Introduction> {
     let ours = Greeting::new(cluster, me, Channel::Control)?;
     let theirs = exchange_greetings(stream, &ours).await?;
     let proof = |side| proof(cluster, side, &theirs, &ours);
@@ -77,7 +107,7 @@ pub async fn answer(
         return Err(refusal);
     }
     stream.write_all(&proof(CALLEE).finalize().into_bytes()).await?;
-    Ok(theirs.channel)
+    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel: theirs.channel })
 }
 
 /// Whether `error` means that the other side answered, but is not who it should be.
@@ -87,8 +117,9 @@ pub fn is_refusal(error: &io::Error) -> bool {
 
 impl Greeting {
     fn new(cluster: &Cluster, callee: Option<MemberId>, channel: Channel) -> io::Result<Greeting> {
+        let affiliation = cluster.identity.affiliation();
         let cluster = stable_hash(cluster.name.as_bytes());
-        Ok(Greeting { cluster, callee, channel, nonce: random_bytes()? })
+        Ok(Greeting { cluster, callee, channel, affiliation, nonce: random_bytes()? })
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -97,6 +128,8 @@ impl Greeting {
         bytes.put_u64_le(self.cluster);
         bytes.put_u64_le(self.callee.map_or(0, |callee| callee.0));
         bytes.put_u8(self.channel as u8);
+        bytes.put_u8(self.affiliation.role as u8);
+        bytes.put_slice(&self.affiliation.id.map_or([0; 16], |id| id.0));
         bytes.put_slice(&self.nonce);
         bytes
     }
@@ -108,9 +141,15 @@ impl Greeting {
         let channel = *[Channel::Control, Channel::Search]
             .get(usize::from(bytes.get_u8()))
             .ok_or_else(|| mismatch("it names no known channel"))?;
+        let role = *[Role::Client, Role::Node, Role::Store, Role::ClaimingStore]
+            .get(usize::from(bytes.get_u8()))
+            .ok_or_else(|| mismatch("it names no known role"))?;
+        let mut id = [0; 16];
+        bytes.copy_to_slice(&mut id);
+        let affiliation = Affiliation { role, id: (id != [0; 16]).then_some(ClusterId(id)) };
         let mut nonce = [0; NONCE_BYTES];
         bytes.copy_to_slice(&mut nonce);
-        Ok(Greeting { cluster, callee, channel, nonce })
+        Ok(Greeting { cluster, callee, channel, affiliation, nonce })
     }
 }
 

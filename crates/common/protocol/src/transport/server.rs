@@ -205,9 +205,9 @@ impl Router {
         places: &Semaphore,
         mut ungreeted: oneshot::Sender<()>,
     ) -> io::Result<()> {
-        let channel = tokio::select! {
+        let introduction = tokio::select! {
             biased;
-            channel = handshake::answer(&mut stream, cluster, self.member) => channel?,
+            introduction = handshake::answer(&mut stream, cluster, self.member) => introduction?,
             () = ungreeted.closed() => return Err(io::ErrorKind::TimedOut.into()),
         };
         let _place = places.try_acquire().map_err(|_| {
@@ -215,6 +215,14 @@ impl Router {
             io::Error::new(io::ErrorKind::QuotaExceeded, reason)
         })?;
         drop(ungreeted);
+        introduction.check().inspect_err(|_| cluster.identity.note_refused(introduction.theirs))?;
+        tokio::select! {
+            ended = self.serve_channel(stream, introduction.channel) => ended,
+            () = cluster.identity.clone().changed_from(introduction.ours.id) => Ok(()),
+        }
+    }
+
+    async fn serve_channel(self: Arc<Self>, stream: TcpStream, channel: Channel) -> io::Result<()> {
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
             return Err(self.serve_connection(stream, channel).await);

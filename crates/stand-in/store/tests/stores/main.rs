@@ -100,6 +100,7 @@ impl TestCluster {
         let cluster = Cluster {
             name: "test".into(),
             secret: [7; 32].into(),
+            identity: Default::default(),
             nodes: vec![member("node".into())],
             stores,
         };

@@ -1,0 +1,261 @@
+//! The cluster's identity: a random id that tells it from a namesake and from a copy of itself.
+//!
+//! Names and the secret come from configuration, so two clusters that are made from one template
+//! have the same. The id is drawn by the database when it is new, and again when all of it has
+//! moved to other addresses, since nothing shows whether it was moved or copied. Each member keeps
+//! the id in its folder, and talks only to members that have the same.
+//!
+//! The handshake shows a peer's id even when it refuses the peer. From that a member decides which
+//! id to take (`choice.rs`). Taking another id deletes nothing: it only changes whom the member
+//! talks to. What becomes of its data is for the rules on maps and on Raft logs to say.
+
+mod choice;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+
+use self::choice::{Choice, Evidence};
+use crate::secret::random_bytes;
+use crate::{CachedMap, Cluster, Member, MemberId, Network, state_file};
+
+const FILE: &str = "cluster-id";
+/// A member without an id can do nothing else, so it looks at its peers often.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(20);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Stores that have moved wait this long for the others, before a majority goes on without them.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A cluster's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub(crate) [u8; 16]);
+
+/// What a process is to its cluster, as it says in the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Role {
+    /// It has no folder, and talks to whichever cluster it has the secret of.
+    Client,
+    Node,
+    Store,
+    /// A store whose database has a use for the nodes, because it has indexes or has moved.
+    ClaimingStore,
+}
+
+/// What one side of a handshake says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Affiliation {
+    pub role: Role,
+    pub id: Option<ClusterId>,
+}
+
+/// Which cluster this process belongs to. Clones share it. The default is that of a client, which
+/// belongs to none.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterIdentity(Option<Arc<MemberIdentity>>);
+
+#[derive(Debug)]
+struct MemberIdentity {
+    me: MemberId,
+    is_store: bool,
+    path: PathBuf,
+    /// What the folder held at the start.
+    saved: Option<SavedIdentity>,
+    location: Location,
+    id: watch::Sender<Option<ClusterId>>,
+    claims_nodes: AtomicBool,
+    /// The last database of another cluster that has called this member by its name.
+    caller: Mutex<Option<Affiliation>>,
+}
+
+/// What the file holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SavedIdentity {
+    id: ClusterId,
+    location: Location,
+    has_changed_address: bool,
+}
+
+/// Where a member was told that it and its cluster are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Location {
+    address: String,
+    /// For a store, the nodes' addresses. For a node, those of the stores or of its seeds.
+    contacts: Vec<String>,
+}
+
+impl Location {
+    /// Whether the folder may be a copy, whose original still runs at `earlier`.
+    fn has_moved_from(&self, earlier: &Location) -> bool {
+        self.address != earlier.address
+            || !self.contacts.iter().any(|contact| earlier.contacts.contains(contact))
+    }
+}
+
+impl Affiliation {
+    /// Whether the two sides of a handshake may talk.
+    pub fn admits(self, other: Affiliation) -> bool {
+        [self.role, other.role].contains(&Role::Client)
+            || (self.id.is_some() && self.id == other.id)
+    }
+}
+
+impl ClusterIdentity {
+    /// The identity of the member `me`, which keeps its files in `dir`. A node that joins gives its
+    /// `seeds`. A folder that has moved starts with no id, as an empty or a damaged one does.
+    pub fn open(dir: &Path, cluster: &Cluster, me: &Member, seeds: &[String]) -> ClusterIdentity {
+        let is_store = cluster.stores.iter().any(|store| store.name == me.name);
+        let contacts = if is_store { &cluster.nodes } else { &cluster.stores };
+        let contacts = contacts.iter().map(|member| &member.address).chain(seeds).cloned();
+        let location = Location { address: me.address.clone(), contacts: contacts.collect() };
+        let path = dir.join(FILE);
+        let saved = state_file::read::<SavedIdentity>(&path);
+        let saved = saved.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
+        let has_moved = saved.as_ref().is_some_and(|it| location.has_moved_from(&it.location));
+        let id = saved.as_ref().filter(|_| !has_moved).map(|saved| saved.id);
+        ClusterIdentity(Some(Arc::new(MemberIdentity {
+            me: me.id(),
+            is_store,
+            path,
+            saved,
+            location,
+            id: watch::Sender::new(id),
+            claims_nodes: AtomicBool::new(has_moved),
+            caller: Mutex::default(),
+        })))
+    }
+
+    /// The id, once this member has one.
+    pub fn id(&self) -> Option<ClusterId> {
+        *self.0.as_ref()?.id.borrow()
+    }
+
+    /// Says that this database has indexes. Nodes that hold those of another then come over to it,
+    /// if they are configured with its address and it with theirs.
+    pub fn claim_nodes(&self) {
+        self.0.iter().for_each(|member| member.claims_nodes.store(true, Relaxed));
+    }
+
+    /// Whether this member's folder has ever been used at another address.
+    pub(crate) fn has_changed_address(&self) -> bool {
+        self.0.as_ref().is_some_and(|member| member.has_changed_address())
+    }
+
+    pub(crate) fn affiliation(&self) -> Affiliation {
+        let role = match &self.0 {
+            None => Role::Client,
+            Some(member) if !member.is_store => Role::Node,
+            Some(member) if member.claims_nodes.load(Relaxed) => Role::ClaimingStore,
+            Some(_) => Role::Store,
+        };
+        Affiliation { role, id: self.id() }
+    }
+
+    /// Notes that `caller` has asked for this member by name, and was refused.
+    pub(crate) fn note_refused(&self, caller: Affiliation) {
+        let Some(member) = self.0.as_ref().filter(|_| caller.role >= Role::Store) else { return };
+        let mut last = member.caller.lock();
+        // Only the leading store claims the nodes, and the others call too.
+        if last.is_none_or(|last| last.id != caller.id || last.role < caller.role) {
+            *last = Some(caller);
+        }
+    }
+
+    /// Waits until this member's id is not `id`. Connections that were made under it must end then.
+    pub(crate) async fn changed_from(self, id: Option<ClusterId>) {
+        let Some(member) = self.0 else { return std::future::pending().await };
+        let _ = member.id.subscribe().wait_for(|now| *now != id).await;
+    }
+
+    /// Finds this member's id, changes it when its cluster turns out to have another, and saves it.
+    /// For a member it never returns.
+    pub(crate) async fn keep(self, network: Network, map: CachedMap) {
+        let Some(member) = self.0 else { return };
+        let start = Instant::now();
+        let mut next_warning = start + WARNING_INTERVAL;
+        let mut saved = member.saved.clone();
+        loop {
+            let choice = member.evidence(&network, &map, start).choose();
+            let chosen = match choice {
+                Choice::Found => random_bytes().ok().map(ClusterId),
+                Choice::Take(id) => Some(id),
+                Choice::Keep | Choice::Wait(_) => None,
+            };
+            if chosen.is_some() {
+                if member.id.send_replace(chosen).is_some() {
+                    tracing::warn!("the database has another cluster id, which this member takes");
+                }
+                *member.caller.lock() = None;
+            }
+
+            let state = member.state();
+            let mut problem = match choice {
+                Choice::Wait(reason) => Some(reason.to_string()),
+                _ => None,
+            };
+            if let Some(state) = state.as_ref().filter(|_| state != saved) {
+                match block_in_place(|| state_file::write(&member.path, state)) {
+                    Ok(()) => saved = Some(state.clone()),
+                    Err(error) => problem = Some(error.to_string()),
+                }
+            }
+            if let Some(problem) = problem.filter(|_| Instant::now() >= next_warning) {
+                tracing::warn!("{problem}");
+                next_warning = Instant::now() + WARNING_INTERVAL;
+            }
+            sleep(if state.is_some() { CHECK_INTERVAL } else { SEARCH_INTERVAL }).await;
+        }
+    }
+}
+
+impl MemberIdentity {
+    fn has_changed_address(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| {
+            saved.has_changed_address || saved.location.address != self.location.address
+        })
+    }
+
+    fn state(&self) -> Option<SavedIdentity> {
+        Some(SavedIdentity {
+            id: (*self.id.borrow())?,
+            location: self.location.clone(),
+            has_changed_address: self.has_changed_address(),
+        })
+    }
+
+    fn evidence(&self, network: &Network, map: &CachedMap, start: Instant) -> Evidence {
+        let mut stores = network.cluster().stores.clone();
+        stores.sort_by(|a, b| a.name.cmp(&b.name));
+        let sightings = |members: &[Member]| {
+            let others = members.iter().map(Member::id).filter(|&id| id != self.me);
+            others.map(|id| network.sighting(id)).collect()
+        };
+        Evidence {
+            id: *self.id.borrow(),
+            previous: self.saved.as_ref().map(|saved| saved.id),
+            store_rank: stores.iter().position(|store| store.id() == self.me),
+            stores: sightings(&stores),
+            nodes: sightings(&network.nodes()),
+            caller: *self.caller.lock(),
+            has_indexes: !map.get().routings.is_empty(),
+            has_waited: start.elapsed() >= STORE_TIMEOUT,
+        }
+    }
+}
+
+/// What the last attempt to connect to a peer showed of its cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Sighting {
+    #[default]
+    Untried,
+    Unreachable,
+    Unaffiliated,
+    Member(ClusterId),
+}
