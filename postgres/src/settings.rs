@@ -79,7 +79,13 @@ pub fn cluster() -> Result<Cluster, SettingsError> {
         return Err(SettingsError::Invalid(remedy.into()));
     };
     let secret = Secret::read(Path::new(&secret_file))?;
-    let cluster = Cluster { name: text(&CLUSTER).unwrap_or_default(), secret, identity: Default::default(), nodes, stores };
+    let cluster = Cluster {
+        name: text(&CLUSTER).unwrap_or_default(),
+        secret,
+        identity: Default::default(),
+        nodes,
+        stores,
+    };
     cluster.check().map(|()| cluster).map_err(SettingsError::Invalid)
 }
 

@@ -1,6 +1,7 @@
 //! Tests of whole clusters: one module a subject, in one binary so that they run side by side.
 
 mod access;
+mod addresses;
 mod bad_input;
 mod cache;
 mod checkpoint_transfer;

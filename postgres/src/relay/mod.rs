@@ -200,7 +200,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         monitor.routes(router, || true).request(async |CheckDisk| disk_space::report().await);
     runtime.spawn(essential(monitor.run(())));
     runtime.spawn(essential(router.request(async |VouchForSurvivors| ()).serve(peers, cluster)));
-    runtime.spawn(essential(directory.run()));
+    runtime.spawn(essential(directory.run(me)));
     runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation_start.incarnation));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);

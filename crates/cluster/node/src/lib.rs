@@ -117,10 +117,12 @@ pub async fn run(config: Config) -> Result<()> {
     )?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
     cluster.identity = ClusterIdentity::open(folder.path(), &cluster, &info.member, &join);
-    if !join.is_empty() {
+    // A roster may list two nodes at one address, if one of them is dead, so it is not checked.
+    if join.is_empty() {
+        cluster.check().map_err(|problem| anyhow!(problem))?;
+    } else {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
-    cluster.check().map_err(|problem| anyhow!(problem))?;
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
     // The rest of the memory is for the heap, and for the other sections of the segments.
     snapdex_segment::limit_resident_bytes((snapdex_runtime::memory::machine_bytes() / 3) as usize);
@@ -219,12 +221,11 @@ async fn serve(
         Ok(())
     });
     parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
-    parts.spawn(discovery.clone().run().map(Ok));
+    parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
     parts.spawn(async move {
         tokio::join!(
-            discovery.announce(&info.member),
             map::bootstrap_if_new(&discovery, me),
             map::stay_registered(&discovery, &info)
         );

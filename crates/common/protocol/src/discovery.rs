@@ -2,14 +2,17 @@
 //!
 //! The roster is in the cluster map, so every process follows the map and saves a copy on disk.
 //! That is not enough. The map's own group cannot elect a leader if its members cannot find each
-//! other, and a process with an empty folder has no copy to start from. So each node also announces
-//! its address regularly to all the members that it knows, and any process describes the cluster on
-//! request.
+//! other, and a process with an empty folder has no copy to start from. So each member also
+//! announces its address regularly to all the members that it knows, and any process describes the
+//! cluster on request. Two nodes that have both moved know only each other's old addresses, so the
+//! stores pass on what they have heard, until the roster has it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -17,7 +20,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::map::{ClusterMap, NodeInfo};
 use crate::{
-    CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, requests, state_file,
+    CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
+    state_file,
 };
 
 const FILE: &str = "known-map";
@@ -53,6 +57,8 @@ pub struct ClusterDescription {
 struct AddressAnnouncement {
     member: Member,
     has_moved: bool,
+    /// From a store, the nodes that have announced another address than the roster has.
+    moved_nodes: Vec<Member>,
 }
 
 impl Message for AddressAnnouncement {
@@ -70,6 +76,8 @@ pub struct NodeDiscovery {
     /// that after a restart they can be opened again although the map has no leader.
     pub saved: CachedMap,
     path: PathBuf,
+    /// The last address that each node of the roster has announced, if that is not the roster's.
+    moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
 }
@@ -83,8 +91,15 @@ impl NodeDiscovery {
         map.offer_hint(known.clone());
         saved.offer_hint(known);
         let keeping = network.cluster().identity.clone().keep(network.clone(), map.clone());
-        let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(keeping)));
-        NodeDiscovery { network, map, saved, path: dir.join(FILE), _identity_task }
+        let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
+        NodeDiscovery {
+            network,
+            map,
+            saved,
+            path: dir.join(FILE),
+            moved_nodes: Arc::default(),
+            _identity_task,
+        }
     }
 
     /// The copy of the map in `dir`, or an empty map.
@@ -97,33 +112,55 @@ impl NodeDiscovery {
     /// map.
     pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {
         let discovery = self.clone();
-        let network = self.network.clone();
+        let listener = self.clone();
         router
             .request(move |DescribeCluster| {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })
-            .message(move |AddressAnnouncement { member, has_moved }| {
-                learn(&network, &member, has_moved)
-            })
+            .message(move |announcement| listener.hear(announcement))
     }
 
-    /// Follows the map, and keeps the network and the saved copy in step with it. It never returns.
-    pub async fn run(self) {
-        tokio::join!(self.map.follow(&self.network), self.keep_peers_updated(), self.keep_saving());
+    /// Follows the map, keeps the network and the saved copy in step with it, and tells every peer
+    /// where the member `me` is. It never returns.
+    pub async fn run(self, me: Member) {
+        tokio::join!(
+            self.map.follow(&self.network),
+            self.keep_peers_updated(),
+            self.keep_saving(),
+            self.announce(&me)
+        );
     }
 
-    /// Tells every peer where this node is. It never returns.
-    pub async fn announce(&self, member: &Member) {
+    async fn announce(&self, member: &Member) {
         loop {
             let map = self.map.get();
-            let has_moved = map.moved.contains(&member.id())
-                || map.roster.get(&member.id()).is_some_and(|known| known.info.member != *member);
-            let announcement = AddressAnnouncement { member: member.clone(), has_moved };
             let cluster = self.cluster();
+            let has_moved = cluster.identity.has_changed_address()
+                || map.moved.contains(&member.id())
+                || is_listed_elsewhere(&map, member);
+            self.moved_nodes.lock().retain(|_, node| is_listed_elsewhere(&map, node));
+            let is_store = cluster.stores.contains(member);
+            let moved_nodes =
+                self.moved_nodes.lock().values().filter(|_| is_store).cloned().collect();
+            let announcement =
+                AddressAnnouncement { member: member.clone(), has_moved, moved_nodes };
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
             }
             sleep(ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32).await;
+        }
+    }
+
+    fn hear(&self, AddressAnnouncement { member, has_moved, moved_nodes }: AddressAnnouncement) {
+        // A node with an empty folder cannot know that it has moved.
+        let is_elsewhere = is_listed_elsewhere(&self.map.get(), &member);
+        learn(&self.network, &member, has_moved || is_elsewhere);
+        moved_nodes.iter().for_each(|node| self.network.learn(node));
+        let mut moved = self.moved_nodes.lock();
+        if is_elsewhere {
+            moved.insert(member.id(), member);
+        } else {
+            moved.remove(&member.id());
         }
     }
 
@@ -186,6 +223,10 @@ fn update_peers(network: &Network, last: &ClusterMap, map: &ClusterMap) {
     for (node, entry) in &map.roster {
         learn(network, &entry.info.member, map.moved.contains(node));
     }
+}
+
+fn is_listed_elsewhere(map: &ClusterMap, member: &Member) -> bool {
+    map.roster.get(&member.id()).is_some_and(|known| known.info.member != *member)
 }
 
 fn learn(network: &Network, member: &Member, has_moved: bool) {

@@ -132,7 +132,7 @@ async fn serve(
 
     let mut parts = tokio::task::JoinSet::new();
     parts.spawn(router.serve(peer_listener, cluster));
-    parts.spawn(directory.run());
+    parts.spawn(directory.run(member.clone()));
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);

@@ -1,0 +1,95 @@
+//! Members that come back at other addresses, and addresses that pass to other members.
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, wait_for};
+
+use crate::map_histories::{expect_service, restart};
+use crate::sample_table;
+
+/// What is added to a port to get one that no process uses.
+const MOVED_PORTS: u16 = 20;
+
+#[test]
+fn nodes_that_move_together_find_each_other() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let nodes = ["node-1", "node-2", "node-3"];
+    nodes.iter().try_for_each(|name| cluster.readdress(name))?;
+    restart(&cluster, &nodes, |_| Ok(()))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_store_at_a_new_address_rejoins() -> Result<()> {
+    let mut cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    move_store(&mut cluster, "store-3", |name| name == "store-3")?;
+    // At the second start its folder has not moved, and the others' commands are still the old ones.
+    for raised in 1..=2 {
+        restart(&cluster, &["store-3", "store-1"], |_| Ok(()))?;
+        expect_service(&cluster, raised)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_joined_node_follows_its_seeds_when_the_database_moves() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    let joined = join(&mut cluster)?;
+    cluster.wait_for_green()?;
+
+    move_store(&mut cluster, "store-1", |_| true)?;
+    cluster.kill("store-1")?;
+    // Only nodes that still have the old address are there to answer it.
+    restart(&cluster, &[&joined], |_| Ok(()))?;
+    cluster.restart("store-1")?;
+    restart(&cluster, &["node-1", "node-2", "node-3"], |_| Ok(()))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let survivor = join(&mut cluster)?;
+    let dead = join(&mut cluster)?;
+    cluster.wait_for_green()?;
+    cluster.kill(&dead)?;
+    let address = cluster.process(&dead)?.flag("--address")?.to_string();
+    let successor = cluster.spare_node(None)?;
+    let process = cluster.processes_mut().iter_mut().find(|process| process.name == successor);
+    process.expect("it was just added").set_flag("--address", &address)?;
+    cluster.restart(&successor)?;
+    wait_until_listed(&cluster, &successor)?;
+
+    restart(&cluster, &[&survivor], |_| Ok(()))?;
+    wait_until_listed(&cluster, &survivor)
+}
+
+fn join(cluster: &mut Cluster) -> Result<String> {
+    let name = cluster.spare_node(None)?;
+    cluster.restart(&name)?;
+    wait_until_listed(cluster, &name)?;
+    Ok(name)
+}
+
+fn wait_until_listed(cluster: &Cluster, name: &str) -> Result<()> {
+    wait_for("a node to be up", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        ensure!(nodes.any(|node| node["name"] == name && node["up"] == true), "{status}");
+        Ok(())
+    })
+}
+
+/// Changes a store's address in the commands of the processes that `is_told` selects by name.
+fn move_store(cluster: &mut Cluster, store: &str, is_told: impl Fn(&str) -> bool) -> Result<()> {
+    let port = cluster.process(store)?.peer_port()?;
+    let old = format!("127.0.0.1:{port}");
+    let new = format!("127.0.0.1:{}", port + MOVED_PORTS);
+    let told = cluster.processes_mut().iter_mut().filter(|process| is_told(&process.name));
+    told.flat_map(|process| &mut process.command).for_each(|word| *word = word.replace(&old, &new));
+    Ok(())
+}
