@@ -176,7 +176,7 @@ impl Server {
     pub fn cut_power(&mut self) {
         self.kill();
         host::with(|host| host.cut_power(self.machine));
-        self.replace_disk(&self.image());
+        host::with(|host| host.drop_unsynced(self.folder()));
     }
 
     /// What a snapshot of its disk would hold.

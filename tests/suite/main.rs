@@ -30,5 +30,6 @@ mod shard_pruning;
 mod slow_searches;
 mod stale_indexes;
 mod status;
+mod store_histories;
 mod third_party_clients;
 mod upgrade;

@@ -55,6 +55,7 @@ enum Command {
     Cleanup(maintenance::CleanupArguments),
     Pins(maintenance::PinsArguments),
     Vouch(maintenance::VouchArguments),
+    AcceptLoss(maintenance::AcceptLossArguments),
 }
 
 fn main() -> ExitCode {
@@ -118,6 +119,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Cleanup(arguments) => maintenance::cleanup(arguments).await.map(done),
             Command::Pins(arguments) => maintenance::pins(arguments).await.map(done),
             Command::Vouch(arguments) => maintenance::vouch(arguments).await.map(done),
+            Command::AcceptLoss(arguments) => maintenance::accept_loss(arguments).await.map(done),
         }
     });
     // A server that has failed must report the error and exit, even if other threads are stuck.

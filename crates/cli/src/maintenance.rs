@@ -1,4 +1,5 @@
-//! `snapdex cleanup`, `pins` and `vouch`: the few things that an operator may have to do by hand.
+//! `snapdex cleanup`, `pins`, `vouch` and `accept-loss`: the few things that an operator may have to do
+//! by hand.
 
 use std::time::Duration;
 
@@ -65,6 +66,25 @@ pub struct VouchArguments {
     location: ClusterLocation,
 }
 
+/// Unsafe recovery: continue after most stores have lost their folders, without what only they had
+///
+/// When most of the stores come back with empty folders or older copies, the latest commits may be
+/// on no disk. The database then stays stopped. This command has it go on from the most advanced
+/// log that is left. ANY LATER COMMITS ARE LOST FOR GOOD. If you still have a newer folder of any
+/// store, put that back instead.
+///
+/// It covers only the loss that the stores have found by now.
+#[derive(Args)]
+pub struct AcceptLossArguments {
+    #[command(flatten)]
+    location: ClusterLocation,
+}
+
+#[derive(Deserialize)]
+struct AcceptLossReply {
+    accepted_by: Vec<String>,
+}
+
 #[derive(Deserialize)]
 struct CleanupReply {
     done: bool,
@@ -129,6 +149,13 @@ pub async fn vouch(VouchArguments { location }: VouchArguments) -> Result<()> {
     let vouched: VouchReply = read(location.client()?.post("/_vouch", &Value::Null).await?)?;
     say(format_args!("Vouched for {}.", vouched.vouched_for.join(", ")));
     say(format_args!("They will stop waiting for {}.", vouched.absent.join(", ")));
+    Ok(())
+}
+
+pub async fn accept_loss(AcceptLossArguments { location }: AcceptLossArguments) -> Result<()> {
+    let reply = location.client()?.post("/_accept_loss", &Value::Null).await?;
+    let AcceptLossReply { accepted_by } = read(reply)?;
+    say(format_args!("Told {} to go on with the commits that are left.", accepted_by.join(", ")));
     Ok(())
 }
 

@@ -163,6 +163,29 @@ impl Disks {
         }
         self.promise(path).map(|promise| self.end_sync(promise))
     }
+
+    /// Like `write`, over what is there. Folders and empty files keep their inodes.
+    fn overwrite(&mut self, path: &Path, image: &DiskImage) -> io::Result<()> {
+        match (image, fs::metadata(path)) {
+            (DiskImage::Folder(names), Ok(about)) if about.is_dir() => {
+                for entry in fs::read_dir(path)? {
+                    let entry = entry?;
+                    if !names.contains_key(&entry.file_name()) {
+                        remove(&entry.path());
+                    }
+                }
+                names
+                    .iter()
+                    .try_for_each(|(name, image)| self.overwrite(&path.join(name), image))?;
+            }
+            (DiskImage::File(bytes), Ok(about)) if bytes.is_empty() && about.len() == 0 => {}
+            _ => {
+                remove(path);
+                return self.write(path, image);
+            }
+        }
+        self.promise(path).map(|promise| self.end_sync(promise))
+    }
 }
 
 impl SimulatedOs {
@@ -177,6 +200,12 @@ impl SimulatedOs {
     pub fn restore(&mut self, folder: &Path, image: &DiskImage) {
         let _ = fs::remove_dir_all(folder);
         self.disks.write(folder, image).expect("the scratch folder can be written");
+    }
+
+    /// Leaves `folder` as a power cut would. It is not a copy of what it was.
+    pub fn drop_unsynced(&mut self, folder: &Path) {
+        let image = self.image(folder);
+        self.disks.overwrite(folder, &image).expect("the scratch folder can be written");
     }
 
     fn survivor(&mut self, inode: u64, luck: f64) -> io::Result<DiskImage> {
@@ -199,6 +228,10 @@ impl SimulatedOs {
             _ => unreachable!("an inode that is held stays what it is"),
         }
     }
+}
+
+fn remove(path: &Path) {
+    let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
 }
 
 fn path_of(file: RawFd) -> PathBuf {

@@ -1,7 +1,8 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
 use snapdex_consensus::rejoin_rule::{
-    self, ExclusivePartnerPromise, KnownMembership, LogId, RejoinReport, RejoinRole, RejoinState,
+    self, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, RejoinReport, RejoinRole,
+    RejoinState,
 };
 use snapdex_protocol::{MemberId, Membership};
 
@@ -224,7 +225,7 @@ impl Member {
         self.partner = None;
         self.held = None;
         self.rejoin = InternedRejoinState::of(match scope.has(ProtocolSafeguard::Suspicion) {
-            true => RejoinState::recovering(id(self.me), self.known_membership(scope)),
+            true => RejoinState::recovering(id(self.me), self.known_membership(scope), None),
             false => RejoinState::recovered(),
         });
     }
@@ -250,7 +251,16 @@ impl Member {
             let known_membership = source.known_membership(scope);
             rejoin.reported(
                 id(witness.me),
-                RejoinReport { round, term, last, role, is_voter, known_membership, promise },
+                RejoinReport {
+                    round,
+                    term,
+                    last,
+                    role,
+                    is_voter,
+                    known_membership,
+                    promise,
+                    condition: LogCondition::Whole,
+                },
             );
         });
         self.obey(scope);

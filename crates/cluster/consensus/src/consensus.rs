@@ -3,15 +3,17 @@
 //!
 //! ```text
 //! dir/log        the shared log
+//! dir/birthmark  an empty file, whose age tells this folder from a copy of it
 //! dir/transfer   checkpoints on their way in or out; emptied at every start
 //! ```
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
@@ -27,7 +29,7 @@ use crate::driver::{
 use crate::events;
 use crate::group::{Events, Group};
 use crate::log_store::{LogFailure, LogStore};
-use crate::member::{Member, MemberConfig, StoredLog, TICK_MS};
+use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
 use crate::types::{Error, GroupId, Options, StartMode};
 
 /// Long enough for a heartbeat to report what every member has, and for the resulting log
@@ -138,7 +140,8 @@ impl Consensus {
     /// Starts this process's member of `group`. The first of `members` is the preferred leader.
     /// Unless `origin` names a membership, `members` are also the group's initial members, and all
     /// of them must be given the same list. Entries are delivered from after `applied`, the index
-    /// of the caller's own checkpoint, which may be beyond the end of the log.
+    /// of the caller's own checkpoint, which may be beyond the end of the log. In that case it is
+    /// replaced by a peer's.
     pub fn join(
         &self,
         group: GroupId,
@@ -146,6 +149,35 @@ impl Consensus {
         applied: u64,
         origin: StartMode,
     ) -> Result<(Group, Events), Error> {
+        self.join_with(group, members, applied, origin, None)
+    }
+
+    /// Like [`Consensus::join`], for a group whose data cannot be recomputed and whose members never
+    /// change. The caller keeps `lineage` in its checkpoint, so a checkpoint that is beyond the end
+    /// of the log is not lost. If a majority has lost its logs, the group waits for
+    /// [`Group::accept_loss`].
+    pub fn join_irreplaceable(
+        &self,
+        group: GroupId,
+        members: &[MemberId],
+        applied: u64,
+        lineage: Lineage,
+    ) -> Result<(Group, Events), Error> {
+        let dir = &self.0.dir;
+        let folder = folder_id(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        // An empty folder may mean that the data was lost, so it never claims to be a new member.
+        self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))
+    }
+
+    fn join_with(
+        &self,
+        group: GroupId,
+        members: &[MemberId],
+        applied: u64,
+        origin: StartMode,
+        irreplaceable: Option<(Lineage, u64)>,
+    ) -> Result<(Group, Events), Error> {
+        let (lineage, folder) = irreplaceable.unzip();
         let SharedRaftResources { me, options, dir, disk, inbox, fetcher, .. } = &*self.0;
         let refused = |reason: String| Error::Join { group, reason };
         let mut groups = self.0.groups.lock();
@@ -162,6 +194,8 @@ impl Consensus {
             members: members.into(),
             boot: join_id.boot,
             applied,
+            lineage,
+            folder,
             origin,
             options: *options,
         };
@@ -259,6 +293,21 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
     std::fs::create_dir_all(dir)?;
     let dir = dir.canonicalize()?;
     dir.ancestors().skip(1).take(2).try_for_each(|above| std::fs::File::open(above)?.sync_all())
+}
+
+/// A number that stays the same when `dir` is renamed or mounted again, and differs in a copy of
+/// it. It is the time at which a file in it was created, which no program can set.
+fn folder_id(dir: &Path) -> std::io::Result<u64> {
+    let path = dir.join("birthmark");
+    if !path.try_exists()? {
+        std::fs::File::create(&path)?.sync_all()?;
+    }
+    std::fs::File::open(dir)?.sync_all()?;
+    let about = path.metadata()?;
+    // Without birth times, the time of the last change to the inode serves. Nothing here changes it.
+    let changed = || Duration::new(about.ctime() as u64, about.ctime_nsec() as u32);
+    let born = about.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(born.filter(|since| !since.is_zero()).unwrap_or_else(changed).as_nanos() as u64)
 }
 
 /// Starts an essential thread. If it panics for any reason but a failed disk, the process exits.

@@ -89,8 +89,9 @@ pub enum RaftGroupCommand {
     Progress(oneshot::Sender<Progress>),
     RestartAfter { index: u64, epoch: u64 },
     Abstain(bool),
+    AcceptLoss,
     MadeRoom,
-    Fetched(FetchedCheckpoint),
+    Fetched { files: FetchedCheckpoint, replaces: bool },
     Imported(Option<u64>),
     Synced,
 }
@@ -176,12 +177,14 @@ impl RunningMember {
                 }
             }
             RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
+            RaftGroupCommand::AcceptLoss => self.member.accept_loss(),
             RaftGroupCommand::MadeRoom => {}
-            RaftGroupCommand::Fetched(files) => {
+            RaftGroupCommand::Fetched { files, replaces } => {
                 let inbox = inbox.clone();
                 let join_id = self.join_id;
                 let report = move |index| inbox.call(join_id, RaftGroupCommand::Imported(index));
-                self.event_sender.push(Event::Import(CheckpointImport::new(files, report)));
+                self.event_sender
+                    .push(Event::Import(CheckpointImport::new(files, replaces, report)));
                 self.installing = true;
             }
             RaftGroupCommand::Imported(index) => {
@@ -315,7 +318,7 @@ impl RaftDriver {
                 }
             }
             DriverInput::Export(group, export) => {
-                if let Some(running) = self.groups.get(&group) {
+                if let Some(running) = self.groups.get(&group).filter(|it| it.member.may_export()) {
                     running.event_sender.push(Event::Export(export));
                 }
             }
@@ -469,17 +472,14 @@ impl RaftDriver {
 
 fn start_import(
     join_id: GroupJoinId,
-    checkpoint_request: CheckpointRequest,
+    CheckpointRequest { from, at_least, replaces }: CheckpointRequest,
     context: &RaftDriverResources,
 ) -> AbortHandle {
     let fetcher = context.fetcher.clone();
     let inbox = context.inbox.clone();
     let import = async move {
-        match fetcher
-            .fetch(checkpoint_request.from, join_id.group, checkpoint_request.at_least)
-            .await
-        {
-            Ok(files) => inbox.call(join_id, RaftGroupCommand::Fetched(files)),
+        match fetcher.fetch(from, join_id.group, at_least).await {
+            Ok(files) => inbox.call(join_id, RaftGroupCommand::Fetched { files, replaces }),
             Err(error) => {
                 tracing::warn!("group {} is behind, and will try again: {error}", join_id.group);
                 inbox.call(join_id, RaftGroupCommand::Imported(None));

@@ -31,6 +31,9 @@ pub struct CheckpointImport {
     pub dir: PathBuf,
     /// The last entry that it includes.
     pub index: u64,
+    /// Whether it must be installed even if the caller's state is at that index or a later one,
+    /// because that state may be of another history.
+    pub replaces: bool,
     _files: FetchedCheckpoint,
     outcome: CheckpointImportReporter,
 }
@@ -41,14 +44,21 @@ struct CheckpointImportReporter(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync
 impl CheckpointImport {
     pub(crate) fn new(
         files: FetchedCheckpoint,
+        replaces: bool,
         report: impl FnOnce(Option<u64>) + Send + Sync + 'static,
     ) -> Self {
         let outcome = CheckpointImportReporter(Some(Box::new(report)));
-        CheckpointImport { dir: files.dir.clone(), index: files.index, _files: files, outcome }
+        CheckpointImport {
+            dir: files.dir.clone(),
+            index: files.index,
+            replaces,
+            _files: files,
+            outcome,
+        }
     }
 
     /// Reports that the checkpoint is durably installed, or that the state was already past it.
-    /// Delivery continues from the later of the two.
+    /// Delivery continues from the state that the caller now has.
     pub fn done(mut self) {
         self.outcome.report(Some(self.index));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdex_protocol::MemberId;
-use snapdex_protocol::status::GroupReport;
+use snapdex_protocol::status::{GroupReport, RejoinObstacle};
 use tokio::sync::{oneshot, watch};
 
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
@@ -87,6 +87,20 @@ impl Group {
         self.inbox.call(self.join_id, RaftGroupCommand::Abstain(is_abstaining));
     }
 
+    /// Records an operator's decision to go on although a majority may have lost commits. It has no
+    /// effect unless the member is waiting for that decision.
+    pub fn accept_loss(&self) {
+        self.inbox.call(self.join_id, RaftGroupCommand::AcceptLoss);
+    }
+
+    /// Resolves once the member's log has turned out to be of another history than its group's.
+    pub async fn found_foreign(&self) {
+        let is_foreign = |status: &Status| status.obstacle == Some(RejoinObstacle::Foreign);
+        if self.status().wait_for(is_foreign).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// The member's term and leader, and whether it votes. These change rarely.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
@@ -109,7 +123,7 @@ impl Group {
             holds_promise,
             ..
         } = self.progress().await;
-        let Status { term, voting, .. } = *self.status.borrow();
+        let Status { term, voting, obstacle, .. } = *self.status.borrow();
         let leading = !members.is_empty();
         let all_in_sync = leading && members.iter().all(|member| member.caught_up && member.voting);
         GroupReport {
@@ -121,6 +135,7 @@ impl Group {
             paired,
             holds_promise,
             membership,
+            obstacle,
         }
     }
 

@@ -11,7 +11,8 @@
 //! Raft itself is the `raft` crate, and the shared log is `raft-engine`. A `Member` wraps the
 //! former, still without I/O or clocks, so that a seeded simulation runs the real code. It adds
 //! what Raft leaves out: the rule by which a restarted member, whose disk may have been emptied or
-//! rolled back, may take part again (`member/rejoin.rs` has the argument).
+//! rolled back, may take part again (`member/rejoin.rs` has the argument), and an identity
+//! for each log, so that one from before a restore is not trusted (`member/history.rs`).
 //!
 //! The caller owns the replicated state and its checkpoints. It says how far they reach, so that
 //! the log can be compacted. A member that needs compacted entries fetches a peer's checkpoint.
@@ -33,6 +34,7 @@ pub use consensus::Consensus;
 pub use events::{CheckpointImport, Event};
 pub use group::{Events, Group};
 pub use log_store::LogFailure;
+pub use member::Lineage;
 pub use types::{
     Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError, ReadIndex,
     StartMode, Status,
@@ -41,7 +43,7 @@ pub use types::{
 /// The rejoin rule by itself, so that a model checker can run the real thing.
 pub mod rejoin_rule {
     pub use crate::member::{
-        ExclusivePartnerPromise, KnownMembership, LogId, RejoinReport, RejoinRole, RejoinState,
-        known_membership,
+        ExclusivePartnerPromise, GuardedLog, History, KnownMembership, LogCondition, LogId,
+        RejoinReport, RejoinRole, RejoinState, TermStart, is_outvoted, known_membership,
     };
 }

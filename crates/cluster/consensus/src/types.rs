@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use snapdex_protocol::status::RejoinObstacle;
 use snapdex_protocol::{MemberId, Membership};
 
 /// Names a Raft group, the same on all its members.
@@ -69,6 +70,8 @@ pub struct Entry {
     pub index: u64,
     /// The term of the leader that logged it.
     pub term: u64,
+    /// The term's nonce, in the entry with which its leader opened it.
+    pub nonce: Option<u64>,
     /// What was proposed. It is empty in the entry with which each leader opens its term.
     pub data: Bytes,
 }
@@ -91,6 +94,11 @@ pub struct Status {
     pub leader: Option<MemberId>,
     /// Whether it is a voter, and is known to hold all that it ever acknowledged.
     pub voting: bool,
+    /// What keeps it from taking part, other than silent peers. After [`RejoinObstacle::Foreign`]
+    /// the caller must give up its log and its state, and join again.
+    pub obstacle: Option<RejoinObstacle>,
+    /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
+    pub went_back: bool,
 }
 
 /// The state of a group's log and membership.

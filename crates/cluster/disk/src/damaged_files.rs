@@ -21,6 +21,7 @@ use anyhow::{Result, bail};
 use snapdex_consensus::{Consensus, Error, Options};
 use snapdex_protocol::maintenance::CheckDisk;
 use snapdex_protocol::status::DiskState;
+use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::{Member, Network, is_damage, write_atomically};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
@@ -28,7 +29,8 @@ use tokio::time::{sleep, timeout};
 use crate::DiskMonitor;
 use crate::free_space::test_write;
 
-const LOG: &str = "log";
+/// The folder of a process's Raft log, within its data folder.
+pub const LOG: &str = "log";
 const SET_ASIDE: &str = "damaged";
 /// Present from when a store sets its log aside until it has caught up.
 const REFILLING: &str = "refilling";
@@ -182,6 +184,11 @@ async fn others_have_logs(network: &Network, stores: &[Member]) {
     loop {
         let reports = network.call_all(stores, &CheckDisk, 4 * POLL_INTERVAL).await;
         if reports.values().filter(|report| report.has_log).count() > outside_a_majority {
+            return;
+        }
+        // A partner that holds this store's promise is in every majority that this store is in.
+        let reports = network.call_all(stores, &GetStoreReport, 4 * POLL_INTERVAL).await;
+        if reports.values().any(|report| report.group.holds_promise) {
             return;
         }
         sleep(POLL_INTERVAL).await;

@@ -21,6 +21,7 @@ mod monitor;
 mod restart;
 mod scrubber;
 
+pub use damaged_files::LOG;
 pub use monitor::DiskMonitor;
 pub use restart::ProcessRestart;
 pub use scrubber::DamagedFile;

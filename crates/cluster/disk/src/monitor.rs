@@ -66,14 +66,13 @@ impl DiskMonitor {
         Ok(disk)
     }
 
-    /// Runs `process`. Returns `Ok` when it should restart, because its disk failed and has
-    /// recovered. Returns an error only if that error has nothing to do with the disk.
+    /// Runs `process`. Returns `Ok` when it should restart, because it has returned `Ok`, or its
+    /// disk failed and has recovered. Returns an error only if that error has nothing to do with the disk.
     pub async fn supervise(&self, process: impl Future<Output = Result<()>>) -> Result<()> {
         let listener = self.0.listener.lock().await.take().context("it is supervised already")?;
         let living = async {
-            if let Err(error) = process.await {
-                self.ignore_if_disk_failed(error).await?;
-            }
+            let Err(error) = process.await else { return Ok(()) };
+            self.ignore_if_disk_failed(error).await?;
             self.serve_disk_status(&listener).await
         };
         tokio::select! {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use snapdex_protocol::MemberId;
 use snapdex_protocol::failure_detector::{PeerHealthReport, median};
 use snapdex_protocol::fitness::LeaderFitness;
-use snapdex_protocol::status::{ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind};
+use snapdex_protocol::status::{
+    ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind, RejoinObstacle,
+};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
 /// `is_foreign` says whether another cluster of the same name answers at a member's address.
@@ -38,7 +40,29 @@ pub fn diagnose(
     problems.extend(slow_members(status, &status.stores, reports));
     problems.extend(slow_members(status, &status.nodes, reports));
     problems.extend(status.stores.iter().chain(&status.nodes).filter_map(bad_disk));
+    problems.extend(waiting_stores(status));
     problems
+}
+
+/// One problem for each obstacle that some stores report.
+fn waiting_stores(status: &ClusterStatus) -> impl Iterator<Item = ClusterProblem> {
+    let obstacles = [RejoinObstacle::MajorityLost, RejoinObstacle::RivalHistories];
+    obstacles.into_iter().filter_map(|obstacle| {
+        let reports_it = |store: &&MemberStatus| {
+            store.group.as_ref().is_some_and(|group| group.obstacle == Some(obstacle))
+        };
+        let stores = status.stores.iter().filter(reports_it);
+        let members: Vec<_> = stores.map(|store| store.name.clone()).collect();
+        let message = format!("Waiting: {}. {}", members.join(", "), obstacle.advice_for_stores());
+        // Health is red already if the database has no leader.
+        let health = Health::Yellow;
+        (!members.is_empty()).then_some(ClusterProblem {
+            kind: ProblemKind::History,
+            members,
+            health,
+            message,
+        })
+    })
 }
 
 fn is_down(status: &ClusterStatus, member: &MemberStatus) -> ClusterProblem {

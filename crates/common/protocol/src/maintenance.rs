@@ -15,6 +15,7 @@ requests! {
     CleanUp = 60 => CleanupProgress;
     VouchForSurvivors = 61 => ();
     CheckDisk = 62 => DiskReport;
+    AcceptLoss = 69 => ();
 }
 
 /// Removes all that can be removed, whether or not cleanup is on and however little it gains.
@@ -37,6 +38,10 @@ pub struct CleanupProgress {
 /// An operator's declaration that the reachable members have lost nothing (unsafe recovery).
 #[derive(Serialize, Deserialize)]
 pub struct VouchForSurvivors;
+
+/// An operator's decision that the stores go on although commits may have been lost.
+#[derive(Serialize, Deserialize)]
+pub struct AcceptLoss;
 
 /// Asks how a process's disk is. It is answered even by one that could not start because of it.
 #[derive(Serialize, Deserialize)]

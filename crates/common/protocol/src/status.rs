@@ -67,6 +67,8 @@ pub enum ProblemKind {
     Disk,
     /// An index cannot answer until it has been rebuilt. It concerns no member.
     BrokenIndex,
+    /// The stores have lost commits or hold different histories, and wait for an operator.
+    History,
 }
 
 /// The health of the cluster or of a shard.
@@ -282,6 +284,42 @@ pub struct GroupReport {
     pub holds_promise: bool,
     /// The newest membership that it knows to be committed.
     pub membership: Membership,
+    /// What keeps it from taking part, other than members that are down.
+    pub obstacle: Option<RejoinObstacle>,
+}
+
+/// What keeps a member from taking part in its Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RejoinObstacle {
+    /// Its log is of another history than the majority's. It is about to give that log up.
+    Foreign,
+    /// Its log and a peer's are of different histories, and it knows of no majority for either.
+    RivalHistories,
+    /// So many members have empty or copied folders that commits may have been lost.
+    MajorityLost,
+}
+
+impl RejoinObstacle {
+    /// What it means if the member is a store, and what an operator should do.
+    pub fn advice_for_stores(self) -> &'static str {
+        match self {
+            Self::Foreign => {
+                "A store's files are of another history than the majority's. It sets them aside in \
+                 abandoned/, and copies a peer."
+            }
+            Self::RivalHistories => {
+                "The stores hold different histories, as after a restore, and no majority is known \
+                 to share one. Start any store that is down. If all are up, stop each store whose \
+                 history is unwanted, move its folder away, and start it with an empty one."
+            }
+            Self::MajorityLost => {
+                "Most of the stores have come back with empty folders or copies, so acknowledged \
+                 commits may have been lost, and the database is stopped. Put back their latest \
+                 folders if you have them. Otherwise run `snapdex accept-loss`."
+            }
+        }
+    }
 }
 
 /// A shard replica's report about itself.

@@ -29,11 +29,11 @@ use snapdex_consensus::Options;
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
-use snapdex_protocol::maintenance::VouchForSurvivors;
+use snapdex_protocol::maintenance::{AcceptLoss, VouchForSurvivors};
 use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Router, bind};
 use tokio::net::TcpListener;
 
-use crate::replica::StoreReplica;
+use crate::replica::{StoreReplica, abandoned};
 use crate::session_threads::SqlListener;
 pub use crate::session_threads::workers;
 use crate::store::{MemoryBudgets, Store};
@@ -65,7 +65,8 @@ pub struct Config {
 }
 
 /// Runs a store on a multi-threaded runtime, until a fatal error. It returns `Ok` if the process
-/// should restart, because its disk failed and has recovered.
+/// should restart, because its disk failed and has recovered, or to set aside files of another
+/// history.
 pub async fn run(config: Config) -> Result<()> {
     let Config {
         cluster,
@@ -112,11 +113,13 @@ async fn serve(
     let directory = NodeDiscovery::open(folder.path(), network.clone());
     // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
+    abandoned::set_aside_if_asked(folder.path())?;
     let consensus = disk.open_log(&network, options).await?;
     let (replica, applying) =
         StoreReplica::join(folder.path(), disk, &network, &consensus, cluster).await?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
+    let group = replica.group.clone();
     let store = Arc::new(Store::new(member.id(), replica, network, memory.clone()));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
@@ -124,6 +127,7 @@ async fn serve(
     );
     let router =
         router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
+    let router = router.request_with(&group, async |group, AcceptLoss| group.accept_loss());
     let monitor = FailureDetector::new(member.id(), directory.clone());
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);
@@ -138,9 +142,18 @@ async fn serve(
     parts.spawn(low_disk_task);
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().run_cleanup());
+    parts.spawn(store.clone().log_history());
     parts.spawn(store.lead_when_elected());
     tokio::select! {
         error = applying => Err(error),
+        () = group.found_foreign() => {
+            tracing::error!(
+                "this store's files are of another history than the other stores', such as one \
+                 from before a restore; it starts again without them, and copies a peer"
+            );
+            abandoned::set_aside_at_next_start(folder.path())?;
+            Ok(())
+        }
         ended = parts.join_next() => {
             ended.transpose()?;
             Err(anyhow!("the store's Raft group has stopped"))

@@ -95,6 +95,28 @@ impl Store {
         }
     }
 
+    /// Logs why this store waits for an operator, and when the database has gone back in time.
+    pub async fn log_history(self: Arc<Self>) {
+        let mut status = self.replica.group.status();
+        let mut before = Status::default();
+        loop {
+            let now = *status.borrow_and_update();
+            if let Some(obstacle) = now.obstacle.filter(|_| now.obstacle != before.obstacle) {
+                tracing::error!("{}", obstacle.advice_for_stores());
+            }
+            if now.went_back && !before.went_back {
+                tracing::warn!(
+                    "every store's folder is a copy, or an operator has accepted a loss: the \
+                     database goes on from the latest log, and ANY LATER COMMITS ARE GONE"
+                );
+            }
+            before = now;
+            if status.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Runs one incarnation. If it must give way to one with a higher number, the result says above
     /// which.
     async fn lead(
@@ -121,7 +143,10 @@ impl Store {
 
     /// The error for a client that connects while this store does not lead.
     fn not_leader_error(&self) -> rows::Error {
-        let leader = self.replica.group.status().borrow().leader;
+        let Status { leader, obstacle, .. } = *self.replica.group.status().borrow();
+        if let Some(obstacle) = obstacle {
+            return SqlState::CANNOT_CONNECT_NOW.because(obstacle.advice_for_stores());
+        }
         SqlState::CANNOT_CONNECT_NOW.because(match leader {
             Some(leader) if leader == self.me => "this store is taking over; try again".into(),
             Some(leader) => {

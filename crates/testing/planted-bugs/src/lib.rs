@@ -31,10 +31,12 @@ pub enum Bug {
     SideRecordDroppedEarly,
     /// A batch of the feed is applied although the batch before it was lost.
     LostBatchTakenAsApplied,
+    /// A log or a checkpoint from before a restore is taken to be of the present history.
+    ForeignLogTrusted,
 }
 
 /// Each bug's name on the command line.
-const NAMES: [(Bug, &str); 9] = [
+const NAMES: [(Bug, &str); 10] = [
     (Bug::AcknowledgedEarly, "acknowledged-early"),
     (Bug::FsyncSkipped, "fsync-skipped"),
     (Bug::ProofSkipped, "proof-skipped"),
@@ -44,6 +46,7 @@ const NAMES: [(Bug, &str); 9] = [
     (Bug::HorizonOffByOne, "horizon-off-by-one"),
     (Bug::SideRecordDroppedEarly, "side-record-dropped-early"),
     (Bug::LostBatchTakenAsApplied, "lost-batch-taken-as-applied"),
+    (Bug::ForeignLogTrusted, "foreign-log-trusted"),
 ];
 
 /// Whether this build has the bugs at all.

@@ -34,6 +34,9 @@ take_over! {
         ) -> c_int);
         if result == 0 {
             (*about).stx_ino = with(|host| host.disks.alias((*about).stx_ino));
+            // A store records a file's birth time, which only has to differ from file to file.
+            (*about).stx_mask |= libc::STATX_BTIME;
+            ((*about).stx_btime.tv_sec, (*about).stx_btime.tv_nsec) = ((*about).stx_ino as i64, 0);
         }
         Some(result)
     }

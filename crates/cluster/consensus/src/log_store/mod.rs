@@ -171,7 +171,9 @@ impl LogStore {
         group: GroupId,
         key: &[u8],
     ) -> Result<T, String> {
-        let Some(bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
+        let Some(mut bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
+        // Folders of format 6 lack the last two values of each record, and a zero is their default.
+        bytes.extend([0, 0]);
         postcard::from_bytes(&bytes).map_err(|_| damaged(group))
     }
 }

@@ -124,7 +124,7 @@ fn entries_that_were_moved_and_then_overwritten_never_come_back() {
             indexes.map(|index| Entry { index, term, ..Entry::default() }).collect();
         log.append(&entries);
         log.compact(compact);
-        log.hard = StoredHardState { term, vote: 0, commit: compact };
+        log.hard = StoredHardState { term, commit: compact, ..Default::default() };
         let meta = log.take_meta();
         let write = log.write(false, entries, meta);
         disk.write(vec![(group, LogChange::Write(write), ())], drop).unwrap();

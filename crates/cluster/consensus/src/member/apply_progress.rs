@@ -4,13 +4,24 @@
 //! The caller's state may be ahead of the log, which makes a checkpoint transfer safe under a
 //! crash. A follower that is offered a Raft snapshot first has the caller install a peer's
 //! checkpoint, durably. It accepts the snapshot, and so drops its log, only when the leader offers
-//! it again and the caller is past it. After a crash in between, the member simply skips its first
-//! entries.
+//! it again and the caller is past it.
+//!
+//! So a member may start with a checkpoint that its log does not reach, as it also does when the
+//! log has been lost. It must not simply skip entries up to there: if the logs that had them are
+//! gone, a leader has put other entries at those indexes. There are two remedies.
+//!
+//! - A checkpoint that has its own lineage becomes the base of the log, as a snapshot would. The
+//!   member then reports it, and can lead with it.
+//! - Any other is of unknown history, and is replaced by the leader's before the member takes
+//!   entries. So is one whose last entry a leader overwrites in the log.
 
 use rand::seq::IndexedRandom;
-use snapdex_protocol::MemberId;
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::LogId;
+use super::history::Lineage;
+use super::log::GroupLog;
+use super::wire::{LogId, RaftMessage};
 use super::{BATCH_BYTES, Member};
 use crate::types::Entry;
 
@@ -26,6 +37,8 @@ pub struct CheckpointRequest {
     pub from: MemberId,
     /// A checkpoint before this index is of no use.
     pub at_least: u64,
+    /// Whether it must replace the caller's state even if that is at a later index.
+    pub replaces: bool,
 }
 
 pub struct ApplyProgress {
@@ -36,6 +49,19 @@ pub struct ApplyProgress {
     /// it since, the only cost is a checkpoint transfer.
     pub everywhere: u64,
     import: CheckpointImportState,
+    /// Whether the import that is running replaces the caller's state whatever its index.
+    is_replacing: bool,
+    standing: CheckpointStanding,
+}
+
+/// Whether the checkpoint that the caller started with is of the log's history.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckpointStanding {
+    /// It is, or it has been replaced since.
+    Proven,
+    /// It is taken to be, for as long as the log keeps the entry at its index.
+    Assumed,
+    Unknown,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,25 +71,75 @@ enum CheckpointImportState {
     Running,
 }
 
+/// Makes `log` reach a checkpoint at `index` that has this lineage. Returns false if the two are
+/// of different histories. `initial` has the group's members, which must never have changed.
+pub fn meet_checkpoint(
+    log: &mut GroupLog,
+    index: u64,
+    lineage: Lineage,
+    initial: &Membership,
+) -> bool {
+    let start = lineage.start_of(index);
+    let is_in_log =
+        raft::Storage::term(log, index).is_ok() && log.lineage().start_of(index) == start;
+    if !is_in_log && index <= log.hard.commit {
+        // A checkpoint that the log has left behind is replaced anyway.
+        return index < log.base().index;
+    }
+    if !is_in_log {
+        let is_continued = lineage.continues(log.lineage(), log.hard.commit);
+        let Some(start) = start.filter(|_| is_continued) else { return false };
+        log.reset(LogId { term: start.term, index });
+        if log.memberships().is_empty() {
+            let term = lineage.start_of(1).map_or(1, |first| first.term);
+            log.memberships_mut().push(Membership { index: 1, term, ..initial.clone() });
+        }
+        *log.lineage_mut() = lineage;
+        if log.hard.term < start.term {
+            (log.hard.term, log.hard.vote) = (start.term, raft::INVALID_ID);
+        }
+    }
+    if log.hard.commit < index {
+        // A peer's checkpoint may be from any later term.
+        (log.hard.commit, log.hard.commit_term) = (index, u64::MAX);
+    }
+    true
+}
+
 impl ApplyProgress {
-    pub fn new(index: u64) -> Self {
+    /// The progress of a caller that starts with a checkpoint at `index`.
+    pub fn new(index: u64, log: &GroupLog) -> Self {
+        let standing = if index <= log.hard.commit || Bug::ForeignLogTrusted.is_planted() {
+            CheckpointStanding::Proven
+        } else if raft::Storage::term(log, index).is_ok() {
+            CheckpointStanding::Assumed
+        } else {
+            CheckpointStanding::Unknown
+        };
         ApplyProgress {
             delivered: index,
             checkpointed: index,
             everywhere: 0,
             import: CheckpointImportState::Idle(0),
+            is_replacing: false,
+            standing,
         }
     }
 
     pub fn delivered(&self) -> u64 {
         self.delivered
     }
+
+    pub fn must_be_replaced(&self) -> bool {
+        self.standing == CheckpointStanding::Unknown
+    }
 }
 
 impl Member {
     /// Whether [`Member::take_committed`] has anything to give.
     pub fn has_committed(&self) -> bool {
-        (self.raft.raft_log.first_index() - 1..self.deliverable()).contains(&self.applied.delivered)
+        let deliverable = self.raft.raft_log.first_index() - 1..self.deliverable();
+        deliverable.contains(&self.applied.delivered) && !self.is_foreign
     }
 
     /// The next entries for the caller. Call it only just after a flush.
@@ -79,7 +155,11 @@ impl Member {
             "only committed and synced entries are delivered, in order and without gaps"
         );
         self.applied.delivered += entries.len() as u64;
-        entries.into_iter().map(|e| Entry { index: e.index, term: e.term, data: e.data }).collect()
+        let deliver = |raft::eraftpb::Entry { index, term, data, .. }| {
+            let start = self.lineage().start_of(index).filter(|start| start.index == index);
+            Entry { index, term, nonce: start.map(|start| start.nonce), data }
+        };
+        entries.into_iter().map(deliver).collect()
     }
 
     /// Records that the caller's state is durable up to `index`.
@@ -91,15 +171,51 @@ impl Member {
     /// later.
     pub fn restart_after(&mut self, index: u64) {
         (self.applied.delivered, self.applied.checkpointed) = (index, index);
+        self.applied.standing = CheckpointStanding::Proven;
     }
 
     /// Ends an import: the caller's state has reached `index`, or the attempt failed.
     pub fn imported(&mut self, index: Option<u64>) {
         self.applied.import =
             CheckpointImportState::Idle(if index.is_some() { 0 } else { RETRY_TICKS });
-        if let Some(index) = index.filter(|&index| index > self.applied.delivered) {
+        let was_replacing = std::mem::take(&mut self.applied.is_replacing);
+        if let Some(index) = index.filter(|&index| was_replacing || index > self.applied.delivered)
+        {
             self.restart_after(index);
         }
+    }
+
+    /// Whether `leader`'s message must wait until the caller's checkpoint has been replaced. If so,
+    /// requests the leader's.
+    pub(super) fn replaces_checkpoint_first(
+        &mut self,
+        leader: MemberId,
+        message: &RaftMessage,
+    ) -> bool {
+        let log = &self.raft.raft_log;
+        let index = self.applied.delivered;
+        let is_assumed = self.applied.standing == CheckpointStanding::Assumed;
+        let is_in_doubt = is_assumed && index > log.committed;
+        let is_overwritten = match message {
+            RaftMessage::Append { after, entries, .. } => {
+                let mut sent = (after.index + 1..=index).zip(entries);
+                is_in_doubt && sent.any(|(index, (term, _))| !log.match_term(index, *term))
+            }
+            RaftMessage::Snapshot { base, lineage, .. } if base.index >= index => {
+                is_in_doubt && lineage.start_of(index) != self.lineage().start_of(index)
+            }
+            RaftMessage::Snapshot { base, .. } => {
+                is_in_doubt && base.index > log.committed && !log.match_term(base.index, base.term)
+            }
+            _ => return false,
+        };
+        if is_overwritten {
+            self.applied.standing = CheckpointStanding::Unknown;
+        }
+        if self.applied.must_be_replaced() {
+            self.import(leader, 0);
+        }
+        self.applied.must_be_replaced()
     }
 
     /// Whether the log may continue from `base`. If not, requests `leader`'s checkpoint.
@@ -108,7 +224,7 @@ impl Member {
         let can = base.index <= self.applied.delivered.max(log.committed)
             || log.match_term(base.index, base.term);
         if !can {
-            self.import(CheckpointRequest { from: leader, at_least: base.index });
+            self.import(leader, base.index);
         }
         can
     }
@@ -122,7 +238,7 @@ impl Member {
             self.compact_log();
         } else if let Some(&from) = Vec::from_iter(self.peers()).choose(&mut self.random) {
             // The caller has lost state, and our own log is already compacted beyond it.
-            self.import(CheckpointRequest { from, at_least: base });
+            self.import(from, base);
         }
     }
 
@@ -158,10 +274,12 @@ impl Member {
         self.raft.mut_store().compact(index);
     }
 
-    fn import(&mut self, checkpoint_request: CheckpointRequest) {
+    fn import(&mut self, from: MemberId, at_least: u64) {
         if self.applied.import == CheckpointImportState::Idle(0) {
             self.applied.import = CheckpointImportState::Running;
-            self.effects.checkpoint_request = Some(checkpoint_request);
+            let replaces = self.applied.must_be_replaced();
+            self.applied.is_replacing = replaces;
+            self.effects.checkpoint_request = Some(CheckpointRequest { from, at_least, replaces });
         }
     }
 

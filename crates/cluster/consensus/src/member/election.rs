@@ -102,6 +102,7 @@ impl Member {
         self.status().voting
             && log.persisted == log.last_index()
             && log.last_index() >= self.applied.delivered()
+            && !self.applied.must_be_replaced()
     }
 
     fn campaign(&mut self) {

@@ -216,6 +216,10 @@ impl LeaderState {
         if self.queued.is_empty() || !matches!(self.transfer, LeadershipTransfer::Watching(..)) {
             return;
         }
+        // A second entry of a term is taken as proof that the first is committed (see `history.rs`).
+        if !raft.commit_to_current_term() {
+            return;
+        }
         let mut entries = Vec::with_capacity(self.queued.len());
         for (proposal, index) in self.queued.drain(..).zip(raft.raft_log.last_index() + 1..) {
             entries.push(Entry { data: proposal.data, ..Default::default() });

@@ -18,6 +18,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Membership};
 
+use super::history::Lineage;
 use super::wire::{self, LogId};
 
 const RUN_BYTES: u64 = 1 << 20;
@@ -40,6 +41,21 @@ pub struct StoredHardState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+    /// The entry at the commit index was committed in this term, or an earlier one.
+    pub commit_term: u64,
+    pub provenance: LogProvenance,
+}
+
+/// Where a log was last known to hold all that its member had acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogProvenance {
+    /// The log is new, or its group does not wait after a loss, or an earlier release wrote it.
+    #[default]
+    Unrecorded,
+    /// Nowhere yet: it began empty, in a group that may have had entries.
+    Refilling,
+    /// In the folder with this id. A copy of a folder has another id.
+    WholeIn(u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +65,7 @@ pub struct RaftLogMetadata {
     runs: Vec<SameTermEntryRun>,
     /// The membership in force at the base, and those of later entries.
     memberships: Vec<Membership>,
+    lineage: Lineage,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -104,9 +121,10 @@ impl RaftLogMetadata {
 impl StoredLog {
     /// Whether the hard state, the metadata and the last index agree.
     pub fn is_consistent(&self) -> bool {
-        let RaftLogMetadata { base, runs, memberships } = &self.meta;
+        let RaftLogMetadata { base, runs, memberships, lineage } = &self.meta;
         let covered = runs.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
         covered
+            && lineage.fits(LogId { term: self.hard.term, index: self.last })
             && memberships.iter().all(|m| m.is_well_formed() && m.index <= self.last)
             && runs.last().is_none_or(|run| run.first <= self.last)
             && (base.index..=self.last).contains(&self.hard.commit)
@@ -141,6 +159,16 @@ impl GroupLog {
     pub fn memberships_mut(&mut self) -> &mut Vec<Membership> {
         self.meta_changed = true;
         &mut self.meta.memberships
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.meta.lineage
+    }
+
+    /// Like the memberships, the lineage is updated together with the `raft` crate's log.
+    pub fn lineage_mut(&mut self) -> &mut Lineage {
+        self.meta_changed = true;
+        &mut self.meta.lineage
     }
 
     /// The metadata, if it has changed since this was last called.
@@ -205,6 +233,7 @@ impl GroupLog {
             self.meta.runs.drain(..run);
             let begun = self.meta.memberships.partition_point(|m| m.index <= index);
             self.meta.memberships.drain(..begun.saturating_sub(1));
+            self.meta.lineage.trim(index);
             self.meta_changed = true;
             self.evict(index, index);
         }
@@ -279,7 +308,7 @@ fn size_bytes(entry: &Entry) -> u64 {
 
 impl raft::Storage for GroupLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let StoredHardState { term, vote, commit } = self.hard;
+        let StoredHardState { term, vote, commit, .. } = self.hard;
         let hard_state = HardState { term, vote, commit, ..Default::default() };
         Ok(RaftState::new(hard_state, ConfState::default()))
     }

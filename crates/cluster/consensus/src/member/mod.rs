@@ -15,12 +15,15 @@
 mod apply_progress;
 mod conf_change;
 mod election;
+mod foreign_logs;
+mod history;
 mod leader;
 mod leader_transfer;
 mod log;
 mod membership;
 mod partner_promises;
 mod peer_session;
+mod provenance;
 mod receive;
 mod rejoin;
 #[cfg(test)]
@@ -41,16 +44,21 @@ use self::apply_progress::ApplyProgress;
 pub use self::apply_progress::CheckpointRequest;
 use self::conf_change::DesiredMembership;
 use self::election::ElectionTimer;
+use self::foreign_logs::ComparedLog;
+pub use self::history::{History, Lineage, TermStart, is_outvoted};
 use self::leader::{LeaderState, PendingRejections};
 pub use self::leader::{Proposal, ReadIndexWaiter};
 use self::leader_transfer::LeadershipBackoff;
+use self::log::LogProvenance;
 pub use self::log::{GroupLog, LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 pub use self::membership::known_membership;
 use self::partner_promises::PartnerPromises;
 use self::peer_session::{PeerSession, PeerSessions};
-pub use self::rejoin::RejoinState;
+use self::provenance::OwnProvenance;
+pub use self::rejoin::{GuardedLog, RejoinState};
 pub use self::wire::{
-    ExclusivePartnerPromise, KnownMembership, LogId, MessageEnvelope, RejoinReport, RejoinRole,
+    ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageEnvelope, RejoinReport,
+    RejoinRole,
 };
 use self::wire::{MessageBody, RaftMessage};
 use crate::types::{Options, Progress, StartMode, Status};
@@ -72,6 +80,10 @@ pub struct MemberConfig {
     /// Identifies this start of the member. It is random, and never reused.
     pub boot: u64,
     pub applied: u64,
+    /// The lineage of the caller's checkpoint, if it keeps one.
+    pub lineage: Option<Lineage>,
+    /// The id of the log's folder, if the group waits after a loss. A copy has another id.
+    pub folder: Option<u64>,
     pub origin: StartMode,
     pub options: Options,
 }
@@ -96,6 +108,12 @@ pub struct Member {
     sessions: PeerSessions,
     rejoin: RejoinState,
     pairing: PartnerPromises,
+    provenance: OwnProvenance,
+    /// Whether its log or its checkpoint has turned out to be of another history.
+    is_foreign: bool,
+    compared: ComparedLog,
+    /// The commit index at the last flush, and the term by which that entry was committed.
+    known_commit: (u64, u64),
     is_abstaining: bool,
     fitness: LeaderFitness,
     backoff: LeadershipBackoff,
@@ -115,6 +133,7 @@ struct UnsyncedWrite {
     /// The log will be durable up to this index. It is lowered if a later write replaces those
     /// entries.
     last: u64,
+    /// Whether it changes the term, the vote or the provenance.
     changes_vote: bool,
     /// The tick in which the write was issued.
     since: u64,
@@ -128,7 +147,7 @@ impl Member {
         stored: StoredLog,
         log_reader: Box<dyn LogReader>,
     ) -> Result<Self, String> {
-        let MemberConfig { me, members, boot, applied, origin, options } = setup;
+        let MemberConfig { me, members, boot, applied, lineage, folder, origin, options } = setup;
         let initial_members = Membership::initial(&members);
         let given = match &origin {
             StartMode::Joining(given) => given.clone(),
@@ -140,20 +159,27 @@ impl Member {
         let is_new =
             origin == StartMode::New && stored.hard == StoredHardState::default() && applied == 0;
         let meets_log = (stored.meta.base.index..=stored.last).contains(&applied);
-        let log = GroupLog::new(stored, log_reader);
+        let provenance = OwnProvenance::new(folder, &stored);
+        let mut log = GroupLog::new(stored, log_reader);
         let known_membership = known_membership(log.memberships(), log.hard.commit, &given);
-        if !meets_log
-            && known_membership.pending.is_none()
-            && known_membership.settled.members().eq([me])
-        {
+        let is_alone =
+            known_membership.pending.is_none() && known_membership.settled.members().eq([me]);
+        let is_foreign = lineage.is_some_and(|lineage| {
+            !apply_progress::meet_checkpoint(&mut log, applied, lineage, &initial_members)
+        });
+        if is_alone && (is_foreign || !meets_log) {
             return Err("its log and its checkpoint do not meet, and it has no other copy".into());
         }
         let is_trusted = is_new || Bug::OlderDiskVotes.is_planted();
         let rejoin = if is_trusted {
             RejoinState::recovered()
         } else {
-            RejoinState::recovering(me, known_membership)
+            RejoinState::recovering(me, known_membership, provenance.guarded_log(&log))
         };
+        // An earlier release did not record the term.
+        let StoredHardState { commit, commit_term, term, .. } = log.hard;
+        let known_commit = (commit, if commit_term == 0 { term } else { commit_term });
+        let applied = ApplyProgress::new(applied, &log);
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&raft_config(me), log, &quiet);
         let raft = raft.map_err(|error| error.to_string())?;
@@ -166,12 +192,16 @@ impl Member {
             options,
             rejoin,
             pairing: PartnerPromises::default(),
+            provenance,
+            is_foreign,
+            compared: ComparedLog::default(),
+            known_commit,
             is_abstaining: false,
             fitness: LeaderFitness::default(),
             backoff: LeadershipBackoff::default(),
             leadership: None,
             rejections: PendingRejections::default(),
-            applied: ApplyProgress::new(applied),
+            applied,
             unsynced: VecDeque::new(),
             effects: MemberEffects::default(),
             ticks: 0,
@@ -185,8 +215,14 @@ impl Member {
     }
 
     pub fn status(&self) -> Status {
-        let voting = self.rejoin.is_recovered() && self.is_voter(self.me()) && !self.is_abstaining;
-        Status { term: self.raft.term, leader: self.leader(), voting }
+        let is_active = self.rejoin.is_recovered() && !self.is_abstaining && !self.is_foreign;
+        Status {
+            term: self.raft.term,
+            leader: self.leader(),
+            voting: is_active && self.is_voter(self.me()),
+            obstacle: self.obstacle(),
+            went_back: self.provenance.went_back,
+        }
     }
 
     pub fn progress(&self) -> Progress {
@@ -224,6 +260,12 @@ impl Member {
         self.pairing.vouch();
     }
 
+    /// Records an operator's decision to go on although a majority may have lost commits.
+    pub fn accept_loss(&mut self) {
+        self.provenance.went_back |= self.rejoin.may_have_lost_commits();
+        self.update_rejoin(RejoinState::accept_loss);
+    }
+
     /// An abstaining member looks partitioned to Raft, but it still sends reports to recovering
     /// members.
     pub fn abstain(&mut self, is_abstaining: bool) {
@@ -233,6 +275,9 @@ impl Member {
     }
 
     pub fn tick(&mut self) {
+        if self.is_foreign {
+            return;
+        }
         self.ticks += 1;
         self.update_rejoin(RejoinState::tick);
         self.tick_sessions();
@@ -253,12 +298,13 @@ impl Member {
         self.flush_rejections();
         self.flush_leader();
         self.flush_log();
+        self.compare_again();
         for message in std::mem::take(&mut self.raft.msgs) {
             let to = MemberId(message.to);
             let term = message.term;
             if !self.is_outdated(&message)
                 && let Some(message) =
-                    RaftMessage::from_raft(message, self.raft.store().memberships())
+                    RaftMessage::from_raft(message, self.raft.store().memberships(), self.lineage())
             {
                 self.send(to, MessageBody::Raft { term, message });
             }
@@ -292,10 +338,13 @@ impl Member {
 
     /// Turns what Raft has changed since the last turn into a write.
     fn flush_log(&mut self) {
+        self.known_commit = (self.raft.raft_log.committed, self.commit_term());
         let hard = StoredHardState {
             term: self.raft.term,
             vote: self.raft.vote,
             commit: self.raft.raft_log.committed,
+            commit_term: self.commit_term(),
+            provenance: self.provenance_to_save(),
         };
         let log = &mut self.raft.raft_log;
         // If Raft has accepted a snapshot, the log is reset, and writes in flight no longer add to it.
@@ -320,11 +369,13 @@ impl Member {
         // would wait for a member that it has removed.
         let newly_committed = log.store.hard.commit + 1..=hard.commit;
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
-        if changes_vote || settles || meta.is_some() || !entries.is_empty() {
+        let is_whole = matches!(hard.provenance, LogProvenance::WholeIn(_));
+        let recovers = is_whole && hard.provenance != log.store.hard.provenance;
+        if changes_vote || recovers || settles || meta.is_some() || !entries.is_empty() {
             log.store.hard = hard;
             self.unsynced.push_back(UnsyncedWrite {
                 last: log.last_index(),
-                changes_vote,
+                changes_vote: changes_vote || recovers,
                 since: self.ticks,
                 held_messages: Vec::new(),
             });
@@ -333,7 +384,8 @@ impl Member {
     }
 
     fn send(&mut self, to: MemberId, body: MessageBody) {
-        if !self.may_send(to, &body) {
+        let is_hello = matches!(body, MessageBody::Hello { .. });
+        if !(is_hello || self.is_open(to) && !self.is_foreign) || !self.may_send(to, &body) {
             return;
         }
         let requires_sync =
@@ -344,6 +396,10 @@ impl Member {
             Some(write) if requires_sync => write.held_messages.push((to, envelope)),
             _ => self.effects.messages.push((to, envelope)),
         }
+    }
+
+    fn is_open(&self, peer: MemberId) -> bool {
+        self.sessions.get(peer).is_some_and(PeerSession::is_open)
     }
 
     /// Sends `body` to the peers whose sessions `choose` accepts.
@@ -357,13 +413,17 @@ impl Member {
     }
 
     /// Sends `Hello` to the needed peers that have no open session, and to members that are to be
-    /// added.
+    /// added. While some peer is of another history it greets every member, so that each side
+    /// keeps learning who holds which.
     fn greet(&mut self) {
-        let is_unmet = |&id: &MemberId| !self.sessions.get(id).is_some_and(PeerSession::is_open);
-        let needed = self.peers().chain(self.rejoin.asked()).filter(is_unmet);
-        for peer in BTreeSet::from_iter(needed.chain(self.newcomers())) {
+        let needed = self.peers().chain(self.rejoin.asked()).filter(|&id| !self.is_open(id));
+        let mut greeted = BTreeSet::from_iter(needed.chain(self.newcomers()));
+        if self.has_foreign_peer() {
+            greeted.extend(self.target.members.iter().filter(|&&id| id != self.me()));
+        }
+        for peer in greeted {
             self.sessions.begin(peer);
-            self.send(peer, MessageBody::Hello { wants_reply: true });
+            self.say_hello(peer, true);
         }
     }
 
@@ -389,6 +449,7 @@ impl Member {
         }
         let first_valid_round = self.rejoin.first_valid_round();
         update(&mut self.rejoin);
+        self.provenance.went_back |= self.rejoin.is_restored();
         if self.rejoin.first_valid_round().is_some_and(|now| Some(now) != first_valid_round) {
             self.ask();
         }
@@ -399,7 +460,8 @@ impl Member {
             self.raft.become_follower(min_term, raft::INVALID_ID);
             self.election = ElectionTimer::new(min_term);
         }
-        if self.raft.store().hard.term >= min_term && !self.is_syncing_vote() {
+        let hard = self.raft.store().hard;
+        if hard.term >= min_term && self.provenance.is_saved(hard) && !self.is_syncing_vote() {
             self.rejoin.synced(self.log_id(self.raft.raft_log.persisted));
             self.campaign_if_preferred();
         }

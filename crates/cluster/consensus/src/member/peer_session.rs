@@ -15,6 +15,7 @@
 
 use snapdex_protocol::MemberId;
 
+use super::history::History;
 use super::wire::{BootNonce, MessageBody, MessageEnvelope};
 
 /// Unknown peers are ignored while there are this many sessions.
@@ -34,11 +35,15 @@ pub struct PeerSession {
     ours: BootNonce,
     theirs: Option<BootNonce>,
     /// Whether the peer has quoted `ours`.
-    open: bool,
+    has_quoted: bool,
     /// Whether the peer last reported that it has recovered.
     pub voting: bool,
     /// Ticks since the session began, or since its last valid message.
     pub silent_ticks: u32,
+    /// The history in its last `Hello`.
+    history: Option<History>,
+    /// Whether that conflicts with this member's.
+    is_foreign: bool,
 }
 
 /// What an envelope's nonces show.
@@ -47,13 +52,15 @@ pub struct NonceCheck {
     pub restarted: bool,
     /// The message quotes our current nonce, so it is accepted.
     pub current: bool,
-    /// It is the first accepted message of the session.
-    pub opened: bool,
 }
 
 impl PeerSessions {
     pub fn new(boot: u64) -> Self {
         PeerSessions { issued: BootNonce { boot, serial: 0 }, all: Vec::new() }
+    }
+
+    pub fn boot(&self) -> u64 {
+        self.issued.boot
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PeerSession> {
@@ -79,6 +86,20 @@ impl PeerSessions {
         Some(session.admit(envelope, &mut self.issued))
     }
 
+    /// Records the history that `peer` has shown.
+    pub fn greeted(&mut self, peer: MemberId, history: History, is_foreign: bool) {
+        if let Some(session) = self.all.iter_mut().find(|session| session.peer == peer) {
+            (session.history, session.is_foreign) = (Some(history), is_foreign);
+        }
+    }
+
+    /// Judges the history that each peer last showed again.
+    pub fn compare(&mut self, is_foreign: impl Fn(&History) -> bool) {
+        for session in &mut self.all {
+            session.is_foreign = session.history.as_ref().is_some_and(&is_foreign);
+        }
+    }
+
     /// Records that a tick has passed, and returns the peers that have long been silent.
     pub fn tick(&mut self) -> Vec<MemberId> {
         self.all.iter_mut().for_each(|s| s.silent_ticks = s.silent_ticks.saturating_add(1));
@@ -97,18 +118,29 @@ impl PeerSession {
             peer,
             ours: *issued,
             theirs: None,
-            open: false,
+            has_quoted: false,
             voting: false,
             silent_ticks: 0,
+            history: None,
+            is_foreign: false,
         }
     }
 
+    /// Whether the peer has quoted our nonce, and shown a history that agrees with ours.
     pub fn is_open(&self) -> bool {
-        self.open
+        self.has_quoted && self.history.is_some() && !self.is_foreign
+    }
+
+    pub fn history(&self) -> Option<&History> {
+        self.history.as_ref()
+    }
+
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign
     }
 
     pub fn was_heard_within(&self, ticks: u32) -> bool {
-        self.open && self.silent_ticks < ticks
+        self.has_quoted && self.silent_ticks < ticks
     }
 
     fn admit(&mut self, envelope: &MessageEnvelope, issued: &mut BootNonce) -> NonceCheck {
@@ -120,11 +152,10 @@ impl PeerSession {
             self.theirs = Some(envelope.nonce);
         }
         let current = envelope.quoted == Some(self.ours);
-        let opened = current && !self.open;
         if current {
-            (self.open, self.voting, self.silent_ticks) = (true, envelope.voting, 0);
+            (self.has_quoted, self.voting, self.silent_ticks) = (true, envelope.voting, 0);
         }
-        NonceCheck { restarted, current, opened }
+        NonceCheck { restarted, current }
     }
 
     pub fn wrap(&self, voting: bool, body: MessageBody) -> MessageEnvelope {

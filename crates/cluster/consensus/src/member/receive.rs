@@ -1,7 +1,8 @@
 //! How a member handles a peer's message.
 //!
-//! Raft sees a message only if it comes from the peer's current boot, is well formed, is allowed by
-//! the rejoin rule, and refers to no index beyond our log (on which the `raft` crate would panic).
+//! Raft sees a message only if it comes from the peer's current boot, is of our history, is well
+//! formed, is allowed by the rejoin rule, and refers to no index beyond our log (on which the `raft`
+//! crate would panic).
 
 use raft::StateRole;
 use snapdex_protocol::MemberId;
@@ -15,22 +16,32 @@ const UNSYNCED_BYTES: u64 = 64 << 20;
 
 impl Member {
     pub fn receive(&mut self, from: MemberId, envelope: MessageEnvelope) {
-        if from == self.me() || from.0 == raft::INVALID_ID {
+        if from == self.me() || from.0 == raft::INVALID_ID || self.is_foreign {
             return;
         }
         let Some(check) = self.sessions.admit(from, &envelope) else { return };
-        let wants_reply = !self.sessions.get(from).is_some_and(PeerSession::is_open);
+        let was_open = self.is_open(from);
         if check.restarted {
             self.forget(from);
         }
-        if !check.current || matches!(envelope.body, MessageBody::Hello { wants_reply: true }) {
-            self.send(from, MessageBody::Hello { wants_reply });
+        if let MessageBody::Hello { greeting, .. } = &envelope.body
+            && check.current
+        {
+            self.compare_with(from, greeting);
         }
-        if !check.current {
+        let is_unmet = self.sessions.get(from).and_then(PeerSession::history).is_none();
+        let is_asked = matches!(envelope.body, MessageBody::Hello { wants_reply: true, .. });
+        if !check.current || is_unmet || is_asked {
+            self.say_hello(from, is_unmet);
+        }
+        if !check.current || self.is_foreign {
             return;
         }
         self.update_rejoin(|rejoin| rejoin.heard(from));
-        if check.opened {
+        if !self.is_open(from) {
+            return;
+        }
+        if !was_open {
             self.probe(from);
             self.campaign_if_preferred();
         }
@@ -95,6 +106,7 @@ impl Member {
             is_voter,
             known_membership,
             promise: self.pairing.held_from(to),
+            condition: self.log_condition(),
         };
         self.send(to, MessageBody::Report(report.into()));
     }
@@ -102,7 +114,9 @@ impl Member {
     /// Commits up to `index` if we have that entry. By Raft's log matching property, our log then
     /// equals the leader's up to there.
     pub fn hear_of_commit(&mut self, term: u64, index: u64) {
-        let is_following = self.leadership.is_none() && term == self.raft.term;
+        // Until its history has been compared, its entry may only have the same numbers.
+        let has_rejoined = self.rejoin.min_term().is_some() && self.obstacle().is_none();
+        let is_following = has_rejoined && self.leadership.is_none() && term == self.raft.term;
         let log = &mut self.raft.raft_log;
         if is_following && index <= log.last_index() && log.match_term(index, term) {
             log.commit_to(index);
@@ -122,6 +136,9 @@ impl Member {
         }
         if matches!(message, RaftMessage::Heartbeat { .. }) {
             self.send(from, MessageBody::Fitness(self.fitness_report()));
+        }
+        if term >= self.raft.term && self.replaces_checkpoint_first(from, &message) {
+            return;
         }
         let log = &self.raft.raft_log;
         let allowed = match message {
@@ -156,12 +173,17 @@ impl Member {
         }
         let base = self.raft.raft_log.first_index() - 1;
         let memberships = message.take_memberships();
+        let terms = message.take_terms();
         let mut message = message.into_raft(self.me());
         (message.from, message.term) = (from.0, term);
         self.step_raft(message);
         if let Some(memberships) = memberships {
             self.follow_memberships(base, memberships);
         }
+        if let Some(terms) = terms {
+            self.follow_terms(base, terms);
+        }
+        self.compare_again();
     }
 
     pub(super) fn step_raft(&mut self, message: raft::eraftpb::Message) {
@@ -171,6 +193,7 @@ impl Member {
         // `step` fails only for proposals, and those do not come this way.
         let _ = self.raft.step(message);
         self.note_initial_members();
+        self.note_own_term();
         self.follow_role();
     }
 

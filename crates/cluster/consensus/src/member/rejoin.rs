@@ -73,6 +73,15 @@
 //! **Vouching.** If a member is gone permanently, the first way never ends. An operator may then
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
 //!
+//! **When the assumption is known to be false.** A member whose folder was empty, or is a copy, knows
+//! that it may have lost something (see `provenance.rs`). In a group whose data cannot be recomputed,
+//! the first way ends only if every majority includes a member with no such sign. Otherwise the group
+//! waits until an operator accepts the loss. There are two exceptions: no member has any entry, so
+//! the group is new; or every folder is a copy, so an operator has restored the group.
+//!
+//! All of this is within one history. A report is taken only from a peer whose log agrees with the
+//! recovering member's (see `foreign_logs.rs`).
+//!
 //! Any report from the second round is as good as any other, so a member that has not yet recovered
 //! keeps asking, and takes the lowest `min_log`. Otherwise it could wait for ever for an entry that
 //! was never committed and that nobody has any more.
@@ -81,7 +90,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::{KnownMembership, LogId, RejoinReport, RejoinRole};
+use super::wire::{KnownMembership, LogCondition, LogId, RejoinReport, RejoinRole};
 
 /// After an operator has vouched, a peer is left out when it has been silent for this long.
 pub const SILENCE_TICKS: u32 = 30;
@@ -95,6 +104,15 @@ pub struct RejoinState {
     poll: Option<RejoinPoll>,
 }
 
+/// A recovering member's own log, in a group that waits after a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct GuardedLog {
+    /// What the member knows of its past.
+    pub condition: LogCondition,
+    /// Whether it has never had an entry.
+    pub is_empty: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct RejoinPoll {
     me: MemberId,
@@ -104,6 +122,8 @@ struct RejoinPoll {
     /// Increases whenever one more peer is found to know of this boot. Each request carries it.
     round: u64,
     vouched: bool,
+    /// It is `None` if the group does not wait after a loss, or an operator has accepted the loss.
+    guarded: Option<GuardedLog>,
     /// The lowest valid bound on the log that has been found so far.
     min_log: Option<LogId>,
 }
@@ -123,14 +143,15 @@ impl RejoinState {
     }
 
     /// The state at any other start. `known` is the membership from the member's disk and its
-    /// caller.
-    pub fn recovering(me: MemberId, known: KnownMembership) -> Self {
+    /// caller. `guarded` is given if the group waits after a loss.
+    pub fn recovering(me: MemberId, known: KnownMembership, guarded: Option<GuardedLog>) -> Self {
         let poll = RejoinPoll {
             me,
             known,
             responders: BTreeMap::new(),
             round: 0,
             vouched: false,
+            guarded,
             min_log: None,
         };
         let mut rejoin = RejoinState { min_term: None, poll: Some(poll) };
@@ -223,6 +244,25 @@ impl RejoinState {
         }
     }
 
+    /// Whether all have answered, and so many have lost their logs that commits may be gone.
+    pub fn may_have_lost_commits(&self) -> bool {
+        self.poll.as_ref().is_some_and(|poll| poll.by_all().is_some() && poll.is_majority_lost())
+    }
+
+    /// Records an operator's decision to go on without those commits. It covers only a loss that
+    /// has been found already.
+    pub fn accept_loss(&mut self) {
+        if self.may_have_lost_commits() {
+            self.poll.iter_mut().for_each(|poll| poll.guarded = None);
+            self.conclude();
+        }
+    }
+
+    /// Whether all have answered, and every folder is a copy.
+    pub fn is_restored(&self) -> bool {
+        self.poll.as_ref().is_some_and(|poll| poll.by_all().is_some() && poll.is_restored())
+    }
+
     /// Records that a tick has passed.
     pub fn tick(&mut self) {
         for responder in self.poll.iter_mut().flat_map(|poll| poll.responders.values_mut()) {
@@ -231,7 +271,8 @@ impl RejoinState {
         self.conclude();
     }
 
-    fn reaches_min_log(&self, last: LogId) -> bool {
+    /// Whether a log that ends at `last` is known to reach `min_log`.
+    pub fn reaches_min_log(&self, last: LogId) -> bool {
         self.poll.as_ref().is_none_or(|poll| poll.min_log.is_some_and(|min_log| last >= min_log))
     }
 
@@ -240,7 +281,8 @@ impl RejoinState {
         for peer in poll.asked() {
             poll.responders.entry(peer).or_default();
         }
-        let ways = [poll.by_all(), poll.by_leader(), poll.by_partner()];
+        let by_all = poll.by_all().filter(|_| !poll.is_majority_lost());
+        let ways = [by_all, poll.by_leader(), poll.by_partner()];
         for (min_term, min_log) in ways.into_iter().flatten() {
             self.min_term.get_or_insert(min_term);
             poll.min_log = Some(poll.min_log.map_or(min_log, |known| known.min(min_log)));
@@ -281,6 +323,38 @@ impl RejoinPoll {
         self.needed().try_fold(0, |first_valid_round, (_, responder)| {
             Some(responder.knows_since?.max(first_valid_round))
         })
+    }
+
+    /// The logs of this member and of those that the first way needs, if the group waits after a
+    /// loss.
+    fn guarded_logs(&self) -> Option<Vec<(MemberId, GuardedLog)>> {
+        let log = |report: &RejoinReport| GuardedLog {
+            condition: report.condition,
+            is_empty: report.last.index == 0,
+        };
+        let own = (self.me, self.guarded?);
+        let others = self.needed().filter_map(|(id, it)| Some((id, log(it.report.as_ref()?))));
+        Some(others.chain([own]).collect())
+    }
+
+    fn is_restored(&self) -> bool {
+        let is_copy = |(_, log): &(_, GuardedLog)| {
+            matches!(log.condition, LogCondition::Copied | LogCondition::Restored)
+        };
+        self.guarded_logs().is_some_and(|logs| logs.iter().all(is_copy))
+    }
+
+    fn is_majority_lost(&self) -> bool {
+        let Some(logs) = self.guarded_logs() else { return false };
+        let is_whole = |member| {
+            logs.iter().any(|&(id, log)| {
+                id == member
+                    && matches!(log.condition, LogCondition::Whole | LogCondition::Restored)
+            })
+        };
+        self.memberships().any(|membership| membership.has_majority(|id| !is_whole(id)))
+            && !logs.iter().all(|(_, log)| log.is_empty)
+            && !self.is_restored()
     }
 
     /// `min_term` and `min_log` by the first way: from all the other members.
@@ -356,12 +430,13 @@ mod tests {
             is_voter: true,
             known_membership,
             promise: None,
+            condition: LogCondition::Whole,
         }
     }
 
     /// Member 1, which has been heard by `peers`.
     fn recovering(known_membership: &KnownMembership, peers: &[u64]) -> RejoinState {
-        let mut rejoin = RejoinState::recovering(MemberId(1), known_membership.clone());
+        let mut rejoin = RejoinState::recovering(MemberId(1), known_membership.clone(), None);
         peers.iter().for_each(|&peer| rejoin.heard(MemberId(peer)));
         rejoin
     }

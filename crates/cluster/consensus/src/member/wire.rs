@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
+use super::foreign_logs::SentTerms;
+use super::history::{History, Lineage, TermStart};
+
 /// No honest term or index comes near this, and sums of smaller ones cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
 
@@ -44,9 +47,10 @@ pub struct MessageEnvelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MessageBody {
-    /// Carries nothing but the nonces.
+    /// Exchanges the nonces, and shows the sender's history.
     Hello {
         wants_reply: bool,
+        greeting: Box<Greeting>,
     },
     /// A restarted member asks for a report.
     Ask {
@@ -82,6 +86,14 @@ pub enum MessageBody {
     },
 }
 
+/// What a peer needs to know before it exchanges anything else with a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub history: History,
+    /// Whether the sender holds a pairing promise from the receiver.
+    pub holds_promise: bool,
+}
+
 /// How good a leader a member would be.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LeaderFitnessReport {
@@ -107,6 +119,21 @@ pub struct RejoinReport {
     pub known_membership: KnownMembership,
     /// The promise that it holds from an earlier boot of the member that asks.
     pub promise: Option<ExclusivePartnerPromise>,
+    /// What it knows of its log's past.
+    pub condition: LogCondition,
+}
+
+/// What a member knows of its log's past. It is kept only in groups that wait after a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LogCondition {
+    /// It has no sign of having lost anything.
+    Whole,
+    /// It started with no log, and has not recovered since.
+    Lost,
+    /// Its folder is a copy, such as a backup, and it has not recovered since.
+    Copied,
+    /// It has recovered on a copy, and its log is still as it was copied.
+    Restored,
 }
 
 /// A member's promise to take part in Raft with one partner only, from now on. See `partner_promises.rs`.
@@ -160,11 +187,13 @@ pub enum RejoinRole {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RaftMessage {
-    /// Each entry is a term and data. `memberships` has the membership changes among them.
+    /// Each entry is a term and data. `memberships` has the membership changes among them, and
+    /// `starts` the terms that begin among them.
     Append {
         after: LogId,
         entries: Vec<(u64, Bytes)>,
         memberships: Vec<Membership>,
+        starts: Vec<TermStart>,
         commit: u64,
     },
     Appended {
@@ -182,6 +211,7 @@ pub enum RaftMessage {
     Snapshot {
         base: LogId,
         membership: Membership,
+        lineage: Lineage,
     },
     PreVote {
         last: LogId,
@@ -270,16 +300,18 @@ impl RaftMessage {
     /// Whether an honest member could send it in `term`, whatever the receiver's state.
     pub fn is_well_formed(&self, term: u64) -> bool {
         let fields_fit = match self {
-            Self::Append { after, entries, memberships, .. } => {
+            Self::Append { after, entries, memberships, starts, .. } => {
                 let terms = entries.iter().map(|entry| entry.0);
                 after.fits(term)
+                    && starts.iter().all(|start| start.term > 0)
                     && memberships.iter().all(|membership| fits(membership, term))
                     && memberships.is_sorted_by(|earlier, later| earlier.index < later.index)
                     && [after.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
             }
             Self::Rejected { index, hint } => *index < MAX_NUMBER && hint.index < MAX_NUMBER,
-            Self::Snapshot { base, membership } => {
+            Self::Snapshot { base, membership, lineage } => {
                 base.fits(term)
+                    && lineage.fits(*base)
                     && fits(membership, term)
                     && (1..=base.index).contains(&membership.index)
             }
@@ -298,8 +330,22 @@ impl RaftMessage {
         }
     }
 
-    /// The crate's message, with what it needs of the memberships in the log that it was read from.
-    pub fn from_raft(mut message: eraftpb::Message, logged: &[Membership]) -> Option<Self> {
+    /// Takes out the terms' nonces, of which the crate knows nothing either.
+    pub fn take_terms(&mut self) -> Option<SentTerms> {
+        match self {
+            Self::Append { starts, .. } => Some(SentTerms::Starts(std::mem::take(starts))),
+            Self::Snapshot { lineage, .. } => Some(SentTerms::Lineage(std::mem::take(lineage))),
+            _ => None,
+        }
+    }
+
+    /// The crate's message, with what it needs of the memberships and the lineage of the log that
+    /// it was read from.
+    pub fn from_raft(
+        mut message: eraftpb::Message,
+        logged: &[Membership],
+        lineage: &Lineage,
+    ) -> Option<Self> {
         let log_id = LogId { term: message.log_term, index: message.index };
         let commit = message.commit;
         let granted = !message.reject;
@@ -309,7 +355,16 @@ impl RaftMessage {
                 let memberships =
                     logged.iter().filter(|m| indexes.contains(&m.index)).cloned().collect();
                 let entries = message.take_entries().into_iter().map(|e| (e.term, e.data));
-                Self::Append { after: log_id, entries: entries.collect(), memberships, commit }
+                let terms =
+                    lineage.terms_through(log_id.index)..lineage.terms_through(*indexes.end());
+                let starts = lineage.starts()[terms].into();
+                Self::Append {
+                    after: log_id,
+                    entries: entries.collect(),
+                    memberships,
+                    starts,
+                    commit,
+                }
             }
             MessageType::MsgAppendResponse if granted => Self::Appended { index: message.index },
             MessageType::MsgAppendResponse => {
@@ -322,7 +377,7 @@ impl RaftMessage {
                 let metadata = message.get_snapshot().get_metadata();
                 let base = LogId { term: metadata.term, index: metadata.index };
                 let membership = logged.iter().rfind(|m| m.index <= base.index)?.clone();
-                Self::Snapshot { base, membership }
+                Self::Snapshot { base, membership, lineage: lineage.through(base.index) }
             }
             MessageType::MsgRequestPreVote => Self::PreVote { last: log_id },
             MessageType::MsgRequestPreVoteResponse => Self::PreVoteReply { granted },

@@ -62,7 +62,7 @@ impl State {
                 );
             }
             Event::Import(import) => {
-                if import.index > self.entries.len() as u64 {
+                if import.replaces || import.index > self.entries.len() as u64 {
                     fs::rename(import.dir.join("state"), &self.file).unwrap();
                     self.entries = read_checkpoint(&self.file);
                     self.imports += 1;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::json;
-use snapdex_protocol::maintenance::VouchForSurvivors;
-use snapdex_protocol::status::{NodeReport, StoreReport};
+use snapdex_protocol::maintenance::{AcceptLoss, VouchForSurvivors};
+use snapdex_protocol::status::{NodeReport, RejoinObstacle, StoreReport};
 use snapdex_protocol::to_database::GetStoreReport;
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Cluster, Member, MemberId};
@@ -96,6 +96,26 @@ fn is_every_group_led(
     stores.values().any(|store| store.group.leading)
         && nodes.values().flat_map(|node| &node.map).any(|group| group.leading)
         && replicas().all(|replica| led.contains(&replica.shard))
+}
+
+/// Lets the stores go on with the most advanced log that is left. It is refused unless they are
+/// waiting for that.
+pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
+    call.expect_no_more()?;
+    let network = &node.coordinator.network;
+    let mut stores = node.discovery.cluster().stores;
+    let reports = network.call_all(&stores, &GetStoreReport, TIMEOUT).await;
+    stores.retain(|store| {
+        let report = reports.get(&store.id());
+        report.is_some_and(|report| report.group.obstacle == Some(RejoinObstacle::MajorityLost))
+    });
+    if stores.is_empty() {
+        Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;
+    }
+    let told = network.call_all(&stores, &AcceptLoss, TIMEOUT).await;
+    let told = stores.iter().filter(|store| told.contains_key(&store.id()));
+    let names: Vec<_> = told.map(|store| &store.name).collect();
+    call.reply(json!({"accepted_by": names}).to_string())
 }
 
 fn members(cluster: &Cluster) -> Vec<Member> {

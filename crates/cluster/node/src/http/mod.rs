@@ -55,6 +55,7 @@ pub async fn serve(
         .route("/_nodes/{name}/drain", operation(put(nodes::drain).delete(nodes::undrain)))
         .route("/_placement", operation(get(nodes::settings).put(nodes::change_settings)))
         .route("/_vouch", operation(post(maintenance::vouch)))
+        .route("/_accept_loss", operation(post(maintenance::accept_loss)))
         .route("/", get(cluster::welcome))
         .route("/{index}", head(cluster::exists))
         .route("/{index}/_mapping", get(cluster::mapping))

@@ -128,7 +128,7 @@ impl MapApplier {
                     else {
                         continue;
                     };
-                    if fetched.applied > self.saved.applied {
+                    if import.replaces || fetched.applied > self.saved.applied {
                         self.saved = fetched;
                         self.save(group)?;
                     }

@@ -185,6 +185,10 @@ impl MapVoter {
         let outcome = tokio::select! {
             biased;
             _ = abandoned => Ok(()),
+            () = group.found_foreign() => {
+                tracing::warn!("this node's log of the map is of another history, so it starts anew");
+                Ok(())
+            }
             outcome = applier.run(&group, events) => outcome,
             () = allocator::run(&member, self.me) => Ok(()),
             () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),

@@ -171,8 +171,8 @@ impl LocalReplicas {
         }
     }
 
-    /// Opens a replica that `map` gives to this node, runs it until a later map does not, and
-    /// deletes it.
+    /// Opens a replica that `map` gives to this node, runs it until a later map does not or it
+    /// turns out to be of another history, and deletes it.
     async fn run_replica(
         self: Arc<Self>,
         shard: ShardId,
@@ -223,7 +223,12 @@ impl LocalReplicas {
 
         let stop = CancellationToken::new();
         let following = async {
-            raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps).await;
+            tokio::select! {
+                () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps) => {}
+                () = group.found_foreign() => {
+                    tracing::warn!("shard {shard} is of another history here, so it starts anew");
+                }
+            }
             stop.cancel();
             anyhow::Ok(())
         };

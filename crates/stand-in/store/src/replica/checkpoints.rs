@@ -24,7 +24,7 @@ use tokio::task::block_in_place;
 use super::state::{CheckpointInput, LoadedCheckpoint};
 use super::throttled_file::ThrottledFile;
 
-const FILE: &str = "checkpoint";
+pub const FILE: &str = "checkpoint";
 const DRAFT: &str = "checkpoint.draft";
 
 /// Less log than this is never worth a checkpoint.

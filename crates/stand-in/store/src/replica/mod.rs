@@ -4,6 +4,7 @@
 //! same thread replaces the checkpoint file, so a peer is never offered a file that is being
 //! replaced.
 
+pub mod abandoned;
 mod checkpoints;
 mod cleaner;
 mod large_commits;
@@ -16,9 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use snapdex_consensus::{
-    CheckpointImport, Consensus, Entry, Event, Events, Group, GroupId, StartMode,
-};
+use snapdex_consensus::{CheckpointImport, Consensus, Entry, Event, Events, Group, GroupId};
 use snapdex_disk::{DamagedFile, DiskMonitor};
 use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_runtime::priority::Priority;
@@ -83,9 +82,8 @@ impl StoreReplica {
         state.restore(loaded);
         checkpoints.count_items(state.items());
         let members: Vec<_> = cluster.stores.iter().map(Member::id).collect();
-        // An empty folder may mean that the data was lost, so we never claim to be a new member.
         let (group, events) =
-            consensus.join(GROUP, &members, state.log_index(), StartMode::Unknown)?;
+            consensus.join_irreplaceable(GROUP, &members, state.log_index(), state.lineage())?;
         group.checkpointed(state.log_index());
 
         let (shrinking, requests) = mpsc::channel(1);
@@ -204,7 +202,8 @@ impl LogApplier {
     }
 
     fn apply(&mut self, entries: &[Entry]) -> Result<()> {
-        for Entry { index, data, .. } in entries {
+        for entry @ Entry { index, data, .. } in entries {
+            self.replica.state.note_term(entry);
             let applied = self.replica.state.apply(*index, data);
             applied.with_context(|| format!("cannot apply entry {index} of the log"))?;
             self.checkpoints.count_logged(data.len() + ENTRY_OVERHEAD_BYTES);

@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use snapdex_consensus::{Entry, Lineage};
 use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim, Token};
 use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
@@ -142,6 +143,8 @@ pub struct ReplicatedState {
     /// Changes whenever a large commit may have had its last row written.
     rows_written: watch::Sender<()>,
     applied: watch::Sender<u64>,
+    /// The terms of the entries that have been applied.
+    lineage: Mutex<Lineage>,
 }
 
 /// The state after one log entry. It can be written to a file while later entries are applied.
@@ -173,6 +176,7 @@ struct CheckpointMetadata {
     cleanup: CleanupState,
     writers_of_pieces: Vec<u64>,
     reservations: ReservedPositions,
+    lineage: Lineage,
 }
 
 impl LogOperation {
@@ -212,6 +216,15 @@ impl ReplicatedState {
     /// The last entry applied.
     pub fn log_index(&self) -> u64 {
         *self.applied.borrow()
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage.lock().clone()
+    }
+
+    /// Records the term of the entry that is about to be applied.
+    pub fn note_term(&self, entry: &Entry) {
+        self.lineage.lock().note(entry);
     }
 
     /// Waits until the entry at `log_index` has been applied.
@@ -456,6 +469,7 @@ impl ReplicatedState {
             cleanup: self.cleanup(),
             writers_of_pieces,
             reservations: self.reservations.lock().clone(),
+            lineage: self.lineage(),
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -492,6 +506,7 @@ impl ReplicatedState {
         *self.last_pin.lock() = metadata.last_pin;
         *self.cleanup.lock() = metadata.cleanup;
         *self.staged.lock() = staged;
+        *self.lineage.lock() = metadata.lineage;
         *self.incarnation_start.lock() = metadata.incarnation_start;
         self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
@@ -540,9 +555,11 @@ impl LoadedCheckpoint {
     pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
+        // The metadata of format 6 ends before the lineage, and two zeros are an empty one.
+        let metadata = [metadata, &[0, 0][..]].concat();
         Ok(LoadedCheckpoint {
             database,
-            metadata: postcard::from_bytes(metadata)?,
+            metadata: postcard::from_bytes(&metadata)?,
             pieces: pieces.to_vec(),
         })
     }

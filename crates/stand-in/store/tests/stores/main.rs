@@ -192,6 +192,20 @@ impl TestCluster {
         .await;
     }
 
+    /// Waits until every store waits for a loss to be accepted, and accepts it.
+    async fn accept_loss(&self) {
+        let network = Network::new(&self.cluster);
+        let describe = snapdex_protocol::to_database::GetStoreReport;
+        eventually("all stores waiting", async || {
+            let reports = network.call_all(&self.cluster.stores, &describe, TIMEOUT).await;
+            let waiting = reports.values().filter(|report| report.group.obstacle.is_some());
+            (waiting.count() == STORES).then_some(())
+        })
+        .await;
+        let accept = snapdex_protocol::maintenance::AcceptLoss;
+        network.call_all(&self.cluster.stores, &accept, TIMEOUT).await;
+    }
+
     /// Asks the leader as a node would. An error is its SQLSTATE.
     async fn ask<T>(
         &self,

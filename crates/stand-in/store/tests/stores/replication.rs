@@ -76,6 +76,7 @@ async fn an_emptied_store_copies_a_checkpoint_and_pins_outlive_everything() {
         std::fs::remove_dir_all(rig.store_dir(other)).unwrap();
     }
     (0..STORES).for_each(|at| rig.start_store(at));
+    rig.accept_loss().await;
     rig.whole().await;
     let session = rig.connect().await;
     assert_eq!(session.search().await, [(1, 60), (2, 70)]);

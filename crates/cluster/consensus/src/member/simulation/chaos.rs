@@ -1,6 +1,7 @@
 //! Random faults: a bad network, slow disks, crashes, and lost or rolled-back disks on a minority.
 //! Where there are spare machines, the target members keeps changing too, often before it has been
-//! reached.
+//! reached. In some runs the whole group is also restored, and the disks that a minority later gets
+//! are from any history.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,11 +13,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use snapdex_protocol::Membership;
 
 use super::machine::Disk;
-use super::simulated_group::{PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
+use super::simulated_group::{GroupBackup, PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
 use crate::member::wire::{
-    ExclusivePartnerPromise, KnownMembership, LogId, MessageBody, RaftMessage, RejoinReport,
-    RejoinRole,
+    ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageBody, RaftMessage,
+    RejoinReport, RejoinRole,
 };
+use crate::member::{Lineage, TermStart};
 use crate::types::{Options, StartMode};
 
 const SECONDS: u64 = 40;
@@ -36,6 +38,10 @@ struct RandomFaultInjector {
     has_monitors: bool,
     /// The member that failure detectors call down, truly or not.
     suspected: Option<usize>,
+    /// The moments that the whole group may be restored to, if this run has restores.
+    restore_points: Option<Vec<GroupBackup>>,
+    /// From a restore until every disk has a proposal of the new history: the last proposal before it.
+    restored_after: Option<u64>,
 }
 
 impl RandomFaultInjector {
@@ -65,6 +71,8 @@ impl RandomFaultInjector {
             has_map,
             has_monitors,
             suspected: None,
+            restore_points: None,
+            restored_after: None,
         }
     }
 
@@ -77,6 +85,7 @@ impl RandomFaultInjector {
             56 => self.world.machines[at].checkpoint(),
             57 => self.backups[at].push(self.world.disk(at)),
             70..74 if self.has_monitors => self.observe(at),
+            74 if self.restore_points.is_some() => self.back_up_or_restore(),
             58..70 if self.world.size() > self.size => self.manage(at),
             _ => {}
         }
@@ -86,6 +95,32 @@ impl RandomFaultInjector {
         self.world.step();
         if self.damaged.iter().all(|&at| self.world.is_recovered(at)) {
             self.damaged.clear();
+        }
+        // A crash in the middle of a restore can leave it looking like a loss.
+        if self.restored_after.is_some() {
+            self.world.accept_loss();
+        }
+        let is_in_new_history = |at| self.world.disk(at).last_proposal() > self.restored_after;
+        if self.restored_after.is_some() && (0..self.size).all(is_in_new_history) {
+            self.restored_after = None;
+        }
+    }
+
+    fn back_up_or_restore(&mut self) {
+        let world = &mut self.world;
+        let Some(points) = &mut self.restore_points else { return };
+        let last = Some(world.checker.proposed);
+        let is_green = self.damaged.is_empty()
+            && self.restored_after.is_none()
+            && (0..self.size).all(|at| world.is_recovered(at));
+        match points.choose(&mut world.random) {
+            _ if !is_green => {}
+            Some(point) if world.random.random_bool(0.4) => {
+                (0..self.size).for_each(|at| self.backups[at].push(world.disk(at)));
+                world.restore(point);
+                self.restored_after = last;
+            }
+            _ => points.push(world.back_up()),
         }
     }
 
@@ -140,10 +175,17 @@ impl RandomFaultInjector {
     }
 
     fn damage(&mut self, at: usize) {
+        if self.restored_after.is_some() {
+            return;
+        }
         if self.damaged.contains(&at) || self.damaged.len() < (self.size - 1) / 2 {
             self.damaged.insert(at);
             let disk = self.backups[at].choose(&mut self.world.random).unwrap().clone();
-            self.world.restart_with(at, disk);
+            match self.restore_points {
+                None => self.world.restart_with(at, disk),
+                Some(_) if self.world.random.random_bool(0.7) => self.world.put_back(at, &disk),
+                Some(_) => self.world.put_back(at, &disk.without_log()),
+            }
         }
     }
 
@@ -254,6 +296,52 @@ fn five_members_survive_moves() {
     survives(5, 2);
 }
 
+/// Runs one seed with restores, and returns how many logs were given up.
+fn run_with_restores(seed: u64, size: usize) -> u64 {
+    let mut chaos = RandomFaultInjector::new(seed, size, 0);
+    chaos.restore_points = Some(Vec::new());
+    chaos.fury /= 2.0;
+    chaos.world.is_irreplaceable = seed % 11 < 5;
+    (0..size).for_each(|at| chaos.world.restart_with(at, Disk::default()));
+    chaos.world.recover();
+    (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
+    let mut world = chaos.world;
+    world.end_faults();
+    world.run_until(|world| {
+        chaos.restored_after.inspect(|_| world.accept_loss());
+        world.has_arrived()
+    });
+    world.recover();
+    world.abandoned
+}
+
+fn survives_restores(size: usize) {
+    let run = |seed| catch_unwind(|| run_with_restores(seed, size)).map_err(|_| seed);
+    let outcomes: Vec<_> = seeds().map(run).collect();
+    let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
+    assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
+    let abandoned: u64 = outcomes.iter().flatten().sum();
+    println!("{size} members: {abandoned} logs of other histories were given up");
+    assert!(abandoned > 0, "the faults left nothing to check");
+}
+
+#[test]
+fn three_members_survive_restores() {
+    survives_restores(3);
+}
+
+#[test]
+fn five_members_survive_restores() {
+    survives_restores(5);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn restores_catch_members_that_trust_any_log() {
+    snapdex_planted_bugs::Bug::ForeignLogTrusted.plant_in_thread();
+    assert!((0..100).any(|seed| catch_unwind(|| run_with_restores(seed, 3)).is_err()));
+}
+
 #[test]
 fn a_seed_replays() {
     assert_eq!(run(1, 5, 2), run(1, 5, 2));
@@ -331,6 +419,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
     let index = near(last);
     let entries = (0..length).map(|_| (near(term), Bytes::new())).collect();
     let membership = Membership { index: near(last), term: near(term), voters, learners };
+    let start = TermStart { index: near(last), term: near(term), nonce: length };
     let term = near(term);
     let message = match kind {
         0 => return MessageBody::Commit { term, index },
@@ -346,6 +435,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
                 role: RejoinRole::Leader,
                 is_voter: flag,
                 known_membership,
+                condition: LogCondition::Whole,
                 promise: flag.then_some(ExclusivePartnerPromise { id: index, term, last: log_id }),
             };
             return MessageBody::Report(report.into());
@@ -354,7 +444,9 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
         5 => RaftMessage::Rejected { index, hint: log_id },
         6 => RaftMessage::Heartbeat { commit: index },
         7 => RaftMessage::HeartbeatReply,
-        8 => RaftMessage::Snapshot { base: log_id, membership },
+        8 => {
+            RaftMessage::Snapshot { base: log_id, membership, lineage: Lineage::from_iter([start]) }
+        }
         9 => RaftMessage::PreVote { last: log_id },
         10 => RaftMessage::PreVoteReply { granted: flag },
         11 => RaftMessage::Vote { last: log_id, transfer: flag },
@@ -362,7 +454,13 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
         15 => RaftMessage::TimeoutNow,
         _ => {
             let memberships = Vec::from_iter(flag.then_some(membership));
-            RaftMessage::Append { after: log_id, entries, memberships, commit: index }
+            RaftMessage::Append {
+                after: log_id,
+                entries,
+                memberships,
+                starts: vec![start],
+                commit: index,
+            }
         }
     };
     MessageBody::Raft { term, message }

@@ -196,7 +196,7 @@ fn a_learner_that_leads_under_an_entry_which_nobody_else_has_is_asked() {
         _ => PacketFate::Arrives,
     });
     world.run_until(|world| world.leads(D));
-    world.propose(D);
+    // The entry at stake is the one that opens D's term.
     (0..20).for_each(|_| world.step());
     world.restart_with(B, Disk::default());
     split(&mut world, &[&[A, B, C]]);

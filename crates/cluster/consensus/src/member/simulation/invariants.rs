@@ -25,12 +25,30 @@ pub struct InvariantChecker {
     refused: Vec<Bytes>,
     /// With the highest index committed when each began.
     read_indexes: Vec<(u64, oneshot::Receiver<Result<ReadIndex, NotLeader>>)>,
-    proposed: u64,
+    pub proposed: u64,
     pub acknowledged: u64,
     pub confirmed: u64,
 }
 
 impl InvariantChecker {
+    /// A checker that knows only what has been decided so far, for a group that is restored to now.
+    pub fn backup(&self) -> InvariantChecker {
+        InvariantChecker {
+            terms: self.terms.clone(),
+            data: self.data.clone(),
+            leaders: self.leaders.clone(),
+            memberships: self.memberships.clone(),
+            included: self.included.clone(),
+            ..InvariantChecker::default()
+        }
+    }
+
+    /// Forgets what was decided after `backup`. Later proposals differ from the forgotten ones.
+    pub fn restore(&mut self, backup: &InvariantChecker) {
+        let InvariantChecker { proposed, acknowledged, confirmed, .. } = *self;
+        *self = InvariantChecker { proposed, acknowledged, confirmed, ..backup.backup() };
+    }
+
     pub fn commit(&self) -> u64 {
         self.terms.last_key_value().map_or(0, |(&index, _)| index)
     }

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use snapdex_protocol::Membership;
 
-use crate::member::{CheckpointRequest, LogReader, LogWrite, Member, MemberConfig, StoredLog};
+use crate::member::{
+    CheckpointRequest, Lineage, LogReader, LogWrite, Member, MemberConfig, StoredLog,
+};
 
 /// All that survives a crash.
 #[derive(Clone, Default)]
@@ -17,6 +19,9 @@ pub struct Disk {
     entries: BTreeMap<u64, Entry>,
     /// The caller's state is simply the data of every entry so far.
     pub checkpoint: Vec<Bytes>,
+    pub lineage: Lineage,
+    /// Stands for the age of the folder, which differs in a copy.
+    pub folder: u64,
     /// A committed membership that the caller has heard of.
     pub heard: Option<Membership>,
 }
@@ -31,6 +36,7 @@ pub struct Process {
     pub member: Member,
     pub boot: u64,
     pub state: Vec<Bytes>,
+    pub lineage: Lineage,
     pub unsynced: VecDeque<LogWrite>,
     pub checkpoint_request: Option<CheckpointRequest>,
 }
@@ -39,6 +45,27 @@ impl Disk {
     /// What is left when a member is deleted because `membership` does not have it.
     pub fn deleted(membership: Membership) -> Disk {
         Disk { heard: Some(membership), ..Disk::default() }
+    }
+
+    /// The number of the latest proposal that it has.
+    pub fn last_proposal(&self) -> Option<u64> {
+        let number = |data: &Bytes| str::from_utf8(data).ok()?.parse().ok();
+        let logged = self.entries.values().rev().find_map(|entry| number(&entry.data));
+        logged.or_else(|| self.checkpoint.iter().rev().find_map(number))
+    }
+
+    pub fn term(&self) -> u64 {
+        self.stored.hard.term
+    }
+
+    /// The same files in another folder.
+    pub fn copied(&self) -> Disk {
+        Disk { folder: self.folder + 1, ..self.clone() }
+    }
+
+    /// What is left when the log is damaged.
+    pub fn without_log(&self) -> Disk {
+        Disk { stored: StoredLog::default(), entries: BTreeMap::new(), ..self.copied() }
     }
 
     fn write(&mut self, write: LogWrite) {
@@ -71,15 +98,21 @@ impl LogReader for Arc<Mutex<Disk>> {
 }
 
 impl Machine {
-    pub fn start(&mut self, setup: MemberConfig) {
-        let Disk { stored, checkpoint: state, .. } = self.disk.lock().clone();
+    pub fn start(&mut self, setup: MemberConfig, is_irreplaceable: bool) {
+        let Disk { stored, checkpoint: state, lineage, folder, .. } = self.disk.lock().clone();
         let boot = setup.boot;
-        let setup = MemberConfig { applied: state.len() as u64, ..setup };
+        let setup = MemberConfig {
+            applied: state.len() as u64,
+            lineage: is_irreplaceable.then(|| lineage.clone()),
+            folder: is_irreplaceable.then_some(folder),
+            ..setup
+        };
         let member = Member::new(setup, stored, Box::new(self.disk.clone())).unwrap();
         self.process = Some(Process {
             member,
             boot,
             state,
+            lineage,
             unsynced: VecDeque::new(),
             checkpoint_request: None,
         });
@@ -103,13 +136,16 @@ impl Machine {
     pub fn checkpoint(&mut self) {
         let Some(process) = &mut self.process else { return };
         self.disk.lock().checkpoint = process.state.clone();
+        self.disk.lock().lineage = process.lineage.clone();
         process.member.checkpointed(process.state.len() as u64);
     }
 
     /// Replaces the caller's state with a peer's checkpoint.
-    pub fn install(&mut self, checkpoint: Vec<Bytes>) {
+    pub fn install(&mut self, checkpoint: Vec<Bytes>, lineage: Lineage) {
         let Some(process) = &mut self.process else { return };
         process.state = checkpoint.clone();
-        self.disk.lock().checkpoint = checkpoint;
+        process.lineage = lineage.clone();
+        let mut disk = self.disk.lock();
+        (disk.checkpoint, disk.lineage) = (checkpoint, lineage);
     }
 }

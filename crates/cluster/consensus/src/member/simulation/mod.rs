@@ -9,5 +9,6 @@ mod invariants;
 mod leader_transfer;
 mod machine;
 mod restarts_with_one_member_down;
+mod restores;
 mod scenarios;
 mod simulated_group;

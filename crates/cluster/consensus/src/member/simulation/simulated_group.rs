@@ -1,12 +1,15 @@
 //! A group's machines and the network between them. Time passes in steps, five to a tick.
 
+use std::collections::BTreeSet;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use snapdex_protocol::MemberId;
+use snapdex_protocol::status::RejoinObstacle;
 
 use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
-use crate::member::{Member, MemberConfig, MessageEnvelope, TICK_MS};
+use crate::member::{CheckpointRequest, Member, MemberConfig, MessageEnvelope, TICK_MS};
 use crate::types::{Options, StartMode};
 
 const STEPS_PER_TICK: u64 = 5;
@@ -21,6 +24,8 @@ pub struct SimulatedGroup {
     /// The machines that should be its members.
     pub target: Vec<usize>,
     pub options: Options,
+    /// Whether members join as the stores do, from their next start on.
+    pub is_irreplaceable: bool,
     pub packets: Vec<Packet>,
     /// Decides what becomes of each packet that is due.
     pub network: Box<dyn Fn(&Packet) -> PacketFate>,
@@ -29,7 +34,18 @@ pub struct SimulatedGroup {
     /// For each machine, the chance that its disk does something in a step.
     pub disk_speeds: Vec<f64>,
     pub imports: u64,
+    /// How many members have given up a log of another history.
+    pub abandoned: u64,
+    /// The machines that started on a disk that may be of another history, and have not rejoined.
+    /// They may replay it, so the checker leaves them alone.
+    pub suspects: BTreeSet<usize>,
     pub now: u64,
+}
+
+/// Every disk at one moment, and what had been decided by then.
+pub struct GroupBackup {
+    disks: Vec<Disk>,
+    pub checker: InvariantChecker,
 }
 
 #[derive(Clone)]
@@ -64,11 +80,14 @@ impl SimulatedGroup {
             initial_members: size,
             target: (0..size).collect(),
             options,
+            is_irreplaceable: false,
             packets: Vec::new(),
             network: Box::new(|_| PacketFate::Arrives),
             mishap: 0.0,
             disk_speeds: vec![1.0; size],
             imports: 0,
+            abandoned: 0,
+            suspects: BTreeSet::new(),
             now: 0,
         };
         (0..size).for_each(|at| world.start_as(at, origin.clone()));
@@ -147,14 +166,47 @@ impl SimulatedGroup {
     fn start_as(&mut self, at: usize, origin: StartMode) {
         let members = (0..self.initial_members).map(id).collect();
         let boot = self.random.random();
-        self.machines[at].start(MemberConfig {
-            me: id(at),
-            members,
-            boot,
-            applied: 0,
-            origin,
-            options: self.options,
-        });
+        self.machines[at].start(
+            MemberConfig {
+                me: id(at),
+                members,
+                boot,
+                applied: 0,
+                lineage: None,
+                folder: None,
+                origin,
+                options: self.options,
+            },
+            self.is_irreplaceable,
+        );
+    }
+
+    pub fn back_up(&self) -> GroupBackup {
+        let disks = (0..self.size()).map(|at| self.disk(at)).collect();
+        GroupBackup { disks, checker: self.checker.backup() }
+    }
+
+    /// Starts every member again on a copy of its disk in `backup`.
+    pub fn restore(&mut self, backup: &GroupBackup) {
+        self.checker.restore(&backup.checker);
+        for (at, disk) in backup.disks.iter().enumerate() {
+            self.restart_with(at, disk.copied());
+        }
+    }
+
+    /// Starts a member again on a copy of `disk`, which may be of any history.
+    pub fn put_back(&mut self, at: usize, disk: &Disk) {
+        self.suspects.insert(at);
+        self.restart_with(at, disk.copied());
+    }
+
+    pub fn accept_loss(&mut self) {
+        let processes = self.machines.iter_mut().flat_map(|machine| &mut machine.process);
+        processes.for_each(|process| process.member.accept_loss());
+    }
+
+    pub fn obstacle(&self, at: usize) -> Option<RejoinObstacle> {
+        self.machines[at].process.as_ref()?.member.status().obstacle
     }
 
     /// Kills a process, and starts it again on `disk`.
@@ -185,6 +237,11 @@ impl SimulatedGroup {
             }
             self.import(at);
             self.turn(at);
+            if self.obstacle(at) == Some(RejoinObstacle::Foreign) {
+                assert!(self.suspects.remove(&at), "a log of the present history was given up");
+                self.abandoned += 1;
+                self.restart_with(at, Disk::default());
+            }
         }
         self.checker.collect_answers();
         self.check_promises();
@@ -223,8 +280,7 @@ impl SimulatedGroup {
         (self.now - start) * 1000 / STEPS_PER_SECOND
     }
 
-    /// Ends all faults, and checks that the group recovers with everything that it committed.
-    pub fn recover(&mut self) {
+    pub fn end_faults(&mut self) {
         self.network = Box::new(|_| PacketFate::Arrives);
         self.mishap = 0.0;
         self.disk_speeds.fill(1.0);
@@ -232,6 +288,12 @@ impl SimulatedGroup {
         processes.for_each(|process| process.member.set_down(&[]));
         let target = self.target.clone();
         self.set_target_members(&target);
+    }
+
+    /// Ends all faults, and checks that the group recovers with everything that it committed.
+    pub fn recover(&mut self) {
+        self.end_faults();
+        let target = self.target.clone();
         self.run_until(|world| !world.checker.is_waiting() && world.has_arrived());
         self.commit();
         self.run_until(|world| {
@@ -308,18 +370,18 @@ impl SimulatedGroup {
 
     fn import(&mut self, at: usize) {
         let Some(process) = &mut self.machines[at].process else { return };
-        let Some(checkpoint_request) =
+        let Some(CheckpointRequest { from, at_least, replaces }) =
             process.checkpoint_request.take_if(|_| self.random.random_bool(0.05))
         else {
             return;
         };
         let have = process.state.len();
-        let peer = &self.machines[place(checkpoint_request.from)];
-        let checkpoint = peer.disk.lock().checkpoint.clone();
-        let index = Some(checkpoint.len() as u64)
-            .filter(|&i| i >= checkpoint_request.at_least && peer.process.is_some());
-        if index.is_some() && checkpoint.len() > have {
-            self.machines[at].install(checkpoint);
+        let peer = &self.machines[place(from)];
+        let Disk { checkpoint, lineage, .. } = peer.disk.lock().clone();
+        let may_export = peer.process.as_ref().is_some_and(|it| it.member.may_export());
+        let index = Some(checkpoint.len() as u64).filter(|&i| i >= at_least && may_export);
+        if index.is_some() && (replaces || checkpoint.len() > have) {
+            self.machines[at].install(checkpoint, lineage);
             self.imports += 1;
         }
         self.member(at).unwrap().imported(index);
@@ -333,9 +395,15 @@ impl SimulatedGroup {
         let effects = process.member.flush();
         process.unsynced.extend(effects.write);
         process.checkpoint_request = process.checkpoint_request.or(effects.checkpoint_request);
-        self.checker.inspect(&process.member, process.boot);
+        let is_judged = !self.suspects.contains(&at) || process.member.rejoin.min_term().is_some();
+        if is_judged {
+            self.checker.inspect(&process.member, process.boot);
+        }
         for entry in process.member.take_committed() {
-            self.checker.delivered(&entry);
+            if is_judged {
+                self.checker.delivered(&entry);
+            }
+            process.lineage.note(&entry);
             process.state.push(entry.data);
             assert_eq!(entry.index, process.state.len() as u64, "entries were skipped or repeated");
         }

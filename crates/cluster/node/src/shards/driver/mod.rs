@@ -345,7 +345,8 @@ impl ReplicaDriver {
                 }
             }
             Event::Import(import) => {
-                if import.index <= self.replica.log_index() || self.install(&import.dir).await? {
+                let is_past_it = !import.replaces && import.index <= self.replica.log_index();
+                if is_past_it || self.install(&import.dir).await? {
                     import.done();
                 }
             }
@@ -517,8 +518,9 @@ mod tests {
 
     #[test]
     fn an_undecodable_entry_is_an_error_but_an_empty_one_is_not() {
-        let decode =
-            |data: &[u8]| decode_batch(&Entry { index: 7, term: 1, data: data.to_vec().into() });
+        let decode = |data: &[u8]| {
+            decode_batch(&Entry { index: 7, term: 1, nonce: None, data: data.to_vec().into() })
+        };
         let batch =
             ChangeBatch { incarnation: Incarnation(1), first: Serial(1), changes: Vec::new() };
         let encoded = postcard::to_stdvec(&batch).unwrap();

@@ -1,0 +1,170 @@
+//! What a member does about logs of another history (see `history.rs`).
+//!
+//! Every `Hello` shows the sender's history. A member exchanges nothing else with a peer until it
+//! has seen that peer's, nor while that conflicts with its own. It compares them again as its own
+//! log grows, because a log that is behind the fork agrees with both branches. So a foreign log sets
+//! nobody's bounds, gets no vote and is given no entries.
+//!
+//! A member that a majority contradicts is *foreign*. It stops for good, and its caller starts it
+//! again with nothing, which the rejoin rule allows for a minority. Without such a majority, neither
+//! side gives way.
+
+use raft::StateRole;
+use snapdex_planted_bugs::Bug;
+use snapdex_protocol::MemberId;
+use snapdex_protocol::status::RejoinObstacle;
+
+use super::Member;
+use super::history::{self, History, Lineage, TermStart};
+use super::rejoin::SILENCE_TICKS;
+use super::wire::{Greeting, MessageBody};
+
+/// What a comparison depends on, of a member's own log. Entries that only lengthen a term whose
+/// first entry is known to be committed change nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct ComparedLog {
+    last_start: Option<TermStart>,
+    has_second_entry: bool,
+    committed_terms: usize,
+}
+
+/// The terms that travel with a leader's message.
+pub enum SentTerms {
+    /// Those that begin among an append's entries.
+    Starts(Vec<TermStart>),
+    /// All those of a snapshot.
+    Lineage(Lineage),
+}
+
+impl Member {
+    pub(super) fn history(&self) -> History {
+        History {
+            lineage: self.lineage().clone(),
+            last: self.log_id(self.raft.raft_log.last_index()),
+            commit: self.raft.raft_log.committed,
+            commit_term: self.commit_term(),
+        }
+    }
+
+    pub(super) fn lineage(&self) -> &Lineage {
+        self.raft.store().lineage()
+    }
+
+    /// The term by which the entry at the commit index was committed.
+    pub(super) fn commit_term(&self) -> u64 {
+        let (index, term) = self.known_commit;
+        if index == self.raft.raft_log.committed { term } else { self.raft.term }
+    }
+
+    pub(super) fn say_hello(&mut self, to: MemberId, wants_reply: bool) {
+        let holds_promise = self.pairing.held_from(to).is_some();
+        let greeting = Greeting { history: self.history(), holds_promise };
+        self.send(to, MessageBody::Hello { wants_reply, greeting: greeting.into() });
+    }
+
+    /// Takes a peer's `Hello`.
+    pub(super) fn compare_with(&mut self, peer: MemberId, greeting: &Greeting) {
+        if greeting.history.is_well_formed() {
+            let own = self.history();
+            let is_foreign = conflict(&own, &greeting.history);
+            self.sessions.greeted(peer, greeting.history.clone(), is_foreign);
+            // A partner that holds the promise of our earlier boot was a majority with that boot.
+            let is_by_partner = greeting.holds_promise && self.rejoin.min_term().is_none();
+            if is_foreign && (is_by_partner || self.is_outvoted(&own)) {
+                self.is_foreign = true;
+                self.step_down();
+            }
+        }
+    }
+
+    /// Compares the peers' histories again, if this member's has changed in a way that matters.
+    pub(super) fn compare_again(&mut self) {
+        let log = &self.raft.raft_log;
+        let last_start = self.lineage().starts().last().copied();
+        let now = ComparedLog {
+            last_start,
+            has_second_entry: last_start.is_some_and(|start| start.index < log.last_index()),
+            committed_terms: self.lineage().terms_through(log.committed),
+        };
+        if std::mem::replace(&mut self.compared, now) != now {
+            let own = self.history();
+            self.sessions.compare(|theirs| conflict(&own, theirs));
+        }
+    }
+
+    /// Whether a peer that is up has a log of another history.
+    pub(super) fn has_foreign_peer(&self) -> bool {
+        self.sessions.iter().any(|it| it.is_foreign() && it.was_heard_within(SILENCE_TICKS))
+    }
+
+    pub(super) fn obstacle(&self) -> Option<RejoinObstacle> {
+        if self.is_foreign {
+            Some(RejoinObstacle::Foreign)
+        } else if self.leader().is_some() {
+            None
+        } else if self.has_foreign_peer() {
+            Some(RejoinObstacle::RivalHistories)
+        } else {
+            self.rejoin.may_have_lost_commits().then_some(RejoinObstacle::MajorityLost)
+        }
+    }
+
+    /// Whether a peer may copy the caller's checkpoint, which it cannot check by itself.
+    pub fn may_export(&self) -> bool {
+        self.rejoin.min_term().is_some()
+            && !self.applied.must_be_replaced()
+            && matches!(self.obstacle(), None | Some(RejoinObstacle::MajorityLost))
+    }
+
+    /// Records the start of this member's term, once it has won an election.
+    pub(super) fn note_own_term(&mut self) {
+        let term = self.raft.term;
+        let is_noted = self.lineage().starts().last().is_some_and(|start| start.term == term);
+        if self.raft.state == StateRole::Leader && !is_noted {
+            let index = self.raft.raft_log.last_index();
+            let start = TermStart { index, term, nonce: self.sessions.boot() };
+            self.raft.mut_store().lineage_mut().push(start);
+        }
+    }
+
+    /// Updates the lineage after a leader's message has changed the log, which used to start after
+    /// `old_base`.
+    pub(super) fn follow_terms(&mut self, old_base: u64, sent: SentTerms) {
+        let log = &self.raft.raft_log;
+        let base = log.first_index() - 1;
+        let mut sent = match sent {
+            SentTerms::Lineage(lineage) if base != old_base => {
+                *self.raft.mut_store().lineage_mut() = lineage;
+                return;
+            }
+            SentTerms::Lineage(_) => Vec::new(),
+            SentTerms::Starts(starts) => starts,
+        };
+        // Keep the terms whose first entries are still in the log, and add those that it accepted.
+        let starts = self.lineage().starts();
+        let is_logged = |it: &TermStart| it.index > base && log.match_term(it.index, it.term);
+        let stands = |start: &TermStart| start.index <= base || is_logged(start);
+        let kept = starts.iter().rposition(stands).map_or(0, |at| at + 1);
+        let after = starts[..kept].last().map_or(0, |start| start.index);
+        sent.retain(|start| start.index > after && is_logged(start));
+        if kept < starts.len() || !sent.is_empty() {
+            let lineage = self.raft.mut_store().lineage_mut();
+            lineage.truncate(kept);
+            sent.into_iter().for_each(|start| lineage.push(start));
+        }
+    }
+
+    /// The caller says who the members are, since a foreign log may name others. A peer that has
+    /// fallen silent may have given up its log since, so it does not count.
+    fn is_outvoted(&self, own: &History) -> bool {
+        let members = &self.target.members;
+        let sessions = members.iter().filter_map(|&member| self.sessions.get(member));
+        let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
+        let histories: Vec<_> = heard.filter_map(|session| session.history()).collect();
+        history::is_outvoted(own, &histories, members.len())
+    }
+}
+
+fn conflict(own: &History, theirs: &History) -> bool {
+    own.conflicts_with(theirs) && !Bug::ForeignLogTrusted.is_planted()
+}

@@ -1,0 +1,207 @@
+//! Groups that are restored, and members that come back with disks from another history or with no
+//! log.
+
+use snapdex_protocol::status::RejoinObstacle;
+
+use super::machine::Disk;
+use super::scenarios::{A, B, C, nobody_leads, restart, settled, split};
+use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
+
+/// A quiet group of three that joins as the stores do.
+fn stores() -> SimulatedGroup {
+    let mut world = settled(3);
+    world.is_irreplaceable = true;
+    restart_all(&mut world);
+    world.recover();
+    world
+}
+
+fn restart_all(world: &mut SimulatedGroup) {
+    (0..world.size()).for_each(|at| restart(world, at));
+}
+
+/// Goes through this many more terms, with a few commits in each and in the present one.
+fn work(world: &mut SimulatedGroup, terms: usize) {
+    for term in 0..=terms {
+        if term > 0 {
+            restart_all(world);
+        }
+        (0..3).for_each(|_| world.recover());
+    }
+}
+
+fn checkpoint_all(world: &mut SimulatedGroup) {
+    world.machines.iter_mut().for_each(|machine| machine.checkpoint());
+    world.run(1);
+}
+
+/// Restores the group after it has worked for `terms` more, and returns the disks that are abandoned.
+fn abandon(world: &mut SimulatedGroup, terms: usize, is_compacted: bool) -> [Disk; 3] {
+    let backup = world.back_up();
+    work(world, terms);
+    if is_compacted {
+        checkpoint_all(world);
+    }
+    let abandoned = [A, B, C].map(|at| world.disk(at));
+    world.restore(&backup);
+    abandoned
+}
+
+fn all_wait(world: &mut SimulatedGroup, members: &[usize], obstacle: RejoinObstacle) {
+    world.run(5);
+    assert!(nobody_leads(world));
+    members.iter().for_each(|&at| assert_eq!(world.obstacle(at), Some(obstacle)));
+}
+
+#[test]
+fn an_abandoned_disk_loses_whether_it_is_behind_level_or_ahead() {
+    for terms in 0..5 {
+        for choices in 0..16 {
+            let [is_store, is_compacted, all_restart, is_preferred] =
+                [1, 2, 4, 8].map(|bit| choices & bit != 0);
+            let mut world = if is_store { stores() } else { settled(3) };
+            let abandoned = abandon(&mut world, terms, is_compacted);
+            work(&mut world, 2);
+            if is_compacted {
+                checkpoint_all(&mut world);
+            }
+            if all_restart {
+                restart_all(&mut world);
+            }
+            let at = if is_preferred { A } else { C };
+            world.put_back(at, &abandoned[at]);
+            world.recover();
+            assert_eq!(world.abandoned, 1);
+        }
+    }
+}
+
+#[test]
+fn a_partner_that_holds_a_promise_speaks_for_the_majority() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 3, false);
+    world.recover();
+    world.machines[C].crash(0);
+    [A, B].iter().for_each(|&at| world.member(at).unwrap().set_down(&[id(C)]));
+    world.run_until(|world| world.member(A).unwrap().progress().holds_promise);
+    world.put_back(B, &abandoned[B]);
+    world.run_until(|world| world.abandoned == 1);
+    world.commit();
+    world.recover();
+}
+
+#[test]
+fn without_a_majority_neither_history_gives_way() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 3, false);
+    world.run_until(|world| (0..3).all(|at| world.is_voting(at)));
+    split(&mut world, &[&[A, C]]);
+    world.commit();
+    world.put_back(C, &abandoned[C]);
+    restart_all(&mut world);
+    world.network = Box::new(|_| PacketFate::Arrives);
+    all_wait(&mut world, &[A, C], RejoinObstacle::RivalHistories);
+
+    world.restart_with(C, Disk::default());
+    world.recover();
+}
+
+#[test]
+fn a_member_that_ran_on_through_a_restore_gives_way_too() {
+    let mut world = stores();
+    let backup = world.back_up();
+    work(&mut world, 3);
+    split(&mut world, &[&[A, B]]);
+    let running = std::mem::take(&mut world.machines[C]);
+    world.restore(&backup);
+    [A, B].iter().for_each(|&at| world.member(at).unwrap().vouch());
+    world.commit();
+
+    world.machines[C] = running;
+    world.suspects.insert(C);
+    let present = world.checker.backup();
+    world.network = Box::new(|_| PacketFate::Arrives);
+    world.run_until(|world| world.abandoned == 1);
+    // The checker has seen what C believed meanwhile.
+    world.checker.restore(&present);
+    world.recover();
+}
+
+/// Leaves C behind, while A and B commit and checkpoint. Returns the state from before that.
+fn leave_one_behind(world: &mut SimulatedGroup) -> GroupBackup {
+    let before = world.back_up();
+    world.machines[C].crash(0);
+    (0..5).for_each(|_| _ = world.commit());
+    world.run(1);
+    checkpoint_all(world);
+    before
+}
+
+#[test]
+fn checkpoints_that_know_their_lineage_stand_in_for_lost_logs() {
+    let mut world = stores();
+    leave_one_behind(&mut world);
+    [A, B].iter().for_each(|&at| world.restart_with(at, world.disk(at).without_log()));
+    world.start(C);
+    all_wait(&mut world, &[A, B, C], RejoinObstacle::MajorityLost);
+    world.accept_loss();
+    world.recover();
+}
+
+#[test]
+fn other_checkpoints_that_are_ahead_of_the_log_are_replaced() {
+    let mut world = settled(3);
+    let before = leave_one_behind(&mut world);
+    let disks = [A, B].map(|at| world.disk(at).without_log());
+    world.restore(&before);
+    [A, B].iter().for_each(|&at| world.put_back(at, &disks[at]));
+    (0..10).for_each(|_| world.recover());
+}
+
+#[test]
+fn a_majority_of_empty_or_older_disks_waits_until_the_loss_is_accepted() {
+    for emptied in 0..=2 {
+        let mut world = stores();
+        let older = [A, B].map(|at| world.disk(at).copied());
+        let before = leave_one_behind(&mut world);
+        // An early acceptance must not cover a later loss.
+        world.member(A).unwrap().accept_loss();
+        for at in [A, B] {
+            world.restart_with(at, if at < emptied { Disk::default() } else { older[at].clone() });
+        }
+        world.start(C);
+        world.checker.restore(&before.checker);
+        all_wait(&mut world, &[A, B, C], RejoinObstacle::MajorityLost);
+        restart_all(&mut world);
+        all_wait(&mut world, &[A, B, C], RejoinObstacle::MajorityLost);
+
+        world.accept_loss();
+        world.recover();
+        assert!(world.member(A).unwrap().status().went_back);
+    }
+}
+
+#[test]
+fn a_member_that_crashes_while_it_refills_still_counts_as_emptied() {
+    let mut world = stores();
+    leave_one_behind(&mut world);
+    world.start(C);
+    world.restart_with(B, Disk::default());
+    world.run_until(|world| world.disk(B).term() > 0);
+    assert!(!world.is_voting(B));
+    restart(&mut world, B);
+    world.restart_with(A, Disk::default());
+    all_wait(&mut world, &[A, B], RejoinObstacle::MajorityLost);
+}
+
+#[test]
+fn copies_of_every_disk_are_a_restore() {
+    let mut world = stores();
+    abandon(&mut world, 1, false);
+    world.recover();
+    assert!(world.member(A).unwrap().status().went_back);
+
+    // The restore does not excuse a later loss.
+    [B, C].iter().for_each(|&at| world.restart_with(at, world.disk(at).copied()));
+    all_wait(&mut world, &[B, C], RejoinObstacle::MajorityLost);
+}

@@ -1,0 +1,220 @@
+//! Stores and nodes that come back with folders from another history, and stores of which most have
+//! lost their folders.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use crate::sample_table::{self, expect_prices, reprice, wait_for_disk};
+
+const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
+const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
+
+#[test]
+fn a_store_from_before_a_restore_sets_its_files_aside() -> Result<()> {
+    let cluster = start()?;
+    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    for key in 1..=3 {
+        insert(&cluster, key)?;
+        cluster.wait_for_green()?;
+        restart(&cluster, &STORES, |name| back_up(&cluster, name, &format!("tuesday-{key}")))?;
+    }
+    restart(&cluster, &STORES, |name| put_back(&cluster, name, "monday"))?;
+    insert(&cluster, 10)?;
+    cluster.wait_for_green()?;
+
+    // First it meets stores that are running. Then all restart, and it has the highest term.
+    restart(&cluster, &["store-3"], |name| put_back(&cluster, name, "tuesday-1"))?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &STORES, |name| match name {
+        "store-1" => put_back(&cluster, name, "tuesday-3"),
+        _ => Ok(()),
+    })?;
+    cluster.wait_for_green()?;
+    for name in ["store-1", "store-3"] {
+        let kept = cluster.process(name)?.dir.join("abandoned/1");
+        ensure!(kept.join("checkpoint").is_file() && kept.join("log").is_dir());
+    }
+    expect_keys_after_failovers(&cluster, "10")
+}
+
+#[test]
+fn a_node_from_before_a_restore_gives_up_its_replicas() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let all = [&NODES[..], &["store-1"]].concat();
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &all, |name| back_up(&cluster, name, "monday"))?;
+    for raised in 1..=3 {
+        reprice(&cluster, raised)?;
+        cluster.wait_for_green()?;
+        restart(&cluster, &NODES, |name| back_up(&cluster, name, &format!("tuesday-{raised}")))?;
+    }
+    restart(&cluster, &all, |name| put_back(&cluster, name, "monday"))?;
+    reprice(&cluster, 10)?;
+    cluster.wait_for_green()?;
+
+    restart(&cluster, &NODES, |name| match name {
+        "node-1" => put_back(&cluster, name, "tuesday-3"),
+        _ => Ok(()),
+    })?;
+    reprice(&cluster, 20)?;
+    cluster.wait_for_green()?;
+    (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 20))
+}
+
+#[test]
+fn two_emptied_stores_wait_until_the_loss_is_accepted() -> Result<()> {
+    let cluster = start()?;
+    ensure!(!cluster.command(&["accept-loss"])?.status.success(), "nothing is lost yet");
+    insert(&cluster, 1)?;
+    leave_the_third_behind(&cluster)?;
+    restart(&cluster, &STORES[..2], |name| cluster.wipe(name))?;
+    cluster.restart("store-3")?;
+    accept_loss(&cluster)?;
+    insert(&cluster, 10)?;
+    expect_keys_after_failovers(&cluster, "1,10")
+}
+
+#[test]
+fn two_older_folders_wait_until_the_loss_is_accepted() -> Result<()> {
+    let cluster = start()?;
+    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    leave_the_third_behind(&cluster)?;
+    restart(&cluster, &STORES[..2], |name| put_back(&cluster, name, "monday"))?;
+    cluster.restart("store-3")?;
+    accept_loss(&cluster)?;
+    insert(&cluster, 10)?;
+    expect_keys_after_failovers(&cluster, "10")
+}
+
+#[test]
+fn commits_survive_in_checkpoints_when_the_logs_that_had_them_are_lost() -> Result<()> {
+    let cluster = start()?;
+    leave_the_third_behind(&cluster)?;
+    cluster.sql()?.run(&format!("UPDATE orders SET note = '{}'", "x".repeat(200_000)))?;
+    for name in &STORES[..2] {
+        let checkpoint = cluster.process(name)?.dir.join("checkpoint");
+        wait_for("a checkpoint", || {
+            ensure!(checkpoint.metadata()?.len() > 200_000);
+            Ok(())
+        })?;
+    }
+    restart(&cluster, &STORES[..2], |name| {
+        Ok(fs::remove_dir_all(cluster.process(name)?.dir.join("log"))?)
+    })?;
+    cluster.restart("store-3")?;
+    accept_loss(&cluster)?;
+    insert(&cluster, 10)?;
+    expect_keys_after_failovers(&cluster, "2,10")
+}
+
+#[test]
+fn a_store_with_a_damaged_log_rejoins_its_partner_while_the_third_is_down() -> Result<()> {
+    let cluster = start()?;
+    leave_the_third_behind(&cluster)?;
+    let log = cluster.process("store-2")?.dir.join("log/log");
+    wait_for("the promise, and the log's reach to be noted", || {
+        ensure!(cluster.status()?["stores"][0]["group"]["holds_promise"] == true);
+        ensure!(fs::read(log.join("reach"))?[..8] != [0; 8], "it names no batch");
+        Ok(())
+    })?;
+    restart(&cluster, &["store-2"], |_| {
+        for entry in fs::read_dir(&log)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "raftlog") {
+                fs::write(path, [0xff; 4096])?;
+            }
+        }
+        Ok(())
+    })?;
+    insert(&cluster, 10)?;
+    wait_for_disk(&cluster, "store-2", "healthy")?;
+    ensure!(cluster.process("store-2")?.dir.join("damaged").is_dir());
+    expect_keys(&cluster, "2,10")
+}
+
+fn start() -> Result<Cluster> {
+    let cluster = Cluster::options().nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    cluster.wait_for_green()?;
+    Ok(cluster)
+}
+
+fn insert(cluster: &Cluster, key: u64) -> Result<()> {
+    let insert = format!("INSERT INTO orders VALUES ({key}) ON CONFLICT DO NOTHING");
+    wait_for("a commit", || cluster.sql()?.run(&insert)).map(drop)
+}
+
+/// Kills the third store, and commits the key 2 without it.
+fn leave_the_third_behind(cluster: &Cluster) -> Result<()> {
+    cluster.wait_for_green()?;
+    cluster.kill("store-3")?;
+    insert(cluster, 2)
+}
+
+/// Kills these processes, calls `meanwhile` for each, and starts them again.
+fn restart(
+    cluster: &Cluster,
+    names: &[&str],
+    meanwhile: impl Fn(&str) -> Result<()>,
+) -> Result<()> {
+    names.iter().try_for_each(|name| cluster.kill(name))?;
+    names.iter().try_for_each(|name| meanwhile(name))?;
+    names.iter().try_for_each(|name| cluster.restart(name))
+}
+
+fn back_up(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
+    copy(cluster.process(name)?.dir.clone(), cluster.dir().join(format!("{name}.{day}")))
+}
+
+fn put_back(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
+    cluster.wipe(name)?;
+    copy(cluster.dir().join(format!("{name}.{day}")), cluster.process(name)?.dir.clone())
+}
+
+fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
+    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
+    Ok(())
+}
+
+/// Checks that every store waits and says why, and then tells them to go on.
+fn accept_loss(cluster: &Cluster) -> Result<()> {
+    wait_for("the stores to report the loss", || {
+        let health = cluster.http(0).get("/_cluster/health")?.json()?;
+        let problems = health["problems"].as_array().cloned().unwrap_or_default();
+        let is_reported = problems.iter().any(|problem| {
+            problem["kind"] == "history" && problem["members"] == serde_json::json!(STORES)
+        });
+        ensure!(health["status"] == "red" && is_reported, "{health}");
+        Ok(())
+    })?;
+    let refusal = Sql::connect(&cluster.connection_string()).err();
+    let refusal = format!("{refusal:?}");
+    ensure!(refusal.contains("snapdex accept-loss"), "{refusal}");
+    ensure!(cluster.command(&["accept-loss"])?.status.success());
+    Ok(())
+}
+
+fn expect_keys(cluster: &Cluster, keys: &str) -> Result<()> {
+    let rows = wait_for("the rows", || cluster.sql()?.run("SELECT id FROM orders ORDER BY id"))?;
+    let found: Vec<_> = rows.into_iter().flatten().flatten().collect();
+    ensure!(found.join(",") == keys, "the table has {found:?}");
+    Ok(())
+}
+
+/// Checks the table, and again after each of two leaders has been killed.
+fn expect_keys_after_failovers(cluster: &Cluster, keys: &str) -> Result<()> {
+    expect_keys(cluster, keys)?;
+    for _ in 0..2 {
+        cluster.wait_for_green()?;
+        let leader = cluster.store_leader()?;
+        cluster.kill(&leader)?;
+        expect_keys(cluster, keys)?;
+        cluster.restart(&leader)?;
+    }
+    Ok(())
+}
