@@ -20,10 +20,7 @@ use crate::wire::{CaptureTarget, Change};
 /// order, and will stay in the table.
 pub fn before_writing(id: TableId) {
     let Some(table) = Table::open(id, LockMode::Held) else { return };
-    // A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
-    if IndexesTable::is(&table) && !transaction::is_superuser() {
-        refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
-    }
+    guard_catalogue(&table);
     if !triggers::are_in_catalogue(id) {
         return;
     }
@@ -42,6 +39,14 @@ pub fn before_writing(id: TableId) {
             session.transaction.captured_counts.expect_all(&table);
         }
     });
+}
+
+/// Fails if the table is `snapdex.indexes`, and the role that is about to change it is no superuser.
+/// A forged row could give one table another's index, and `pg_write_all_data` needs no grant.
+pub(super) fn guard_catalogue(table: &Table) {
+    if IndexesTable::is(table) && !transaction::is_superuser() {
+        refuse!(NO_PRIVILEGE, "only a superuser may write snapdex.indexes");
+    }
 }
 
 /// Captures a row that the executor has handed over.

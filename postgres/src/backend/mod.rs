@@ -127,6 +127,7 @@ pub fn between_commands() {
 
 /// Records that the running command truncates or rewrites a table.
 pub fn record_replaced(table: TableId) {
+    Table::open(table, LockMode::Held).inspect(capture::guard_catalogue);
     // Without the triggers there is no index, and nothing would settle this replacement.
     let has_triggers = |table: Table| triggers::state(&table) != TriggerState::Absent;
     if Table::open(table, LockMode::Held).is_some_and(has_triggers)
