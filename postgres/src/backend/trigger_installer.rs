@@ -12,19 +12,20 @@ use std::time::Duration;
 
 use crate::error::refuse;
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{LockMode, Table, TableId, worker};
+use crate::pg::{self, LockMode, Table, TableId, worker};
 
 const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_DOUBLINGS: u32 = 4;
 const MAX_ATTEMPTS: u32 = 12;
 
-/// Has a worker install the triggers, unless they exist or this transaction's own locks would block
-/// it.
+/// Has a worker install the triggers, unless they exist or this transaction's own locks or
+/// uncommitted changes would block it.
 pub fn install_triggers(table: TableId) {
     for attempt in 0..MAX_ATTEMPTS {
         let trigger_state = Table::peek(table, triggers::state);
         if trigger_state.is_none_or(|trigger_state| trigger_state == TriggerState::Complete)
             || table.is_locked(LockMode::Write)
+            || pg::has_own_catalogue_rows(table)
         {
             return;
         }

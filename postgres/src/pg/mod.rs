@@ -51,7 +51,7 @@ pub use self::snapshot::{
 };
 pub use self::table::{Attribute, LockMode, Table, TableId};
 pub use self::table_identity::{
-    DatabaseId, TableIdentity, TableStorage, try_lock_system_catalogues,
+    DatabaseId, TableIdentity, TableStorage, has_own_catalogue_rows, try_lock_system_catalogues,
 };
 pub use self::trigger_fast_path::{ChangedRow, install_trigger_fast_path};
 pub use self::tuple::{ColumnKind, MappedColumn, Tid, Tuple};

@@ -239,6 +239,23 @@ pub(super) fn has_trigger_rows(table: TableId) -> bool {
         .is_empty()
 }
 
+/// Whether this transaction has changed the table's row in `pg_class`, as `GRANT` does with no lock,
+/// or has created the extension. No other transaction can then add the triggers.
+pub fn has_own_catalogue_rows(table: TableId) -> bool {
+    // SAFETY: the tuple's page is pinned.
+    let read = |tuple: HeapTuple| unsafe {
+        let xmin = pg_sys::HeapTupleHeaderGetXmin((*tuple).t_data);
+        pg_sys::TransactionIdIsCurrentTransactionId(xmin).then_some(())
+    };
+    // In both catalogues, the OID is the first column.
+    let is_own = |catalogue, index, object| {
+        !scan(catalogue, index, 1, object, std::ptr::null_mut(), read).is_empty()
+    };
+    is_own(pg_sys::RelationRelationId, pg_sys::ClassOidIndexId, table.oid())
+        || super::extension()
+            .is_some_and(|it| is_own(pg_sys::ExtensionRelationId, pg_sys::ExtensionOidIndexId, it))
+}
+
 /// The table that a trigger is on, if it is one of ours.
 pub(super) fn captured_table(trigger: Oid) -> Option<TableId> {
     let read = |tuple| {
