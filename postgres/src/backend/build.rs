@@ -41,6 +41,7 @@ pub struct IndexBuild<'a> {
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
         let IndexBuild { table, body, definition, projection, retired, has_same_mapping } = self;
+        session.transaction.is_creating = true;
         let (generation, feed_id): (Generation, FeedId) =
             session.begin_writing()?.call(Call::Create {
                 table: table.id(),
@@ -48,6 +49,7 @@ impl IndexBuild<'_> {
                 projection: projection.clone(),
                 is_superuser: transaction::is_superuser(),
             })?;
+        session.transaction.is_creating = false;
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
         table.id().wait_for_writers();

@@ -47,6 +47,8 @@ pub struct TransactionState {
     pub tokens: Vec<(Command, Token)>,
     /// Whether it has asked the relay to hold any snapshot.
     pub has_holds: bool,
+    /// Whether it has asked for a generation, and has not learnt its number.
+    pub is_creating: bool,
     /// Keeps `VACUUM` away from what its tokens see. It has the least `xmin` among them.
     token_guard: Option<(Xid, SnapshotGuard)>,
     pub concurrent_overwrites: ConcurrentOverwrites,
@@ -199,10 +201,16 @@ impl BackendSession {
         concurrent_overwrites.roll_back(subtransaction);
         let from = commands.roll_back(subtransaction);
         let builds = index_changes.roll_back(subtransaction);
-        if self.close(Some(from), builds, short_timeout())
-            && let Some(connection) = &mut self.connection
-        {
+        let has_closed = self.close(Some(from), builds, short_timeout());
+        let is_creating = std::mem::take(&mut self.transaction.is_creating);
+        if let Some(connection) = self.connection.as_mut().filter(|_| has_closed || is_creating) {
             connection.queue(&Request::RolledBack(from));
+            // Only the relay knows that generation. It must be gone before the table is unlocked,
+            // since it may read columns that the rollback takes away.
+            if is_creating {
+                let nothing = Call::Close { tokens: vec![], builds: vec![] };
+                let _ = connection.call_within::<()>(nothing, short_timeout());
+            }
         }
     }
 

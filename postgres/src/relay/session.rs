@@ -121,7 +121,7 @@ impl RelaySession {
             }
             Request::RolledBack(from) => {
                 self.release(Some(from));
-                self.backfill = Ok(None);
+                self.abandon_backfill();
             }
             Request::Release => self.release(None),
             Request::Abort => {
@@ -319,6 +319,13 @@ impl RelaySession {
         }
     }
 
+    /// Abandons the build that is under way, whose generation the backend may not have learnt.
+    fn abandon_backfill(&mut self) {
+        if let Ok(Some((index, _))) = std::mem::replace(&mut self.backfill, Ok(None)) {
+            drop(close(&self.relay, Vec::new(), vec![index.generation()]));
+        }
+    }
+
     async fn create(
         &mut self,
         table: TableId,
@@ -379,6 +386,7 @@ impl RelaySession {
 impl Drop for RelaySession {
     fn drop(&mut self) {
         self.release(None);
+        self.abandon_backfill();
     }
 }
 
