@@ -82,6 +82,7 @@ CREATE FUNCTION snapdex.altered() RETURNS event_trigger
 
 -- A trigger needs no privilege to call its function. A trigger's condition does, so every role may
 -- execute snapdex.capture, which checks its caller itself.
+GRANT EXECUTE ON FUNCTION snapdex.capture(oid, tid, tid) TO PUBLIC;
 REVOKE ALL ON FUNCTION snapdex.truncated(), snapdex.rewriting(), snapdex.altered() FROM PUBLIC;
 
 CREATE EVENT TRIGGER snapdex_rewriting ON table_rewrite EXECUTE FUNCTION snapdex.rewriting();
