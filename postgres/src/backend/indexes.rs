@@ -80,7 +80,11 @@ pub fn replaced(id: TableId) {
     let table = Table::open(id, LockMode::Held).expect("its command has locked it");
     match catalogue::find(id) {
         Some(entry) => renew(&table, &entry),
-        None => settle(id),
+        // A failed first build has left its triggers, which counted the rows that are now gone.
+        None => {
+            with_session(|session| session.transaction.captured_counts.reset(id));
+            settle(id);
+        }
     }
 }
 
