@@ -24,6 +24,11 @@ unsafe extern "C-unwind" {
 /// Registers the relay, which PostgreSQL starts once the server takes writes, and again whenever it
 /// stops.
 pub fn register_relay() {
+    // `pg_upgrade` starts servers of its own, and must be able to drop the served database in them.
+    // SAFETY: it is set from the command line.
+    if unsafe { pg_sys::IsBinaryUpgrade } {
+        return;
+    }
     builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_DELAY)).load();
 }
 

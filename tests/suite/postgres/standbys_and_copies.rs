@@ -2,9 +2,13 @@
 //! that there is an index, and none of them may use it.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::{assert_fails, create_index, with_items};
@@ -47,6 +51,56 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
     sql.run("DELETE FROM items WHERE id = 4")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
     cluster.verify("items")
+}
+
+#[test]
+fn an_upgraded_server_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let programs = sql.value("SELECT setting FROM pg_config WHERE name = 'BINDIR'")?;
+    let extension = sql.value("SELECT current_setting('extension_destdir')")?;
+    let store = cluster.process("store-1")?;
+    kill(Pid::from_raw(store.pid()?), Signal::SIGINT)?;
+    wait_for("PostgreSQL to stop", || {
+        ensure!(!store.is_alive());
+        Ok(())
+    })?;
+
+    // The server's user may be unable to reach the cluster's folder by its path.
+    let work = tempfile::tempdir()?;
+    for name in ["data", "extension", "store.conf"] {
+        printed(Command::new("cp").arg("-a").arg(store.dir.join(name)).arg(work.path()).output()?)?;
+    }
+    let settings = work.path().join("store.conf");
+    let moved = work.path().join("extension").display().to_string();
+    let secret = work.path().join("secret");
+    fs::copy(cluster.secret_file(), &secret)?;
+    let owner = fs::metadata(store.dir.join("data"))?;
+    for path in [work.path(), &secret, &settings] {
+        chown(path, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    let text = fs::read_to_string(&settings)?.replace(&extension, &moved);
+    fs::write(&settings, format!("{text}snapdex.secret_file = '{}'\n", secret.display()))?;
+    let run = |program: &str, arguments: &str| {
+        let mut command = Command::new(format!("{programs}/{program}"));
+        command.args(arguments.split(' ')).args(["--username=postgres", "--no-sync"]);
+        printed(command.current_dir(&work).uid(owner.uid()).gid(owner.gid()).output()?)
+    };
+    run("initdb", "--pgdata=new --locale=C --encoding=UTF8 --auth=trust")?;
+    let [old, new] = ["data", "new"].map(|name| work.path().join(name));
+    fs::copy(old.join("postgresql.conf"), new.join("postgresql.conf"))?;
+    fs::copy(new.join("pg_hba.conf"), old.join("pg_hba.conf"))?;
+    run("pg_upgrade", &format!("-b {programs} -B {programs} -d data -D new"))?;
+
+    fs::remove_dir_all(store.dir.join("data"))?;
+    printed(Command::new("mv").arg(new).arg(store.dir.join("data")).output()?)?;
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    assert_eq!(sql.search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
 }
 
 #[test]
