@@ -67,6 +67,11 @@ pub fn ending(ending: TransactionEvent) {
         }
         return;
     }
+    // A process that is terminated inside `with_session` still drops its temporary tables, in a
+    // transaction of their own. That one cannot have written an indexed table.
+    if SESSION.with(|session| session.try_borrow_mut().is_err()) {
+        return;
+    }
     uncaptured_write_check::before_commit();
     indexes::record_moves();
     with_session(|session| {
