@@ -136,15 +136,6 @@ impl Snapshot {
             unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
         SnapshotGuard { snapshot, owner: BackendTransaction::current() }
     }
-
-    pub(super) fn while_active<T>(&self, work: impl FnOnce() -> T) -> T {
-        // SAFETY: it is registered. If `work` fails, the abort pops it.
-        unsafe { pg_sys::PushActiveSnapshot(self.0) };
-        let outcome = work();
-        // SAFETY: it is on top again.
-        unsafe { pg_sys::PopActiveSnapshot() };
-        outcome
-    }
 }
 
 impl Drop for Snapshot {

@@ -3,7 +3,7 @@
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use pgrx::{Spi, pg_sys};
+use pgrx::pg_sys;
 
 use super::{c_string, string};
 use crate::error::refuse;
@@ -97,14 +97,39 @@ pub fn can_prepare() -> bool {
     unsafe { max_prepared_xacts > 0 }
 }
 
-/// The id of the transaction that was prepared under this name.
+/// The id of the transaction that was prepared under this name. It calls the function behind the
+/// view `pg_prepared_xacts`, since a query would need a privilege and a snapshot.
 pub fn prepared_xid(name: &str) -> Option<Xid> {
-    let query = "SELECT pg_catalog.max(transaction::pg_catalog.text)::pg_catalog.int8 \
-        FROM pg_catalog.pg_prepared_xacts WHERE gid OPERATOR(pg_catalog.=) $1";
-    let snapshot = super::Snapshot::latest();
-    let read = || Spi::connect(|spi| spi.select(query, None, &[name.into()])?.first().get_one());
-    let low_bits: Option<i64> = snapshot.while_active(read).expect("the query is sound");
-    Some(next_xid().nearest(low_bits? as u32))
+    // SAFETY: the function returns one row for each call, whose first columns are an id and a text,
+    // and neither is null. It is called until it is done.
+    unsafe {
+        let mut function = pg_sys::FmgrInfo::default();
+        pg_sys::fmgr_info(pg_sys::F_PG_PREPARED_XACT.into(), &mut function);
+        let mut rows = pg_sys::ReturnSetInfo {
+            type_: pg_sys::NodeTag::T_ReturnSetInfo,
+            econtext: pg_sys::CreateStandaloneExprContext(),
+            ..Default::default()
+        };
+        let rows = &raw mut rows;
+        let mut call = pg_sys::FunctionCallInfoBaseData {
+            flinfo: &mut function,
+            resultinfo: rows.cast(),
+            ..Default::default()
+        };
+        let mut found = None;
+        loop {
+            let row = pg_sys::pg_prepared_xact(&mut call);
+            if (*rows).isDone == pg_sys::ExprDoneCond::ExprEndResult {
+                break;
+            }
+            let column = |number| pg_sys::GetAttributeByNum(row.cast_mut_ptr(), number, &mut false);
+            if string(pg_sys::text_to_cstring(column(2).cast_mut_ptr())).as_deref() == Some(name) {
+                found = Some(next_xid().nearest(column(1).value() as u32));
+            }
+        }
+        pg_sys::FreeExprContext((*rows).econtext, true);
+        found
+    }
 }
 
 pub fn is_superuser() -> bool {
