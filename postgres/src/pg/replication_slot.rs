@@ -47,6 +47,12 @@ impl ReplicationSlot {
         }
     }
 
+    /// The setting `max_slot_wal_keep_size`, unless it is unlimited.
+    pub fn max_kept_bytes() -> Option<u64> {
+        // SAFETY: it is this process's own variable.
+        u64::try_from(unsafe { pg_sys::max_slot_wal_keep_size_mb }).ok().map(|mib| mib << 20)
+    }
+
     /// Whether it has kept the WAL from `lsn` on.
     pub fn keeps(&self, lsn: Lsn) -> bool {
         (1..=lsn.0).contains(&self.locked(|slot| slot.data.restart_lsn))

@@ -31,6 +31,7 @@ const FILE: &str = "snapdex/feed-3";
 /// A checkpoint in the format before has no nonce, so nothing ties it to this WAL.
 const OLD_FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_BURST_BYTES: u64 = 1 << 20;
 
 pub struct DurableFeedLog {
     pub wal_state: WalReplayState,
@@ -103,7 +104,8 @@ impl DurableFeedLog {
         }
         self.writing = None;
         let (end, began) = self.checkpointed;
-        if began.elapsed() >= CHECKPOINT_INTERVAL && self.reader.position() > end {
+        let new_bytes = self.reader.position().0.saturating_sub(end.0);
+        if is_checkpoint_due(began.elapsed(), new_bytes, ReplicationSlot::max_kept_bytes()) {
             let checkpoint = self.begin_checkpoint();
             let (done, writing) = mpsc::channel();
             self.writing = Some(writing);
@@ -128,6 +130,14 @@ impl DurableFeedLog {
             feed: self.feed.image(),
         })
     }
+}
+
+/// PostgreSQL takes the slot away once that keeps `max_kept_bytes` of WAL, so a burst of writes
+/// cannot wait for the interval.
+fn is_checkpoint_due(elapsed: Duration, new_bytes: u64, max_kept_bytes: Option<u64>) -> bool {
+    let is_burst =
+        max_kept_bytes.is_some_and(|limit| new_bytes >= (limit / 4).max(MIN_BURST_BYTES));
+    is_burst || (elapsed >= CHECKPOINT_INTERVAL && new_bytes > 0)
 }
 
 /// The last incarnation of a feed that is lost: each writes a checkpoint before it serves. With no
@@ -203,4 +213,21 @@ fn read(
 
 fn random() -> io::Result<u64> {
     getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_checkpointed_long_before_the_slot_would_be_lost() {
+        const MIB: u64 = 1 << 20;
+        let soon = Duration::from_secs(1);
+        assert!(is_checkpoint_due(soon, 48 * MIB, Some(192 * MIB)));
+        assert!(!is_checkpoint_due(soon, 16 * MIB, Some(192 * MIB)));
+        assert!(!is_checkpoint_due(soon, 4096 * MIB, None));
+        assert!(!is_checkpoint_due(soon, 1, Some(0)));
+        assert!(is_checkpoint_due(CHECKPOINT_INTERVAL, 1, None));
+        assert!(!is_checkpoint_due(CHECKPOINT_INTERVAL, 0, None));
+    }
 }

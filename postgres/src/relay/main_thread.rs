@@ -127,6 +127,7 @@ impl MainThread {
             let now = Instant::now();
             if now >= next_signals {
                 worker::handle_signals();
+                self.log.checkpoint_if_due(&self.relay.runtime);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }
             if now >= next_maintenance {
@@ -323,6 +324,5 @@ impl MainThread {
         self.holds.sweep();
         self.hold_vacuum();
         self.advance_horizon();
-        self.log.checkpoint_if_due(&self.relay.runtime);
     }
 }
