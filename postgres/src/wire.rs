@@ -10,6 +10,7 @@ use snapdex_mvcc::{Command, Generation, Incarnation, RolledBackCommands, Snapsho
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
+use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, TableId};
 use crate::projection::Projection;
 use crate::xid::{PgSnapshot, Xid};
@@ -62,6 +63,7 @@ pub enum Call {
     /// Opens a token: `Token`.
     Export {
         view: StatementSnapshot,
+        role: RoleId,
         own_indexes: Vec<IndexCatalogueEntry>,
         own_drops: Vec<Generation>,
     },

@@ -88,7 +88,9 @@ pub fn export() -> String {
         session.transaction.guard_token(&snapshot, view.pg_snapshot.xmin);
         let unseen = view.command;
         session.transaction.has_holds = true;
-        let token = session.connection()?.call(Call::Export { view, own_indexes, own_drops })?;
+        let role = transaction::session_role();
+        let token =
+            session.connection()?.call(Call::Export { view, role, own_indexes, own_drops })?;
         session.transaction.tokens.push((unseen, token));
         Ok(token)
     });

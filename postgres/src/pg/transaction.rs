@@ -4,6 +4,7 @@ use std::ptr::null_mut;
 use std::time::Duration;
 
 use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
 
 use super::{c_string, string};
 use crate::error::refuse;
@@ -18,6 +19,10 @@ unsafe extern "C" {
 /// A subtransaction's number. One that begins later has a higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Subtransaction(pub u32);
+
+/// A role's OID.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoleId(u32);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Isolation {
@@ -130,6 +135,12 @@ pub fn prepared_xid(name: &str) -> Option<Xid> {
         pg_sys::FreeExprContext((*rows).econtext, true);
         found
     }
+}
+
+/// The role that the session belongs to, which `SET ROLE` does not change.
+pub fn session_role() -> RoleId {
+    // SAFETY: it reads this process's own state.
+    RoleId(unsafe { pg_sys::GetSessionUserId() }.to_u32())
 }
 
 pub fn is_superuser() -> bool {

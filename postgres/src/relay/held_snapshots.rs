@@ -15,10 +15,11 @@ use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_schema::{ErrorKind, Result};
 
+use crate::pg::transaction::RoleId;
 use crate::xid::{PgSnapshot, Xid};
 
-/// The memory for the tokens of all transactions together.
-const MAX_TOKEN_BYTES: usize = 64 << 20;
+/// The memory for the tokens of all transactions together. One role can take half of it.
+const MAX_TOKEN_BYTES: usize = 128 << 20;
 /// The memory of a held snapshot apart from its lists, including its hash table entries.
 const BYTES_PER_HOLD: usize = 1024;
 
@@ -29,7 +30,8 @@ pub struct HeldSnapshots {
     last_pin: u64,
     /// No held snapshot that needs the slot has an `xmin` before this.
     xmin: Option<Xid>,
-    token_bytes: usize,
+    /// The memory of the tokens of each role that has any.
+    token_bytes: HashMap<RoleId, usize>,
 }
 
 pub struct HeldSnapshot {
@@ -52,6 +54,7 @@ pub enum SnapshotOwner {
     /// committed.
     Transaction {
         pid: i32,
+        role: RoleId,
         own_indexes: Vec<IndexCatalogueEntry>,
         own_drops: Vec<Generation>,
     },
@@ -67,13 +70,17 @@ impl HeldSnapshots {
     ) {
         let hold = HeldSnapshot { pg_snapshot, feed_snapshot, holder, since: Instant::now() };
         self.xmin = self.xmin.into_iter().chain(hold.slot_xmin()).min();
-        self.token_bytes += hold.token_bytes();
+        if let Some((role, bytes)) = hold.token_bytes() {
+            *self.token_bytes.entry(role).or_default() += bytes;
+        }
         self.holds.insert(token, hold);
     }
 
-    /// Fails if transactions' tokens have used up their memory.
-    pub fn expect_room(&self) -> Result<()> {
-        if self.token_bytes < MAX_TOKEN_BYTES {
+    /// Fails if the role's tokens have as much memory as is still free. So no role can use up
+    /// another's.
+    pub fn expect_room(&self, role: RoleId) -> Result<()> {
+        let free_bytes = MAX_TOKEN_BYTES.saturating_sub(self.token_bytes.values().sum());
+        if self.token_bytes.get(&role).copied().unwrap_or(0) < free_bytes {
             return Ok(());
         }
         Err(ErrorKind::Overloaded
@@ -109,7 +116,9 @@ impl HeldSnapshots {
     }
 
     pub fn close(&mut self, token: Token) {
-        self.token_bytes -= self.holds.remove(&token).map_or(0, |hold| hold.token_bytes());
+        if let Some((role, bytes)) = self.holds.remove(&token).and_then(|hold| hold.token_bytes()) {
+            self.token_bytes.entry(role).and_modify(|held| *held -= bytes);
+        }
     }
 
     /// Releases the pins that are `unwanted`, by their tokens and ids.
@@ -124,6 +133,7 @@ impl HeldSnapshots {
     /// Releases the pins that have expired.
     pub fn sweep(&mut self) {
         self.deadlines.take_expired().into_iter().for_each(|token| self.close(token));
+        self.token_bytes.retain(|_, bytes| *bytes > 0);
         self.xmin = self.holds.values().filter_map(HeldSnapshot::slot_xmin).min();
     }
 
@@ -159,14 +169,15 @@ impl HeldSnapshot {
         (!matches!(self.holder, SnapshotOwner::Transaction { .. })).then_some(self.pg_snapshot.xmin)
     }
 
-    /// An estimate of its memory, if it is a transaction's token.
-    fn token_bytes(&self) -> usize {
-        let SnapshotOwner::Transaction { own_indexes, own_drops, .. } = &self.holder else {
-            return 0;
+    /// Its role and an estimate of its memory, if it is a transaction's token.
+    fn token_bytes(&self) -> Option<(RoleId, usize)> {
+        let SnapshotOwner::Transaction { role, own_indexes, own_drops, .. } = &self.holder else {
+            return None;
         };
         let lists = (&self.pg_snapshot, &self.feed_snapshot, own_indexes, own_drops);
         // A number that takes one byte when it is encoded takes up to eight in memory.
-        BYTES_PER_HOLD + 8 * postcard::to_stdvec(&lists).expect("plain data always encodes").len()
+        let encoded = postcard::to_stdvec(&lists).expect("plain data always encodes");
+        Some((*role, BYTES_PER_HOLD + 8 * encoded.len()))
     }
 
     /// A description for status reports.

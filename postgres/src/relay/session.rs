@@ -22,6 +22,7 @@ use super::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use super::main_thread::MainThread;
 use super::writer::{self, Writer};
 use crate::catalogue::FeedId;
+use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, TableId};
 use crate::projection::Projection;
 use crate::wal_record::WalRecord;
@@ -147,9 +148,10 @@ impl RelaySession {
                 let answer = self.search(number, target, view, body.into()).await;
                 answer.unwrap_or_else(|error| frame::<String>(number, Err(error)))
             }
-            Call::Export { view, own_indexes, own_drops } => {
-                let holder = SnapshotOwner::Transaction { pid: self.pid, own_indexes, own_drops };
-                frame(number, self.export(view, holder).await)
+            Call::Export { view, role, own_indexes, own_drops } => {
+                let holder =
+                    SnapshotOwner::Transaction { pid: self.pid, role, own_indexes, own_drops };
+                frame(number, self.export(view, role, holder).await)
             }
             Call::Import(token, backend) => frame(number, self.import(token, backend).await),
             Call::Register(pg_snapshot, backend) => {
@@ -257,13 +259,18 @@ impl RelaySession {
         }
     }
 
-    async fn export(&mut self, view: StatementSnapshot, holder: SnapshotOwner) -> Result<Token> {
+    async fn export(
+        &mut self,
+        view: StatementSnapshot,
+        role: RoleId,
+        holder: SnapshotOwner,
+    ) -> Result<Token> {
         let locate = self.locate(&view)?;
         let token = self.new_token(view.command)?;
         let is_guaranteed = self.tokens.len() <= GUARANTEED_TOKENS;
         let hold = move |main_thread: &mut MainThread| {
             if !is_guaranteed {
-                main_thread.holds.expect_room()?;
+                main_thread.holds.expect_room(role)?;
             }
             let feed_snapshot = locate(main_thread)?;
             main_thread.holds.add(token, view.pg_snapshot, feed_snapshot, holder);
