@@ -50,8 +50,9 @@ pub enum BuildStage {
 /// What cleanup must keep for a build. A REPEATABLE READ builder may search at the backfill in
 /// place of its own snapshot, which is older.
 pub enum BackfillSnapshot {
-    /// Its snapshot is yet to be mapped to the feed, and includes every commit up to here.
-    After(Position),
+    /// Its snapshot is yet to be mapped to the feed, and includes every commit up to `position`, and
+    /// all with ids before `xmin`.
+    After { position: Position, xmin: Xid },
     /// Its snapshot has this span.
     At(RangeInclusive<Position>),
 }
@@ -165,16 +166,26 @@ impl GenerationRegistry {
     /// scanned.
     pub fn floor(&self) -> Option<Position> {
         let floor = |build: &PendingBuild| match build.backfill {
-            BackfillSnapshot::After(position) => Some(position),
+            BackfillSnapshot::After { position, .. } => Some(position),
             BackfillSnapshot::At(_) => None,
         };
         self.builds.iter().filter_map(floor).min()
     }
 
+    /// No backfill that is yet to be mapped to the feed has an earlier `xmin`. Its builder does not
+    /// hold that back if it has registered an older snapshot.
+    pub fn xmin(&self) -> Option<Xid> {
+        let xmin = |build: &PendingBuild| match build.backfill {
+            BackfillSnapshot::After { xmin, .. } => Some(xmin),
+            BackfillSnapshot::At(_) => None,
+        };
+        self.builds.iter().filter_map(xmin).min()
+    }
+
     /// The spans of the other backfills whose builders are still open.
     pub fn spans(&self) -> impl Iterator<Item = RangeInclusive<Position>> {
         self.builds.iter().filter_map(|build| match &build.backfill {
-            BackfillSnapshot::After(_) => None,
+            BackfillSnapshot::After { .. } => None,
             BackfillSnapshot::At(span) => Some(span.clone()),
         })
     }

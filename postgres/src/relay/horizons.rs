@@ -18,7 +18,8 @@ impl MainThread {
     /// Logs a horizon, if there is a new one.
     pub fn advance_horizon(&mut self) {
         self.poll_backends();
-        let xmin = self.backends.xmin().map_or(self.latest.xmin, |it| it.min(self.latest.xmin));
+        let unmapped = self.backends.xmin().into_iter().chain(self.generations.xmin());
+        let xmin = unmapped.fold(self.latest.xmin, Ord::min);
         self.commit_order.forget(xmin, &self.latest);
 
         // A horizon takes up a position itself, so one that passed the last change would never

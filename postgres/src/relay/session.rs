@@ -348,7 +348,10 @@ impl RelaySession {
         let builder = *self.builder.insert(self.xid);
         let capture = CaptureTarget { generation, projection };
         let begin = move |main_thread: &mut MainThread| {
-            let backfill = BackfillSnapshot::After(main_thread.settled());
+            let backfill = BackfillSnapshot::After {
+                position: main_thread.settled(),
+                xmin: main_thread.latest.xmin,
+            };
             let begun = main_thread.generations.begin(PendingBuild {
                 builder,
                 table,
