@@ -4,6 +4,9 @@
 //! outlives it. So wherever transactions can be prepared, each writer keeps a copy of what it sent,
 //! and `PREPARE` makes that durable. A later relay sends it again, before `COMMIT PREPARED`.
 //!
+//! Most writers are never prepared, so the copy must not fail them or fill the disk. It is given up
+//! and deleted when it passes `temp_file_limit` or room gets short, and then only `PREPARE` fails.
+//!
 //! The file is the frames, and then a checksum of the transaction's id and of them.
 
 use std::fs::{self, File};
@@ -12,6 +15,8 @@ use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
 
+use crate::disk_space;
+use crate::pg::transaction;
 use crate::xid::Xid;
 
 const FOLDER: &str = "snapdex/prepared";
@@ -23,13 +28,20 @@ pub struct PreparedTransactionSpool {
     held: Vec<u8>,
     /// The checksum of what is in the file.
     sum: Hasher,
+    spilled_bytes: u64,
     /// The file, once there is one; or why the copy is incomplete.
     file: io::Result<Option<File>>,
 }
 
 impl PreparedTransactionSpool {
     pub fn new(xid: Xid) -> PreparedTransactionSpool {
-        PreparedTransactionSpool { xid, held: Vec::new(), sum: sum_for(xid), file: Ok(None) }
+        PreparedTransactionSpool {
+            xid,
+            held: Vec::new(),
+            sum: sum_for(xid),
+            spilled_bytes: 0,
+            file: Ok(None),
+        }
     }
 
     /// Adds a frame. A write error matters only if the transaction is prepared, so it is reported
@@ -38,6 +50,11 @@ impl PreparedTransactionSpool {
         self.held.extend(frame);
         if self.held.len() > MAX_HELD_BYTES {
             self.sum.update(&self.held);
+            if self.file.is_ok()
+                && let Err(error) = self.expect_room()
+            {
+                self.give_up(error);
+            }
             self.spill();
         }
     }
@@ -51,13 +68,31 @@ impl PreparedTransactionSpool {
         File::open(FOLDER)?.sync_all()
     }
 
+    fn expect_room(&self) -> io::Result<()> {
+        let bytes = self.spilled_bytes + self.held.len() as u64;
+        if transaction::temp_file_limit_bytes().is_some_and(|limit| bytes > limit) {
+            Err(io::Error::other("they exceed temp_file_limit"))
+        } else if !disk_space::has_plenty(Path::new(FOLDER)) {
+            Err(io::Error::other("the disk of the data directory is nearly full"))
+        } else {
+            Ok(())
+        }
+    }
+
     fn spill(&mut self) {
-        let append = |file: Option<File>| {
-            let mut file = file.map_or_else(|| File::create(path(self.xid)), Ok)?;
-            file.write_all(&self.held).map(|()| Some(file))
-        };
-        self.file = std::mem::replace(&mut self.file, Ok(None)).and_then(append);
+        if let Ok(file) = &mut self.file {
+            let opened = file.take().map_or_else(|| File::create(path(self.xid)), Ok);
+            match opened.and_then(|opened| file.insert(opened).write_all(&self.held)) {
+                Ok(()) => self.spilled_bytes += self.held.len() as u64,
+                Err(error) => self.give_up(error),
+            }
+        }
         self.held.clear();
+    }
+
+    fn give_up(&mut self, reason: io::Error) {
+        self.file = Err(reason);
+        let _ = fs::remove_file(path(self.xid));
     }
 }
 

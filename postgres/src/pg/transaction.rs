@@ -97,6 +97,12 @@ pub fn expect_writable(function: &str) {
     unsafe { pg_sys::PreventCommandIfReadOnly(c_string(function).as_ptr()) }
 }
 
+/// The setting `temp_file_limit`, unless it is unlimited.
+pub fn temp_file_limit_bytes() -> Option<u64> {
+    // SAFETY: it is this process's own variable.
+    u64::try_from(unsafe { pg_sys::temp_file_limit }).ok().map(|kib| kib << 10)
+}
+
 pub fn can_prepare() -> bool {
     // SAFETY: it is set at startup.
     unsafe { max_prepared_xacts > 0 }

@@ -13,7 +13,6 @@
 mod backend_snapshots;
 mod commit_order;
 mod database;
-mod disk_space;
 mod feed_log;
 mod frame_reader;
 mod generations;
@@ -48,9 +47,9 @@ use tokio::sync::oneshot;
 use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
 use crate::pg::shared_memory::{self, RelaySharedCounters};
-use crate::pg::{Snapshot, worker};
+use crate::pg::{Snapshot, transaction, worker};
 use crate::xid::Xid;
-use crate::{catalogue, settings, spool, wire};
+use crate::{catalogue, disk_space, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -167,6 +166,10 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
+    // The first checkpoint may need the room that ended transactions have taken. After a crash, the
+    // id of one of them may not have been handed out again yet.
+    let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
+    spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
     let log = DurableFeedLog::open(worker::in_transaction(|| {
         !catalogue::read(&Snapshot::executing()).is_empty()
     }))?;

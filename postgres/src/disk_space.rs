@@ -25,6 +25,11 @@ pub async fn report() -> DiskReport {
     spawn_blocking(measure_all).await.ok().flatten().unwrap_or_default()
 }
 
+/// Whether the disk of this folder is still far from low, so that it can take what is optional.
+pub fn has_plenty(dir: &Path) -> bool {
+    measure(dir).is_none_or(|report| report.free_bytes >= 2 * report.reserve_bytes)
+}
+
 fn measure(dir: &Path) -> Option<DiskReport> {
     // A file system that gives no size is not thereby full.
     let figures = statvfs(dir).ok().filter(|figures| figures.blocks() > 0)?;
