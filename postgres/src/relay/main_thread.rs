@@ -203,6 +203,9 @@ impl MainThread {
 
     /// Returns the link for a build. The first build takes ownership of the cluster.
     pub fn adopt(&mut self, is_superuser: bool) -> Result<Link> {
+        if let Some(problem) = &*self.relay.port_problem.lock() {
+            return Err(ErrorKind::Unavailable.because(problem.clone()));
+        }
         match self.log.wal_state.ownership {
             ClusterOwnership::PossibleCopy if !is_superuser => {
                 return Err(ErrorKind::Unavailable.because(

@@ -40,12 +40,13 @@ use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
 use snapdex_protocol::{Cluster, ClusterIdentity, Network, Router, bind, essential};
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
-use tokio::net::UnixListener;
+use tokio::net::{TcpListener, UnixListener};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
+use self::wal_state::ClusterOwnership;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::{Snapshot, transaction, worker};
 use crate::xid::Xid;
@@ -66,6 +67,8 @@ pub struct Relay {
     network: Network,
     feed: Arc<CommitFeed>,
     leases: HorizonLeases,
+    /// Why the nodes cannot reach it yet, if they cannot.
+    port_problem: Mutex<Option<String>>,
     link: OnceLock<Link>,
     /// The writers whose changes are durable, and whose outcomes the WAL has yet to tell.
     committing: Mutex<BTreeMap<Xid, Transaction>>,
@@ -162,7 +165,8 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let me = cluster.stores[0].clone();
     let address = settings::listen().unwrap_or(me.address.clone());
     // Looking a name up starts a thread, which this one must not do.
-    let peers = runtime.block_on(runtime.spawn(async move { bind(&address).await }))??;
+    let first_address = address.clone();
+    let peers = runtime.block_on(runtime.spawn(async move { bind(&first_address).await }))?;
     let _ = std::fs::remove_file(wire::SOCKET);
     let backends = UnixListener::bind(wire::SOCKET)?;
     spool::make_folder()?;
@@ -173,6 +177,21 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let log = DurableFeedLog::open(worker::in_transaction(|| {
         !catalogue::read(&Snapshot::executing()).is_empty()
     }))?;
+    // A promoted standby has its primary's address. Its indexes are stale, so it needs no port for
+    // their tables to be written. A server that owns the cluster does, and if the port is taken, it
+    // may be a copy that must not disturb its original.
+    let (peers, port_problem) = match peers {
+        Ok(peers) => (Some(peers), None),
+        Err(error) if log.wal_state.ownership == ClusterOwnership::Adopted => Err(error)?,
+        Err(error) => {
+            let problem = format!(
+                "the Snapdex relay {error}, so no index can be built; give this server that \
+                 address, or change snapdex.store or snapdex.listen and restart"
+            );
+            pgrx::warning!("{problem}");
+            (None, Some(problem))
+        }
+    };
 
     let identity = ClusterIdentity::open(Path::new("snapdex"), cluster, &me, &[]);
     let cluster = &Cluster { identity, ..cluster.clone() };
@@ -191,6 +210,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
             Instant::now(),
         ),
         network,
+        port_problem: Mutex::new(port_problem),
         link: OnceLock::new(),
         committing: Mutex::default(),
         resuming: Default::default(),
@@ -202,12 +222,33 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let router =
         monitor.routes(router, || true).request(async |CheckDisk| disk_space::report().await);
     runtime.spawn(essential(monitor.run(())));
-    runtime.spawn(essential(router.request(async |VouchForSurvivors| ()).serve(peers, cluster)));
+    let router = router.request(async |VouchForSurvivors| ());
+    let serving = serve_nodes(relay.clone(), router, peers, address, cluster.clone());
+    runtime.spawn(essential(serving));
     runtime.spawn(essential(directory.run(me)));
     runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation_start.incarnation));
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
     main_thread.run(&queue)
+}
+
+/// If there is no listener yet, this waits until the address can be bound.
+async fn serve_nodes(
+    relay: Arc<Relay>,
+    router: Router,
+    mut peers: Option<TcpListener>,
+    address: String,
+    cluster: Cluster,
+) {
+    let peers = loop {
+        match peers {
+            Some(peers) => break peers,
+            None => tokio::time::sleep(100 * RETRY_DELAY).await,
+        }
+        peers = bind(&address).await.ok();
+    };
+    relay.port_problem.lock().take();
+    router.serve(peers, &cluster).await
 }
 
 async fn accept(relay: Arc<Relay>, backends: UnixListener) {

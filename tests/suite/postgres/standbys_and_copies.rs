@@ -54,6 +54,22 @@ fn a_standby_refuses_until_it_is_promoted_and_the_index_is_built_again() -> Resu
 }
 
 #[test]
+fn a_promoted_standby_that_lacks_its_primarys_address_takes_writes() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    // No machine has this address, which is reserved for documentation.
+    sql.run("ALTER SYSTEM SET snapdex.listen = '192.0.2.9:9650'")?;
+    fail_over_to_a_standby(&cluster, &mut sql)?;
+
+    let mut sql = cluster.sql()?;
+    assert_eq!(sql.value("SELECT pg_promote()")?, "t");
+    sql.run("DELETE FROM items WHERE id IN (2, 3)")?;
+    assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
+    assert_fails(sql.run("SELECT snapdex.rebuild_index('items')"), "57014", "snapdex.listen");
+    Ok(())
+}
+
+#[test]
 fn an_upgraded_server_takes_writes_and_is_refused_until_it_is_indexed_again() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
