@@ -18,6 +18,7 @@ pub extern "C-unwind" fn _PG_init() {
         settings::define();
         pg::shared_memory::reserve();
         pg::worker::register_relay();
+        pg::worker::register_slot_remover();
     }
     pg::install_trigger_fast_path(
         backend::capture::from_executor,
@@ -57,6 +58,12 @@ pub extern "C-unwind" fn snapdex_trigger_installer(_argument: pg_sys::Datum) {
 #[unsafe(no_mangle)]
 pub extern "C-unwind" fn snapdex_rebuilder(_argument: pg_sys::Datum) {
     backend::rebuilder::run();
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub extern "C-unwind" fn snapdex_slot_remover(_argument: pg_sys::Datum) {
+    pg::worker::slot_remover_main();
 }
 
 #[pg_extern]

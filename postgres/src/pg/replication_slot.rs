@@ -17,12 +17,17 @@ const NAME: &CStr = c"snapdex";
 pub struct ReplicationSlot(*mut pg_sys::ReplicationSlot);
 
 impl ReplicationSlot {
+    pub fn exists() -> bool {
+        // SAFETY: the name is static, and it takes its own lock.
+        !unsafe { pg_sys::SearchNamedReplicationSlot(NAME.as_ptr(), true) }.is_null()
+    }
+
     /// Takes the slot, if there is one.
     pub fn acquire() -> Option<ReplicationSlot> {
         // SAFETY: the name is static, and this process holds no slot yet.
         unsafe {
             pg_sys::CheckSlotRequirements();
-            if pg_sys::SearchNamedReplicationSlot(NAME.as_ptr(), true).is_null() {
+            if !ReplicationSlot::exists() {
                 return None;
             }
             pg_sys::ReplicationSlotAcquire(NAME.as_ptr(), true);
@@ -32,12 +37,9 @@ impl ReplicationSlot {
 
     /// Drops the `old` slot, if any, and creates one that keeps the WAL from now on.
     pub fn create(old: Option<ReplicationSlot>) -> ReplicationSlot {
-        // SAFETY: as above, once the old one has been let go.
+        old.into_iter().for_each(ReplicationSlot::remove);
+        // SAFETY: the name is static, and this process holds no slot now.
         unsafe {
-            if old.is_some() {
-                pg_sys::ReplicationSlotRelease();
-                pg_sys::ReplicationSlotDrop(NAME.as_ptr(), true);
-            }
             let lasting = pg_sys::ReplicationSlotPersistency::RS_PERSISTENT;
             pg_sys::ReplicationSlotCreate(NAME.as_ptr(), false, lasting, false);
             pg_sys::ReplicationSlotReserveWal();
@@ -45,6 +47,19 @@ impl ReplicationSlot {
             pg_sys::ReplicationSlotSave();
             ReplicationSlot(pg_sys::MyReplicationSlot)
         }
+    }
+
+    /// Lets the slot go, and leaves it as it is.
+    pub fn release(self) {
+        // SAFETY: we hold the slot.
+        unsafe { pg_sys::ReplicationSlotRelease() }
+    }
+
+    /// Drops the slot.
+    pub fn remove(self) {
+        self.release();
+        // SAFETY: the name is static, and this process holds no slot now.
+        unsafe { pg_sys::ReplicationSlotDrop(NAME.as_ptr(), true) }
     }
 
     /// The setting `max_slot_wal_keep_size`, unless it is unlimited.

@@ -1,18 +1,20 @@
-//! Background workers: the relay, the trigger installer that adds a table's triggers, and the
-//! rebuilder of a lost index.
+//! Background workers: the relay, the trigger installer that adds a table's triggers, the
+//! rebuilder of a lost index, and the one that drops the relay's slot on a standby.
 
 use std::ffi::{CStr, c_int};
 use std::panic::AssertUnwindSafe;
-use std::ptr::null;
+use std::path::Path;
+use std::ptr::{null, null_mut};
 use std::time::Duration;
 
 use pgrx::bgworkers::{
-    BackgroundWorker, BackgroundWorkerBuilder, BackgroundWorkerStatus, DynamicBackgroundWorker,
+    BackgroundWorker, BackgroundWorkerBuilder, BackgroundWorkerStatus, BgWorkerStartTime,
+    DynamicBackgroundWorker,
 };
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 
-use super::{TableId, c_string, shared_memory};
+use super::{ReplicationSlot, TableId, c_string, shared_memory, transaction};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,37 @@ pub fn register_relay() {
         return;
     }
     builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_DELAY)).load();
+}
+
+/// Registers a worker that drops the relay's slot, if this server starts as a standby. No relay
+/// runs there, so the slot of a former primary would keep all WAL. A promotion begins a new feed
+/// anyway.
+pub fn register_slot_remover() {
+    if Path::new("standby.signal").exists() {
+        BackgroundWorkerBuilder::new("snapdex slot remover")
+            .set_library("snapdex")
+            .set_function("snapdex_slot_remover")
+            .enable_shmem_access(None)
+            .set_start_time(BgWorkerStartTime::PostmasterStart)
+            .set_restart_time(Some(RESTART_DELAY))
+            .load();
+    }
+}
+
+/// The main function of that worker.
+pub fn slot_remover_main() {
+    install_signal_handlers();
+    // PostgreSQL loads its slots before it replays any WAL.
+    // SAFETY: it takes its own lock.
+    while unsafe { pg_sys::GetXLogReplayRecPtr(null_mut()) } == 0 && transaction::is_standby() {
+        transaction::pause(Duration::from_millis(100));
+    }
+    if transaction::is_standby() && ReplicationSlot::exists() {
+        ReplicationSlot::acquire().into_iter().for_each(ReplicationSlot::remove);
+        pgrx::log!(
+            "the replication slot \"snapdex\" was dropped, because this server is a standby"
+        );
+    }
 }
 
 /// Runs the trigger installer for `table` with this lock timeout, and waits for it to exit. Returns

@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use super::{assert_fails, create_index, with_items};
+use super::{assert_fails, create_index, wait_until, with_items};
 use crate::command_line::printed;
 
 /// Puts a standby in the server's place, which lacks the server's last commit.
@@ -67,6 +67,21 @@ fn a_promoted_standby_that_lacks_its_primarys_address_takes_writes() -> Result<(
     assert_fails(sql.search("items", "{}"), "57014", "rebuild_index");
     assert_fails(sql.run("SELECT snapdex.rebuild_index('items')"), "57014", "snapdex.listen");
     Ok(())
+}
+
+#[test]
+fn a_primary_that_becomes_a_standby_gives_up_its_slot() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    cluster.kill("store-1")?;
+    fs::write(cluster.process("store-1")?.dir.join("data/standby.signal"), "")?;
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    wait_until(&mut sql, "SELECT count(*) = 0 FROM pg_replication_slots")?;
+
+    assert_eq!(sql.value("SELECT pg_promote()")?, "t");
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    cluster.verify("items")
 }
 
 #[test]
