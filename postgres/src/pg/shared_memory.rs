@@ -16,6 +16,8 @@ use crate::xid::Xid;
 pub struct RelaySharedCounters {
     /// The number of the relay's incarnation while it serves, and otherwise 0.
     incarnation: AtomicU64,
+    /// How many relays have been started since one last served.
+    starts: AtomicU32,
     /// How many [`IncarnationCommitFence`]s are held.
     fences: AtomicU32,
     /// How many transactions that change the catalogue have come to their commit, and have ended.
@@ -46,6 +48,15 @@ impl RelaySharedCounters {
 
     pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {
         self.incarnation.store(incarnation.unwrap_or_default().number(), SeqCst);
+    }
+
+    /// Counts a relay's start, and returns how many there have been since one last served.
+    pub fn count_start(&self) -> u32 {
+        self.starts.fetch_add(1, SeqCst).wrapping_add(1)
+    }
+
+    pub fn reset_starts(&self) {
+        self.starts.store(0, SeqCst);
     }
 
     /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation

@@ -141,13 +141,11 @@ pub fn set_lock_timeout(timeout: Duration) {
     set(c"lock_timeout", &c_string(&timeout.as_millis().to_string()));
 }
 
-/// Connects the relay. Threads that were started before this take none of PostgreSQL's signals,
-/// and nor do any that they start.
+/// Connects the relay to its database.
 pub fn begin_relay(database: &str) {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
         shared_memory::get().inspect(|shared| shared.set_incarnation(None));
     }
-    install_signal_handlers();
     // SAFETY: this is a worker that has not connected yet, and the strings are copied.
     unsafe {
         pg_sys::BackgroundWorkerInitializeConnection(c_string(database).as_ptr(), null(), 0);
@@ -185,7 +183,9 @@ fn builder(name: &str, function: &str) -> BackgroundWorkerBuilder {
         .enable_spi_access()
 }
 
-fn install_signal_handlers() {
+/// Threads that were started before this take none of PostgreSQL's signals, and nor do any that
+/// they start.
+pub fn install_signal_handlers() {
     // SAFETY: these handlers only set flags, and signals are blocked until they are in place.
     unsafe {
         pg_sys::pqsignal(pg_sys::SIGTERM as _, Some(die));

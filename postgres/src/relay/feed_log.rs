@@ -69,8 +69,7 @@ impl DurableFeedLog {
                 (wal_state, WalReader::new(wal::end()), slot)
             }
         };
-        let checkpointed = (Lsn::default(), Instant::now());
-        let mut log = DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None };
+        let mut log = DurableFeedLog::new(wal_state, feed, slot, reader);
         let nonce = random()?;
         let above = incarnation_floor::read();
         wal::flush(wal::write(&WalRecord::Incarnation { random: nonce, above }));
@@ -79,6 +78,37 @@ impl DurableFeedLog {
         state_file::write(Path::new(FILE), &log.begin_checkpoint()?)?;
         _ = std::fs::remove_file(OLD_FILE);
         Ok(log)
+    }
+
+    /// Brings the checkpoint and the slot up to the end of the WAL, without beginning an
+    /// incarnation. It needs no database. If the feed is lost, the slot is dropped.
+    pub fn release_wal() -> io::Result<()> {
+        let Some(slot) = ReplicationSlot::acquire() else { return Ok(()) };
+        let feed = Arc::new(CommitFeed::default());
+        match recover(Some(&slot), &feed)? {
+            Ok((wal_state, reader)) => {
+                let mut log = DurableFeedLog::new(wal_state, feed, slot, reader);
+                let checkpoint = log.begin_checkpoint()?;
+                state_file::write(Path::new(FILE), &checkpoint)?;
+                log.slot.advance(checkpoint.lsn);
+                log.slot.release();
+            }
+            Err(reason) => {
+                pgrx::warning!("the replication slot \"snapdex\" is dropped, because {reason}");
+                slot.remove();
+            }
+        }
+        Ok(())
+    }
+
+    fn new(
+        wal_state: WalReplayState,
+        feed: Arc<CommitFeed>,
+        slot: ReplicationSlot,
+        reader: WalReader,
+    ) -> DurableFeedLog {
+        let checkpointed = (Lsn::default(), Instant::now());
+        DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None }
     }
 
     /// Extends the feed with all flushed WAL, and calls `committed` for each commit. Returns

@@ -54,6 +54,8 @@ use crate::{catalogue, disk_space, settings, spool, wire};
 
 const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A relay that fails is started again after a second.
+const STARTS_PER_WAL_RELEASE: u32 = 5;
 const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
@@ -154,9 +156,14 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let _ = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files);
     let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).try_init();
-    worker::begin_relay(&settings::database());
+    worker::install_signal_handlers();
 
     let shared = shared_memory::get().expect("the library was preloaded");
+    // Whatever keeps relays from serving, such as a dropped database, must not fill the disk.
+    if shared.count_start().is_multiple_of(STARTS_PER_WAL_RELEASE) {
+        DurableFeedLog::release_wal()?;
+    }
+    worker::begin_relay(&settings::database());
     shared.set_incarnation(None);
     while shared.is_fenced() {
         std::thread::sleep(RETRY_DELAY);
@@ -228,6 +235,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     runtime.spawn(essential(directory.run(me)));
     runtime.spawn(essential(accept(relay.clone(), backends)));
     shared.set_incarnation(Some(relay.incarnation_start.incarnation));
+    shared.reset_starts();
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
     main_thread.run(&queue)
 }
