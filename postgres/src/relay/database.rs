@@ -159,6 +159,7 @@ impl Database for Relay {
             settled: true,
             paired: false,
             holds_promise: false,
+            obstacle: None,
             membership: Membership::initial(&[self.network.cluster().stores[0].id()]),
         };
         let rebuilds = self.link.get().map_or(Vec::new(), |link| link.rebuilds());
