@@ -1,6 +1,6 @@
 //! The transitions of a Raft group, and the global facts (ghost state) that the invariants need.
 
-use snapdex_consensus::rejoin_rule::{ExclusivePartnerPromise, LogId};
+use snapdex_consensus::rejoin_rule::{self, ExclusivePartnerPromise, LogId};
 
 use super::member::{
     Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
@@ -23,6 +23,15 @@ pub struct Group {
     /// The founding voters from this one on have had no part in any step. They are all alike, so the
     /// next to have one may as well be the first of them.
     untouched: usize,
+    restore: RestoreStage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum RestoreStage {
+    NotYet,
+    /// The member whose disk of the abandoned history has been kept, with its term and its log.
+    Kept(usize, u8, Log),
+    PutBack,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,6 +64,10 @@ pub enum Action {
     AskReport(usize, usize),
     PromiseTo(usize, usize),
     DropPromise(usize),
+    /// Restores the group, and keeps this member's disk.
+    Restore(usize),
+    PutBack(usize),
+    GiveWay(usize),
 }
 
 impl Action {
@@ -63,6 +76,7 @@ impl Action {
         match self {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
             Restart(at, _) | RollBack(at, _) | DropPromise(at) => [at; 2],
+            Restore(at) | PutBack(at) | GiveWay(at) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
             HearOfRestart(at, peer) | AskReport(at, peer) | PromiseTo(at, peer) => [at, peer],
@@ -74,8 +88,7 @@ impl Group {
     pub fn new(scope: &ModelBounds) -> Group {
         let [voters, learners, spares] =
             [scope.voters, scope.learners, scope.spares].map(usize::from);
-        let founders =
-            Entry { term: 1, voters: MemberSet::of(0..voters), learners: MemberSet::default() };
+        let founders = Entry { term: 1, voters: MemberSet::of(0..voters), ..Entry::default() };
         let entry = |added| Entry { learners: MemberSet::of(voters..voters + added), ..founders };
         let log: Log = (0..=learners).map(entry).collect();
         let member = |me| {
@@ -107,6 +120,7 @@ impl Group {
             led: MemberSet::of([1]),
             has_led_twice: false,
             untouched: 1,
+            restore: RestoreStage::NotYet,
         }
     }
 
@@ -123,12 +137,21 @@ impl Group {
         !self.has_led_twice
     }
 
+    pub fn has_false_conflict(&self, scope: &ModelBounds) -> bool {
+        if !scope.compares || self.restore == RestoreStage::PutBack {
+            return false;
+        }
+        let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
+        histories.iter().any(|one| histories.iter().any(|other| one.conflicts_with(other)))
+    }
+
     /// Whether everything that may happen has, and the last term has committed on whole voters.
     pub fn has_recovered(&self, scope: &ModelBounds) -> bool {
         let (ActionCounts { changes, restarts, losses, deletions, .. }, (log, term)) =
             (self.used, &self.committed);
         [changes, restarts, losses, deletions, *term]
             == [scope.changes, scope.restarts, scope.losses, scope.deletions, scope.terms]
+            && (self.restore == RestoreStage::PutBack) == scope.is_restored
             && log[log.len() - 1].voters.iter().all(|at| self.members[at].rejoin.is_recovered())
     }
 
@@ -136,6 +159,7 @@ impl Group {
         for member in &self.members {
             let at = member.me;
             self.faults(scope, member, actions);
+            self.restoring(scope, member, actions);
             self.pairing(scope, member, actions);
             actions.extend(member.unheard.iter().map(|peer| Action::HearOfRestart(at, peer)));
             match member.part {
@@ -144,9 +168,8 @@ impl Group {
                     self.standing(scope, member, granted, counted, actions)
                 }
                 RaftRole::Follower if member.rejoin.is_recovered() => {}
-                RaftRole::Follower => {
-                    actions.extend(self.peers(member).map(|peer| Action::AskReport(at, peer.me)))
-                }
+                RaftRole::Follower => actions
+                    .extend(self.peers(scope, member).map(|peer| Action::AskReport(at, peer.me))),
             }
             let may_stand = member.rejoin.is_recovered() && member.newest().voters.has(at);
             if may_stand
@@ -161,15 +184,41 @@ impl Group {
     }
 
     /// Those with whom `member` has a session.
-    fn peers(&self, member: &Member) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|peer| {
-            peer.me != member.me && !peer.unheard.has(member.me) && !member.unheard.has(peer.me)
+    fn peers(&self, scope: &ModelBounds, member: &Member) -> impl Iterator<Item = &Member> {
+        let compares = scope.compares && scope.has(ProtocolSafeguard::ComparingHistories);
+        self.members.iter().filter(move |peer| {
+            peer.me != member.me
+                && !peer.unheard.has(member.me)
+                && !member.unheard.has(peer.me)
+                && !(compares && member.history(scope).conflicts_with(&peer.history(scope)))
         })
+    }
+
+    fn restoring(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
+        let at = member.me;
+        match self.restore {
+            _ if !scope.is_restored => return,
+            RestoreStage::NotYet => actions.push(Action::Restore(at)),
+            RestoreStage::Kept(kept, ..) => {
+                actions.extend((kept == at).then_some(Action::PutBack(at)))
+            }
+            RestoreStage::PutBack => {}
+        }
+        let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
+        if scope.has(ProtocolSafeguard::ComparingHistories)
+            && rejoin_rule::is_outvoted(
+                &histories[at],
+                &Vec::from_iter(&histories),
+                histories.len(),
+            )
+        {
+            actions.push(Action::GiveWay(at));
+        }
     }
 
     /// Those of them from whom it may ask a vote, or to whom it may send its log if it leads.
     fn raft_peers(&self, scope: &ModelBounds, member: &Member) -> impl Iterator<Item = &Member> {
-        self.peers(member).filter(|peer| {
+        self.peers(scope, member).filter(|peer| {
             peer.talks_to(scope, member.me, false) && member.talks_to(scope, peer.me, true)
         })
     }
@@ -182,7 +231,7 @@ impl Group {
             let agrees = |peer: &&Member| {
                 peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
             };
-            let partners = self.peers(member).filter(agrees);
+            let partners = self.peers(scope, member).filter(agrees);
             actions.extend(partners.map(|peer| Action::PromiseTo(member.me, peer.me)));
         }
     }
@@ -223,11 +272,13 @@ impl Group {
                 .filter(follows)
                 .map(|peer| Action::Replicate(at, peer.me)),
         );
-        if self.used.proposals < scope.proposals {
-            actions.push(Action::Propose(at));
-        }
         let has_own =
             leader.log[..leader.commit].last().is_some_and(|entry| entry.term == leader.term);
+        // Only the comparison of histories relies on this.
+        let must_wait = scope.compares && scope.has(ProtocolSafeguard::FirstEntryCommitted);
+        if self.used.proposals < scope.proposals && (has_own || !must_wait) {
+            actions.push(Action::Propose(at));
+        }
         let is_settled = changes(&leader.log).all(|index| index <= leader.commit);
         if self.used.changes < scope.changes
             && is_settled
@@ -289,7 +340,8 @@ impl Group {
             Action::Win(at) => {
                 let leader = &mut self.members[at];
                 leader.part = RaftRole::Leader { matched: [0; MAX_MEMBERS] };
-                leader.append(leader.newest());
+                let is_after_restore = self.restore != RestoreStage::NotYet;
+                leader.append(Entry { is_after_restore, ..leader.newest() });
                 self.has_led_twice |= self.led.has(leader.term.into());
                 self.led = self.led.with(leader.term.into());
             }
@@ -306,7 +358,7 @@ impl Group {
                 self.change(at, peer, MemberSet::without, MemberSet::without)
             }
             Action::Replicate(at, peer) => self.replicate(scope, at, peer),
-            Action::Commit(at) => self.commit(at),
+            Action::Commit(at) => self.commit(scope, at),
             Action::Restart(at, kept) => {
                 self.used.restarts += 1;
                 self.restart(scope, at, kept);
@@ -354,6 +406,20 @@ impl Group {
                     Some(HeldPartnerPromise { from: at, promise, membership });
             }
             Action::DropPromise(at) => self.members[at].held = None,
+            Action::Restore(at) => {
+                let Member { term, log, .. } = self.members[at];
+                let restore = RestoreStage::Kept(at, term, log);
+                *self = Group { restore, untouched: scope.voters.into(), ..Group::new(scope) };
+                (0..self.members.len()).for_each(|at| self.restart(scope, at, 1));
+            }
+            Action::PutBack(at) => {
+                let RestoreStage::Kept(_, term, log) = self.restore else { return };
+                let member = &mut self.members[at];
+                (member.term, member.log, member.commit) = (term, log, 1);
+                self.restore = RestoreStage::PutBack;
+                self.restart(scope, at, log.len());
+            }
+            Action::GiveWay(at) => self.lose(scope, at, 0, founding(scope)),
         }
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
@@ -435,7 +501,7 @@ impl Group {
         }
     }
 
-    fn commit(&mut self, at: usize) {
+    fn commit(&mut self, scope: &ModelBounds, at: usize) {
         let leader = &mut self.members[at];
         let voters = leader.newest().voters;
         let RaftRole::Leader { matched } = &mut leader.part else { return };
@@ -452,6 +518,10 @@ impl Group {
         matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
         leader.commit = index;
         let log = &leader.log[..index];
+        // A disk that extends the backup may still win while no proposal has been committed since.
+        if scope.is_restored && log[index - 2].term != leader.term {
+            return;
+        }
         let known = &self.committed.0;
         self.has_forked |= !log.starts_with(known) && !known.starts_with(log);
         if log.len() > known.len() {

@@ -1,8 +1,8 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
 use snapdex_consensus::rejoin_rule::{
-    self, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, RejoinReport, RejoinRole,
-    RejoinState,
+    self, ExclusivePartnerPromise, History, KnownMembership, LogCondition, LogId, RejoinReport,
+    RejoinRole, RejoinState, TermStart,
 };
 use snapdex_protocol::{MemberId, Membership};
 
@@ -21,6 +21,8 @@ pub struct MemberSet(u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u8,
+    /// Stands for its term's nonce.
+    pub is_after_restore: bool,
     pub voters: MemberSet,
     pub learners: MemberSet,
 }
@@ -108,7 +110,7 @@ pub fn changes(log: &[Entry]) -> impl DoubleEndedIterator<Item = usize> {
     (0..log.len()).filter(move |&at| at == 0 || members(at) != members(at - 1)).map(|at| at + 1)
 }
 
-fn membership((Entry { term, voters, learners }, index): (Entry, usize)) -> Membership {
+fn membership((Entry { term, voters, learners, .. }, index): (Entry, usize)) -> Membership {
     let [voters, learners] = [voters, learners].map(|set| set.iter().map(id).collect());
     Membership { index: index as u64, term: term.into(), voters, learners }
 }
@@ -121,6 +123,21 @@ impl Member {
 
     pub fn last(&self) -> LogId {
         LogId { term: self.newest().term.into(), index: self.log.len() as u64 }
+    }
+
+    pub fn history(&self, scope: &ModelBounds) -> History {
+        let opens_term = |&at: &usize| at == 0 || self.log[at].term != self.log[at - 1].term;
+        let start = |at: usize| {
+            let Entry { term, is_after_restore, .. } = self.log[at];
+            let nonce = is_after_restore && scope.has(ProtocolSafeguard::TermNonces);
+            TermStart { index: at as u64 + 1, term: term.into(), nonce: nonce.into() }
+        };
+        History {
+            lineage: (0..self.log.len()).filter(opens_term).map(start).collect(),
+            last: self.last(),
+            commit: self.commit as u64,
+            commit_term: self.term.into(),
+        }
     }
 
     pub fn append(&mut self, entry: Entry) {

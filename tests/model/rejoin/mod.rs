@@ -5,6 +5,10 @@
 //! candidate or a leader acts on its votes and acknowledgements in a later step, and keeps counting them
 //! until it learns of the sender's restart.
 //!
+//! The whole group may also be restored to its first state, after which one member may be given the disk that
+//! it had before that. Members then compare their logs with the real `History`. A follower in the model knows
+//! of no commit but those of memberships, which is the worst that a lazily saved commit index can do.
+//!
 //! The leader may make any single membership change, whether or not the member is in sync, and a member may
 //! start an election at any time. The model omits log compaction, ReadIndex, vouching and liveness. The
 //! seeded simulation in `crates/cluster/consensus` covers those.
@@ -20,6 +24,7 @@ use self::group::{Action, Group};
 
 const KEPT: &str = "a committed entry is in every later leader's log";
 const ONE_LEADER: &str = "a term has one leader";
+const NO_CONFLICT: &str = "logs of one history do not conflict";
 
 /// What bounds the histories.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +44,10 @@ pub struct ModelBounds {
     deletions: u8,
     /// Any of three voters may give a pairing promise to another, whether or not the third is down.
     promises: u8,
+    /// Whether members compare their histories.
+    compares: bool,
+    /// Whether the group is restored once. The new history has as many terms and proposals again.
+    is_restored: bool,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<ProtocolSafeguard>,
@@ -74,6 +83,12 @@ pub enum ProtocolSafeguard {
     InheritingPromise,
     /// The pairing promise's own term and log count towards `min_term` and `min_log`.
     PromisedBounds,
+    /// Nothing passes between members whose histories conflict.
+    ComparingHistories,
+    /// A term's nonce tells it from the same term of another history.
+    TermNonces,
+    /// A leader proposes nothing until the first entry of its term is committed.
+    FirstEntryCommitted,
 }
 
 impl ModelBounds {
@@ -115,6 +130,7 @@ impl Model for ModelBounds {
         vec![
             Property::always(KEPT, |_, group: &Group| group.keeps_what_is_committed()),
             Property::always(ONE_LEADER, |_, group: &Group| group.has_one_leader_a_term()),
+            Property::always(NO_CONFLICT, |scope, group: &Group| !group.has_false_conflict(scope)),
             Property::sometimes("it recovers from every fault", |scope, group: &Group| {
                 group.has_recovered(scope)
             }),

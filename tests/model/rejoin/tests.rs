@@ -7,7 +7,7 @@
 
 use super::ProtocolSafeguard::*;
 use super::group::Action::{self, *};
-use super::{KEPT, ModelBounds, ONE_LEADER};
+use super::{KEPT, ModelBounds, NO_CONFLICT, ONE_LEADER};
 use crate::{breaks, holds};
 
 fn three() -> ModelBounds {
@@ -122,6 +122,19 @@ fn a_paired_leader_with_a_learner(terms: u8, changes: u8) -> ModelBounds {
     }
 }
 
+fn three_that_compare() -> ModelBounds {
+    ModelBounds { terms: 3, compares: true, ..three() }
+}
+
+/// The disk that 1 keeps has a term of its own, which is the second or the third.
+fn a_restore(is_ahead: bool) -> ModelBounds {
+    const LEVEL: &[Action] =
+        &[Stand(1), AskVote(1, 0), Win(1), Replicate(1, 0), Commit(1), Propose(1), Restore(1)];
+    const AHEAD: &[Action] = &[Stand(1), Stand(1), AskVote(1, 0), Win(1), Restore(1)];
+    let opening = if is_ahead { AHEAD } else { LEVEL };
+    ModelBounds { terms: 4, losses: 0, compares: true, is_restored: true, opening, ..three() }
+}
+
 fn four_that_shrink() -> ModelBounds {
     ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
@@ -145,6 +158,13 @@ fn nor_do_two_members_that_pair_up() {
 }
 
 #[test]
+fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
+    holds(ModelBounds { terms: 3, ..a_restore(false) });
+    holds(a_restore(true));
+    holds(three_that_compare());
+}
+
+#[test]
 fn every_guard_is_needed() {
     for (scope, guard, promise) in [
         (three(), Suspicion, KEPT),
@@ -161,6 +181,9 @@ fn every_guard_is_needed() {
         (three_that_pair(), KeepingPromise, KEPT),
         (a_pairing_promise_outlives_a_boot(), InheritingPromise, KEPT),
         (three_that_pair(), PromisedBounds, KEPT),
+        (a_restore(true), ComparingHistories, KEPT),
+        (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
+        (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
     ] {
         breaks(scope.without(guard), promise);
     }
@@ -183,6 +206,7 @@ fn larger_groups_and_longer_histories_lose_nothing() {
     let unchanging = ModelBounds { terms: 3, ..three() };
     holds(ModelBounds { losses: 2, ..unchanging });
     holds(ModelBounds { restarts: 1, ..unchanging });
+    holds(ModelBounds { terms: 3, opening: &[], ..a_restore(false) });
     holds(ModelBounds { voters: 5, proposals: 0, ..three() });
     holds(ModelBounds { changes: 2, ..three_and_a_learner() });
     holds(ModelBounds { terms: 3, ..three_and_a_learner() });
