@@ -33,6 +33,9 @@ treat a commit as running. The replica may checkpoint, crash and clean up at any
 | 1 | 3 | 3 | 1 | 1 | 1 | 51,642,258 | 269 |
 | 2 | 2 | 2 | 2 | 2 | 1 | 60,922,382 | 338 |
 
+**A restore** (`visibility/restores.rs`). The database is backed up once, and started three times, on either copy. Three writers commit at once or
+at a reserved position, and the replica may checkpoint and crash. That is 2,832,188 states *. Each of its five guards is needed, in 5 to 7 steps.
+
 **The rejoin rule.** A loss leaves any prefix of the log, or none. Every term also logs an entry.
 
 | voters + learners | terms | proposals | changes | clean restarts | losses | states | CPU s |

@@ -36,12 +36,11 @@ fn while_down(
     names.iter().try_for_each(|name| cluster.restart(name))
 }
 
-/// Rebuilds the index, and checks that it takes a commit and matches the table.
+/// Waits until the index has been rebuilt, and checks that it takes a commit and matches the table.
 fn expect_usable(cluster: &Cluster) -> Result<()> {
-    wait_for("a rebuild", || cluster.sql()?.run("SELECT snapdex.rebuild_index('shop')"))?;
-    wait_for("a commit", || cluster.sql()?.run("UPDATE shop SET price = price + 1"))?;
-    cluster.wait_for_green()?;
-    cluster.verify("shop")
+    wait_for("an answer", || cluster.http(0).search("shop", "{}"))?;
+    sample_table::reprice(cluster, 1)?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(0), 1))
 }
 
 fn restored_database_uses_its_nodes(cluster: &Cluster) -> Result<()> {
@@ -71,22 +70,18 @@ fn a_transaction_does_not_find_the_rows_of_a_forgotten_one() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
     sample_table::create(&cluster, 0)?;
     while_down(&cluster, &["store-1"], || save(&cluster, "store-1", "backup"))?;
-    let write_and_find = |sql: &mut Sql, key: u64| {
-        sql.run(&format!("BEGIN; INSERT INTO shop (id, title, price) VALUES ({key}, 'new', 1)"))?;
+    let write_and_find = |sql: &mut Sql, price: u64| {
+        sql.run(&format!("BEGIN; INSERT INTO shop VALUES (1001, 'new', {price})"))?;
         let body = json!({"query": {"match": {"title": "new"}}}).to_string();
-        Ok(sql.search("shop", &body)?["hits"]["hits"][0]["_id"].take())
+        Ok(sql.search("shop", &body)?["hits"]["hits"][0]["_source"]["price"].take())
     };
     let mut forgotten = cluster.sql()?;
-    assert_eq!(write_and_find(&mut forgotten, 1001)?, "1001");
+    assert_eq!(write_and_find(&mut forgotten, 1)?, 1);
     // The replica has the change in its log, and has usually not saved its place in the feed.
     while_down(&cluster, &["node-1", "store-1"], || put_back(&cluster, "store-1", "backup"))?;
 
-    let found = wait_for("an answer", || {
-        let mut sql = cluster.sql()?;
-        write_and_find(&mut sql, 1002)
-            .inspect_err(|_| drop(sql.run("ROLLBACK; SELECT snapdex.rebuild_index('shop')")))
-    })?;
-    assert_eq!(found, "1002");
+    let found = wait_for("an answer", || write_and_find(&mut cluster.sql()?, 2))?;
+    assert_eq!(found, 2);
     Ok(())
 }
 

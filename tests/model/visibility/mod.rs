@@ -8,11 +8,14 @@
 //! no step for a search. Instead, in every state, the replica is asked about every snapshot that
 //! could ever have been granted, closed ones too, and must refuse or be right.
 //!
-//! Left out: the build of an index, trimming the feed, a database that is restored, and finding a
-//! side record's version by its key. The model test in `crates/engine/index` has most of those.
+//! [`restores`] adds a database that goes back to a backup, with simpler writers.
+//!
+//! Left out: the build of an index, trimming the feed, and finding a side record's version by its
+//! key. The model test in `crates/engine/index` has most of those.
 
 mod database;
 mod replica;
+mod restores;
 
 use stateright::{Model, Property};
 

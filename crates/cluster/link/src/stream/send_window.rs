@@ -78,9 +78,8 @@ pub enum AckOutcome {
 }
 
 impl SendWindow {
-    /// The first batch is empty and is sent alone, to check that the shard is at serial 0. A
-    /// database that was restored from a backup reuses an incarnation number. Without this check,
-    /// its changes would be skipped as repeats of the changes that it has forgotten.
+    /// The first batch is empty and is sent alone, to check that the shard accepts this
+    /// incarnation, and is at serial 0.
     pub fn new(incarnation: Incarnation, capacity_bytes: usize) -> SendWindow {
         let mut window = SendWindow {
             incarnation,

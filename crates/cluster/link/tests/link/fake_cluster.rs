@@ -161,8 +161,9 @@ fn definition(shards: u16) -> IndexDefinition {
     }
 }
 
+/// It believes that it leads, and can never confirm that.
 #[derive(Default)]
-struct IdleDatabase(CommitFeed);
+pub struct IdleDatabase(CommitFeed);
 
 #[async_trait]
 impl Database for IdleDatabase {

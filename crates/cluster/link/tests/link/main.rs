@@ -1,6 +1,7 @@
 //! The link's streams, against nodes that are slow, deposed, forgetful or ahead of it.
 
 mod fake_cluster;
+mod histories;
 
 use std::pin::pin;
 

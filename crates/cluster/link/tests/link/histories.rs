@@ -1,0 +1,75 @@
+//! A link that meets a later history. It may have been restored, but it may also have been deposed,
+//! or be a copy.
+
+use std::sync::Arc;
+
+use snapdex_link::{Link, routes};
+use snapdex_mvcc::{FeedCursor, Generation, Incarnation, IncarnationNonce, Position};
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::to_database::{DatabaseError, ReadFeed};
+use snapdex_protocol::to_node::{ChangeMap, IdentifyDatabase, MapAuthority, MapOffer, WatchMap};
+use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
+use tokio::sync::watch;
+
+use crate::fake_cluster::IdleDatabase;
+
+const OURS: Incarnation = Incarnation::new(2, 77);
+
+/// Serves `router` as the only node of a new cluster.
+async fn serve(router: Router) -> Network {
+    let listener = bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let nodes = vec![Member { name: "a".into(), address }];
+    let cluster = Cluster {
+        name: "shop".into(),
+        secret: [7; 32].into(),
+        identity: Default::default(),
+        nodes,
+        stores: vec![],
+    };
+    tokio::spawn(router.serve(listener, &cluster));
+    Network::new(&cluster)
+}
+
+#[tokio::test]
+async fn only_the_incarnation_that_the_nodes_name_is_told_to_go_above_them() {
+    let map = Arc::new(ClusterMap {
+        version: 1,
+        latest: Generation::new(9 << 20 | 1, 5),
+        map_voters: vec![MemberId::of("a")],
+        ..ClusterMap::default()
+    });
+    // The nonce of the node's database, and how often the node has been asked for it.
+    let database = Arc::new(watch::Sender::new((None, 0)));
+    let node = Router::default()
+        .request_with(&map, async |map, watch: WatchMap| match watch.is_confirmed {
+            false => Some(MapOffer { map, authority: MapAuthority::Leader }),
+            true => std::future::pending().await,
+        })
+        .request_with(&map, async |map, _: ChangeMap| Ok(map))
+        .request_with(&database, async |database, IdentifyDatabase| {
+            database.send_modify(|(_, asked)| *asked += 1);
+            database.borrow().0.map(|random| IncarnationNonce { since: Position(1), random })
+        });
+    let link = Link::start(OURS, Arc::new(IdleDatabase::default()), serve(node).await, []);
+
+    // The node has no database, and then another one. A second question follows a rejected answer.
+    for other in [None, Some(OURS.nonce() + 1)] {
+        database.send_replace((other, 0));
+        let mut asked = database.subscribe();
+        tokio::select! {
+            found = link.foreign_history() => panic!("{found:?}, although the database is {other:?}"),
+            _ = asked.wait_for(|(_, asked)| *asked >= 3) => {}
+        }
+    }
+    database.send_replace((Some(OURS.nonce()), 0));
+    assert_eq!(link.foreign_history().await.later.map(Incarnation::number), Some(9));
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_tell_a_reader_that_it_has_diverged() {
+    let network = serve(routes(Router::default(), Arc::new(IdleDatabase::default()))).await;
+    let request = ReadFeed { after: FeedCursor::default().at(Position(5)), shards: None };
+    let reply = network.call(MemberId::of("a"), &request).await.unwrap();
+    assert!(matches!(reply, Err(DatabaseError::NotLeading)), "{reply:?}");
+}
