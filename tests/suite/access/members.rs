@@ -59,7 +59,8 @@ fn not_even_members_can_take_all_of_a_nodes_files() -> Result<()> {
 
     let member = cluster.as_member()?;
     let runtime = Runtime::new()?;
-    let connect = || Ok(runtime.block_on(Network::connect_at(&member, &member.nodes[0].address))?);
+    let connect =
+        || Ok(runtime.block_on(Network::connect_at(&member, &member.nodes[0].address, None))?);
     let mut connections = Vec::new();
     while connections.len() < MAX_OPEN_FILES + 50 {
         connections.push(wait_for("a connection", connect)?);
@@ -117,7 +118,9 @@ fn a_member_with_the_wrong_secret_is_named_without_a_flood() -> Result<()> {
     let runtime = Runtime::new()?;
     for _ in 0..200 {
         assert!(
-            runtime.block_on(Network::connect_at(&stranger, &stranger.nodes[0].address)).is_err()
+            runtime
+                .block_on(Network::connect_at(&stranger, &stranger.nodes[0].address, None))
+                .is_err()
         );
     }
     assert!(complaints("cannot reach node-2")? <= 2, "there is one line for each channel");

@@ -132,14 +132,15 @@ fn noise_in_peer_frames() -> Result<()> {
         let mut random = Random::new(1);
         let runtime = tokio::runtime::Runtime::new()?;
         let member = cluster.as_member()?;
-        for address in peer_addresses(cluster)? {
+        for callee in member.members() {
             let mut samples = vec![noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]];
             for method in (0..50).chain(100..110) {
                 samples.extend((0..6).map(|kind| frame(kind, method, &[0xff; 30])));
             }
             for sample in samples {
-                let stream =
-                    runtime.block_on(Network::connect_at(&member, &address))?.into_std()?;
+                let stream = runtime
+                    .block_on(Network::connect_at(&member, &callee.address, Some(callee.id())))?
+                    .into_std()?;
                 stream.set_nonblocking(false)?;
                 exchange(stream, &sample)?;
             }

@@ -114,6 +114,7 @@ impl NodeDiscovery {
         let discovery = self.clone();
         let listener = self.clone();
         router
+            .allow_by_address::<DescribeCluster>()
             .request(move |DescribeCluster| {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })

@@ -108,7 +108,8 @@ async fn strangers_and_garbage_are_turned_away() {
     assert!(echo(&foreign, "hello").await.unwrap_err().contains("another cluster"));
 
     let address = &cluster.nodes[0].address;
-    for stream in [TcpStream::connect(address).await, Network::connect_at(&cluster, address).await]
+    for stream in
+        [TcpStream::connect(address).await, Network::connect_at(&cluster, address, None).await]
     {
         let mut stream = stream.unwrap();
         stream.write_all(&[0xff; 100]).await.unwrap();
@@ -127,7 +128,7 @@ async fn every_channel_needs_the_secret() {
         assert!(refusal.contains("the same secret"), "{refusal}");
         assert_eq!(echo(&Network::new(&cluster).on(channel), "hello").await.unwrap(), "hello");
     }
-    assert!(Network::connect_at(&impostor, &cluster.nodes[0].address).await.is_err());
+    assert!(Network::connect_at(&impostor, &cluster.nodes[0].address, None).await.is_err());
 }
 
 #[tokio::test]
@@ -135,7 +136,7 @@ async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
     let ((listener, cluster), (tap, tapped)) = (listen().await, listen().await);
     tokio::spawn(echoing().serve(listener, &cluster));
     let connect = async || TcpStream::connect(&cluster.nodes[0].address).await.unwrap();
-    let call_the_tap = || Network::connect_at(&cluster, &tapped.nodes[0].address);
+    let call_the_tap = || Network::connect_at(&cluster, &tapped.nodes[0].address, None);
     let (called, [callers, callees]) = tokio::join!(call_the_tap(), async {
         pass_on_handshake(&mut tap.accept().await.unwrap().0, &mut connect().await).await
     });
@@ -174,6 +175,20 @@ async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
         callee.write_all(&read(&mut caller, PROOF_BYTES).await).await.unwrap();
         expect_refusal(callee).await;
     });
+}
+
+/// Whoever holds an address can pass such a caller's handshake on to any member, and then take the
+/// connection over.
+#[tokio::test]
+async fn a_caller_that_names_no_callee_is_served_only_what_is_allowed_by_address() {
+    let (listener, cluster) = listen().await;
+    let router = Router::of(MemberId::of("a")).allow_by_address::<Echo>();
+    let router = router.request(async |Echo(text)| text).request(async |Count(texts)| texts.len());
+    tokio::spawn(router.serve(listener, &cluster));
+    let address = &cluster.nodes[0].address;
+    assert!(Network::call_at(&cluster, address, &Echo("hello".into())).await.is_ok());
+    assert!(Network::call_at(&cluster, address, &Count(vec![])).await.is_err());
+    assert!(Network::new(&cluster).call(MemberId::of("a"), &Count(vec![])).await.is_ok());
 }
 
 #[tokio::test]
@@ -223,7 +238,8 @@ async fn a_peer_that_is_only_slow_is_waited_for() {
 async fn a_peer_is_found_at_its_new_address_though_another_has_the_old() {
     let ((old, cluster), (new, moved)) = (listen().await, listen().await);
     let answering = |name: &'static str| {
-        Router::of(MemberId::of(name)).request(move |Echo(_)| async move { name.into() })
+        let router = Router::of(MemberId::of(name)).allow_by_address::<Echo>();
+        router.request(move |Echo(_)| async move { name.into() })
     };
     tokio::spawn(answering("usurper").serve(old, &cluster));
     tokio::spawn(answering("a").serve(new, &cluster));

@@ -192,20 +192,25 @@ impl Network {
         }
     }
 
-    /// Connects to whichever member of `cluster` is at `address`, and completes the handshake.
-    pub async fn connect_at(cluster: &Cluster, address: &str) -> io::Result<TcpStream> {
+    /// Connects to `callee`, or else to whichever member is at `address`, and completes the handshake.
+    pub async fn connect_at(
+        cluster: &Cluster,
+        address: &str,
+        callee: Option<MemberId>,
+    ) -> io::Result<TcpStream> {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        handshake::call(&mut stream, cluster, None, Channel::Control).await?.check()?;
+        handshake::call(&mut stream, cluster, callee, Channel::Control).await?.check()?;
         Ok(stream)
     }
 
-    /// Calls whichever member of `cluster` is at `address`, over a connection of its own.
+    /// Calls whichever member of `cluster` is at `address`, over a connection of its own. It serves
+    /// only the requests that it [allows by address](super::Router::allow_by_address).
     pub async fn call_at<R: Request>(
         cluster: &Cluster,
         address: &str,
         request: &R,
     ) -> io::Result<R::Reply> {
-        let stream = Network::connect_at(cluster, address).await?;
+        let stream = Network::connect_at(cluster, address, None).await?;
         let outbox = Outbox::default();
         let mut reply = None;
         outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());

@@ -60,6 +60,8 @@ pub struct Introduction {
     pub theirs: Affiliation,
     /// The caller's channel.
     pub channel: Channel,
+    /// The member that the caller asked for, if it named one.
+    pub callee: Option<MemberId>,
 }
 
 impl Introduction {
@@ -89,7 +91,7 @@ pub async fn call(
     let proof = |side| proof(cluster, side, &ours, &theirs);
     stream.write_all(&proof(CALLER).finalize().into_bytes()).await?;
     check_proof(proof(CALLEE), &read(stream).await?)?;
-    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel })
+    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel, callee })
 }
 
 /// The callee's side. It fails unless the caller has the secret.
@@ -107,7 +109,12 @@ pub async fn answer(
         return Err(refusal);
     }
     stream.write_all(&proof(CALLEE).finalize().into_bytes()).await?;
-    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel: theirs.channel })
+    Ok(Introduction {
+        ours: ours.affiliation,
+        theirs: theirs.affiliation,
+        channel: theirs.channel,
+        callee: theirs.callee,
+    })
 }
 
 /// Whether `error` means that the other side answered, but is not who it should be.

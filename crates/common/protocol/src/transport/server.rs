@@ -54,6 +54,8 @@ type ReplyFuture = BoxFuture<'static, Option<Vec<u8>>>;
 pub struct Router {
     handlers: HashMap<u16, Handler>,
     member: Option<MemberId>,
+    /// The methods that a caller may use without naming this member.
+    allowed_by_address: Vec<u16>,
     search_runtime: Option<Handle>,
 }
 
@@ -94,6 +96,14 @@ impl Router {
     /// A router that rejects connections that are meant for any other member.
     pub fn of(member: MemberId) -> Self {
         Router { member: Some(member), ..Router::default() }
+    }
+
+    /// Serves `R` even to a caller that knows only an address, and so names no member. `R` must be
+    /// harmless. A stranger who holds any address that such a caller tries can pass its handshake on
+    /// to this member, and then take the connection over.
+    pub fn allow_by_address<R: Request>(mut self) -> Self {
+        self.allowed_by_address.push(R::METHOD);
+        self
     }
 
     /// Has the connections of [`Channel::Search`], and their requests, run on `runtime`.
@@ -216,29 +226,44 @@ impl Router {
         })?;
         drop(ungreeted);
         introduction.check().inspect_err(|_| cluster.identity.note_refused(introduction.theirs))?;
+        let is_named = self.member.is_none() || introduction.callee == self.member;
         tokio::select! {
-            ended = self.serve_channel(stream, introduction.channel) => ended,
+            ended = self.serve_channel(stream, introduction.channel, is_named) => ended,
             () = cluster.identity.clone().changed_from(introduction.ours.id) => Ok(()),
         }
     }
 
-    async fn serve_channel(self: Arc<Self>, stream: TcpStream, channel: Channel) -> io::Result<()> {
+    async fn serve_channel(
+        self: Arc<Self>,
+        stream: TcpStream,
+        channel: Channel,
+        is_named: bool,
+    ) -> io::Result<()> {
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
-            return Err(self.serve_connection(stream, channel).await);
+            return Err(self.serve_connection(stream, channel, is_named).await);
         };
         // The socket has to leave this runtime's poller, and join the other's.
         let stream = stream.into_std()?;
-        let serving =
-            async move { Err(self.serve_connection(TcpStream::from_std(stream)?, channel).await) };
+        let serving = async move {
+            Err(self.serve_connection(TcpStream::from_std(stream)?, channel, is_named).await)
+        };
         AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
 
-    async fn serve_connection(&self, stream: TcpStream, channel: Channel) -> io::Error {
+    async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        channel: Channel,
+        is_named: bool,
+    ) -> io::Error {
         let replies =
             Arc::new(ReplySender { channel, outbox: Outbox::default(), overflowed: Notify::new() });
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
-        let receive = |frame| {
+        let receive = |frame: Frame| {
+            if !is_named && !self.allowed_by_address.contains(&frame.method) {
+                return Err(io::Error::other("it has not named the member that it calls"));
+            }
             self.dispatch(&frame, &replies, &slots);
             Ok(())
         };
