@@ -187,10 +187,10 @@ impl Group {
     fn peers(&self, scope: &ModelBounds, member: &Member) -> impl Iterator<Item = &Member> {
         let compares = scope.compares && scope.has(ProtocolSafeguard::ComparingHistories);
         self.members.iter().filter(move |peer| {
-            peer.me != member.me
-                && !peer.unheard.has(member.me)
-                && !member.unheard.has(peer.me)
-                && !(compares && member.history(scope).conflicts_with(&peer.history(scope)))
+            let have_met = !peer.unheard.has(member.me) && !member.unheard.has(peer.me);
+            let conflict =
+                || compares && member.history(scope).conflicts_with(&peer.history(scope));
+            peer.me != member.me && have_met && !conflict()
         })
     }
 
