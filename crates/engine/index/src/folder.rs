@@ -4,6 +4,7 @@
 //!   dir/3/                      the folder in use: the one with the highest number
 //!         41.segment            a part's rows
 //!         41.origin             the part's state when it was written
+//!         41.unresolved         the changes of writers that had no outcome then
 //!         41.52.history         undo records of later commits, written by checkpoint 52
 //!         57.manifest           the checkpoint: the manifest with the highest number
 //!   dir/damaged/                a folder that failed to open, kept until a peer's replaces it
@@ -27,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{IndexError, Result};
 
 /// The version of the layout of every file but segments, which have their own.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 const STAGING: &str = "staging";
 const DAMAGED: &str = "damaged";
@@ -40,6 +41,7 @@ pub struct FileId(pub u64);
 pub enum FileName {
     Segment(FileId),
     Origin(FileId),
+    Unresolved(FileId),
     History {
         part: FileId,
         manifest: FileId,
@@ -57,6 +59,7 @@ impl fmt::Display for FileName {
         match self {
             FileName::Segment(FileId(id)) => write!(f, "{id}.segment"),
             FileName::Origin(FileId(id)) => write!(f, "{id}.origin"),
+            FileName::Unresolved(FileId(id)) => write!(f, "{id}.unresolved"),
             FileName::History { part, manifest } => write!(f, "{}.{}.history", part.0, manifest.0),
             FileName::Manifest(FileId(id)) => write!(f, "{id}.manifest"),
             FileName::Draft(FileId(id)) => write!(f, "{id}.draft"),

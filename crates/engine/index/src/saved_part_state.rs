@@ -10,6 +10,9 @@
 //!   with the segment each twice the next       origin's writers are still unresolved
 //! ```
 //!
+//! The changes of writers that were unresolved when the segment was written have a file of their
+//! own, which the manifest drops with the last of those writers.
+//!
 //! The latest records are stored in the manifest, so that a part with few changes costs a
 //! checkpoint no file and no fsync. When they grow they move to a history file, which absorbs the
 //! preceding files that are not much larger. That keeps both the number of files and the number of
@@ -71,16 +74,17 @@ struct InitialPartState {
     /// The words of the newest view's bitmap.
     visible: Vec<u64>,
     undo_log: Vec<Arc<UndoRecord>>,
-    unresolved: UnresolvedChanges,
 }
 
-/// Writes the origin file of a new segment.
+/// Writes the origin file of a new segment, and its unresolved changes if it has any.
 pub fn write_initial_state(folder: &ReplicaFolder, part_state: &PartWithVisibility) -> Result<()> {
     let origin = InitialPartState {
         visible: part_state.newest.words().collect(),
         undo_log: part_state.undo_log.iter().cloned().collect(),
-        unresolved: part_state.unresolved.clone(),
     };
+    if !part_state.unresolved.is_empty() {
+        folder.write(&FileName::Unresolved(part_state.id), &part_state.unresolved)?;
+    }
     folder.write(&FileName::Origin(part_state.id), &origin)
 }
 
@@ -128,8 +132,11 @@ impl SavedPartState {
             fit.then_some(records.into_iter()).ok_or_else(mismatch)
         };
 
-        let InitialPartState { visible, undo_log, mut unresolved } =
-            folder.read(&FileName::Origin(self.id))?;
+        let InitialPartState { visible, undo_log } = folder.read(&FileName::Origin(self.id))?;
+        let mut unresolved = match self.unresolved_name() {
+            Some(name) => folder.read(&name)?,
+            None => UnresolvedChanges::default(),
+        };
         if visible.len() != docs.div_ceil(64) as usize || unresolved.docs().any(|doc| doc.0 >= docs)
         {
             return Err(mismatch());
@@ -151,7 +158,14 @@ impl SavedPartState {
     /// The files that it needs.
     pub fn names(&self) -> impl Iterator<Item = FileName> {
         let undo_log = self.files.iter().map(|file| self.history_name(file));
-        [FileName::Segment(self.id), FileName::Origin(self.id)].into_iter().chain(undo_log)
+        [FileName::Segment(self.id), FileName::Origin(self.id)]
+            .into_iter()
+            .chain(self.unresolved_name())
+            .chain(undo_log)
+    }
+
+    fn unresolved_name(&self) -> Option<FileName> {
+        (!self.writers.is_empty()).then_some(FileName::Unresolved(self.id))
     }
 
     fn file_latest(&mut self, context: &PartSaveParameters) -> Result<()> {

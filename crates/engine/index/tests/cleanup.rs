@@ -182,6 +182,29 @@ fn a_pin_costs_one_more_version_a_row_and_gives_it_all_back() {
 }
 
 #[test]
+fn side_records_that_were_checkpointed_leave_the_disk_when_their_writer_aborts() {
+    const ROWS: i64 = 20_000;
+    let mut shard = TestShard::built(ROWS);
+    let fresh = shard.disk_bytes();
+
+    // The new row keeps the segment that the side records are saved with from being deleted.
+    let writer = Writer { incarnation: Incarnation(1), id: u64::MAX };
+    let stamp = Stamp { writer, command: Command(0) };
+    shard.send((1..ROWS).map(|key| Change::SideRecord(stamp, Key::Int(key))));
+    shard.update(0..1, 1);
+    let checkpoint = shard.replica.start_checkpoint().unwrap();
+    shard.run(checkpoint);
+    let while_open = shard.disk_bytes();
+    assert!(while_open > fresh + 3.0 * ROWS as f64, "{while_open} against {fresh}");
+
+    shard.send([Change::Abort(writer)]);
+    let checkpoint = shard.replica.start_checkpoint().unwrap();
+    shard.run(checkpoint);
+    assert!(shard.disk_bytes() < fresh + ROWS as f64, "{} against {fresh}", shard.disk_bytes());
+    shard.assert_sees(&shard.now(), ROWS, |key| u32::from(key == 0));
+}
+
+#[test]
 fn steady_updates_leave_live_segments_mostly_live() {
     const ROWS: i64 = 30_000;
     let mut shard = TestShard::built(ROWS);
