@@ -4,6 +4,7 @@
 //! could wait for ever. Instead, the next member is asked as soon as the previous one has failed or
 //! is slow.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// If a store's machine loses power, its connections are not closed. TCP keepalive detects that.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_secs(2);
+
+/// Why a request was refused, if a smaller one might not be.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refusal(String);
 
 pub struct ClusterHttpClient {
     http: reqwest::Client,
@@ -114,10 +120,18 @@ impl ClusterHttpClient {
 
     async fn ask_any(&self, method: Method, path: &str, body: &str) -> Result<Value> {
         ensure!(!self.nodes.is_empty(), "no node's address is known; give --http");
-        let ask = |node| self.ask(node, method.clone(), path, body);
+        let refusal = OnceLock::new();
+        let ask = async |node| {
+            self.ask(node, method.clone(), path, body).await.inspect_err(|error| {
+                error.downcast_ref::<Refusal>().map(|it| refusal.set(it.clone()));
+            })
+        };
         let answered =
             first_success(&self.nodes, self.favourite.load(Ordering::Relaxed), ask).await;
-        let (node, answer) = answered.context("no node answers; is the cluster running?")?;
+        let (node, answer) = answered.map_err(|error| match refusal.into_inner() {
+            Some(refusal) => refusal.into(),
+            None => error.context("no node answers; is the cluster running?"),
+        })?;
         self.favourite.store(node, Ordering::Relaxed);
         answer
     }
@@ -138,8 +152,7 @@ impl ClusterHttpClient {
         let status = response.status();
         let answer: Value = serde_json::from_slice(&response.bytes().await?)
             .map_err(|_| anyhow!("it answers HTTP {status}, but not in JSON"))?;
-        let reason =
-            || anyhow!("{}", answer["error"]["reason"].as_str().unwrap_or(status.as_str()));
+        let reason = answer["error"]["reason"].as_str().unwrap_or(status.as_str()).to_owned();
         match status.as_u16() {
             200 => Ok(Ok(answer)),
             401 if self.admin_key.is_none() => Ok(Err(anyhow!(
@@ -148,8 +161,10 @@ impl ClusterHttpClient {
             ))),
             // The node may be the one with the wrong secret, so the others are asked too.
             401 => bail!("it has another secret than the one given; check --secret-file"),
-            400 | 403 | 404 => Ok(Err(reason())),
-            _ => Err(reason()),
+            400 => Ok(Err(Refusal(reason).into())),
+            403 | 404 => Ok(Err(anyhow!(reason))),
+            429 => Err(Refusal(reason).into()),
+            _ => Err(anyhow!(reason)),
         }
     }
 }

@@ -105,3 +105,34 @@ fn verify_reads_keys_bytewise_whatever_their_collation() -> Result<()> {
     printed(cluster.command(&["rebuild", "items"])?)?;
     cluster.verify("items")
 }
+
+#[test]
+fn verify_finds_the_indexed_table_in_any_schema() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    cluster.sql()?.run(
+        r#"CREATE SCHEMA shop;
+           CREATE TABLE shop.items (id bigint PRIMARY KEY, name text);
+           CREATE TABLE public.items (LIKE shop.items);
+           INSERT INTO shop.items VALUES (1, 'a')"#,
+    )?;
+    let mapping = r#"{"mappings": {"properties": {"name": {"type": "keyword"}}}}"#;
+    cluster.sql()?.run(&format!("SELECT snapdex.create_index('shop.items', '{mapping}')"))?;
+    assert!(printed(cluster.command(&["verify", "items"])?)?.contains("equal: 1 row"));
+    Ok(())
+}
+
+#[test]
+fn verify_asks_for_fewer_rows_when_they_are_too_wide_for_a_node() -> Result<()> {
+    let options = Cluster::options().postgres().env("SNAPDEX_REQUEST_MEMORY", "64");
+    let cluster = options.start()?;
+    let mut sql = cluster.sql()?;
+    sql.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY, name text);
+         INSERT INTO items SELECT n, repeat('x', 8000) FROM generate_series(1, 5000) n",
+    )?;
+    let mapping = r#"{"mappings": {"properties": {"name": {"type": "text"}}}}"#;
+    sql.run(&format!("SELECT snapdex.create_index('items', '{mapping}')"))?;
+    assert_eq!(cluster.http(0).post("/items/_search", r#"{"size": 5000}"#)?.status, 429);
+    assert!(printed(cluster.command(&["verify", "items"])?)?.contains("equal: 5,000 rows"));
+    Ok(())
+}

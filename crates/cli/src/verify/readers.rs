@@ -1,5 +1,7 @@
 //! The table and the index, each read a page at a time at the same snapshot.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use snapdex_query::limits::MAX_RESULT_WINDOW as PAGE_ROWS;
@@ -8,7 +10,7 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Column, Row, Statement};
 
 use super::table_value::TableValue;
-use crate::cluster_http_client::{ClusterHttpClient, SEARCH_TIMEOUT};
+use crate::cluster_http_client::{ClusterHttpClient, Refusal, SEARCH_TIMEOUT};
 
 pub struct TableAndIndex<'a> {
     client: &'a ClusterHttpClient,
@@ -20,6 +22,8 @@ pub struct TableAndIndex<'a> {
     session: tokio_postgres::Client,
     token: String,
     pages: TablePager,
+    /// How many hits to ask for. It is halved whenever a page is too large for a node.
+    index_page_rows: Cell<usize>,
 }
 
 /// How the table is read in the index's order of keys, which for text is bytewise.
@@ -57,9 +61,17 @@ impl<'a> TableAndIndex<'a> {
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
+        // PostgreSQL's table may be in any schema, and another schema may have one of that name.
+        let relation: String = if is_postgres {
+            let query = "SELECT relation::text FROM snapdex.indexes WHERE name = $1 LIMIT 1";
+            let row = session.query_opt(query, &[&table]).await?;
+            row.context("the database has no such index")?.try_get(0)?
+        } else {
+            identifier(table)
+        };
         let key = identifier(key);
         let others: String = columns.iter().map(|name| format!(", {}", identifier(name))).collect();
-        let select = format!("SELECT {key}{others} FROM {}", identifier(table));
+        let select = format!("SELECT {key}{others} FROM {relation}");
         let order = format!("ORDER BY {key} LIMIT {PAGE_ROWS}");
         let first = session.prepare(&format!("{select} {order}")).await?;
         let is_text = matches!(
@@ -84,6 +96,7 @@ impl<'a> TableAndIndex<'a> {
             session,
             token,
             pages,
+            index_page_rows: Cell::new(PAGE_ROWS),
         })
     }
 
@@ -115,13 +128,22 @@ impl<'a> TableAndIndex<'a> {
     }
 
     pub async fn index_page(&self, after: Option<&Key>) -> Result<Vec<Hit>> {
-        let mut body = json!({"size": PAGE_ROWS, "sort": ["_id"]});
+        let mut body = json!({"sort": ["_id"]});
         match after {
             None => {}
             Some(Key::Int(key)) => body["search_after"] = json!([key]),
             Some(Key::Text(key)) => body["search_after"] = json!([key]),
         }
-        let mut answer = self.search(body).await?;
+        let mut answer = loop {
+            let rows = self.index_page_rows.get();
+            body["size"] = rows.into();
+            match self.search(body.clone()).await {
+                Err(error) if error.is::<Refusal>() && rows > 1 => {
+                    self.index_page_rows.set(rows / 2)
+                }
+                answer => break answer?,
+            }
+        };
         let hits = answer.pointer_mut("/hits/hits").and_then(Value::as_array_mut);
         hits.context("the answer has no hits")?.iter_mut().map(|hit| self.hit(hit)).collect()
     }
