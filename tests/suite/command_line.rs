@@ -225,6 +225,17 @@ fn liar(node: Http, from: &'static str, to: &'static str) -> Result<String> {
 }
 
 #[test]
+fn verify_reaches_a_table_that_is_named_like_an_endpoint() -> Result<()> {
+    let cluster = Cluster::start()?;
+    cluster.sql()?.run(
+        r#"CREATE TABLE _pins (id bigint PRIMARY KEY, n bigint);
+           INSERT INTO _pins VALUES (1, 1);
+           SELECT snapdex.create_index('_pins', '{"mappings": {"properties": {"n": {"type": "long"}}}}')"#,
+    )?;
+    cluster.verify("_pins")
+}
+
+#[test]
 fn verify_compares_every_type_to_the_last_digit() -> Result<()> {
     let cluster = cluster_with_every_type()?;
     cluster.verify("things")?;

@@ -11,12 +11,25 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Prints a line to standard output.
 pub fn say(line: impl Display) {
-    _ = writeln!(io::stdout(), "{line}");
+    _ = writeln!(io::stdout(), "{}", printable(line));
 }
 
 /// Prints a line to standard error.
 pub fn warn(line: impl Display) {
-    _ = writeln!(io::stderr(), "{line}");
+    _ = writeln!(io::stderr(), "{}", printable(line));
+}
+
+/// Escapes what a terminal would obey. Any role can put that in a table's name or in a row.
+fn printable(line: impl Display) -> String {
+    let mut text = String::new();
+    for character in line.to_string().chars() {
+        if character.is_control() && !matches!(character, '\n' | '\t') {
+            text.extend(character.escape_default());
+        } else {
+            text.push(character);
+        }
+    }
+    text
 }
 
 /// Shows a wait of unknown length.
@@ -42,5 +55,15 @@ pub fn count(number: impl Into<u64>, noun: &str) -> String {
     match number.into() {
         1 => format!("1 {noun}"),
         number => format!("{} {noun}s", indicatif::HumanCount(number)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_characters_do_not_reach_the_terminal() {
+        assert_eq!(printable("é\u{1b}[2J\r\u{9b}\n"), "é\\u{1b}[2J\\r\\u{9b}\n");
     }
 }

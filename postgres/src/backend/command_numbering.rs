@@ -15,13 +15,9 @@
 use std::ops::Range;
 
 use snapdex_mvcc::{Command, RolledBackCommands};
-use snapdex_schema::{ErrorKind, Result};
 
 use crate::pg::CommandId;
 use crate::pg::transaction::Subtransaction;
-
-/// Every shard that a transaction has changed gets its list of undone commands.
-const MAX_UNDONE_RANGES: usize = 1_000_000;
 
 /// One transaction's commands, in the order of their changes.
 #[derive(Default)]
@@ -110,17 +106,6 @@ impl CommandNumbering {
     }
 }
 
-/// Fails if the list is too long to be sent to the shards.
-pub fn expect_short(undone: &RolledBackCommands) -> Result<()> {
-    if undone.range_count() > MAX_UNDONE_RANGES {
-        return Err(ErrorKind::Overloaded.because(format!(
-            "this transaction has rolled back changes to indexed tables in more than \
-             {MAX_UNDONE_RANGES} separate places; split it into several transactions"
-        )));
-    }
-    Ok(())
-}
-
 fn gather(mut ranges: Vec<Range<u32>>) -> RolledBackCommands {
     ranges.sort_by_key(|range| range.start);
     let mut all = RolledBackCommands::default();
@@ -137,12 +122,12 @@ mod tests {
     #[test]
     fn too_many_undone_changes_are_refused() {
         let mut commands = CommandNumbering::default();
-        for n in 0..=MAX_UNDONE_RANGES as u32 {
+        for n in 0..=RolledBackCommands::MAX_RANGES as u32 {
             commands.stamp(CommandId(n), Subtransaction(1));
             commands.stamp(CommandId(n), Subtransaction(n + 2));
             commands.roll_back(Subtransaction(n + 2));
         }
-        assert!(expect_short(&commands.rolled_back()).is_err());
+        assert!(commands.rolled_back().expect_short().is_err());
     }
 
     proptest! {

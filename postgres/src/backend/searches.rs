@@ -9,7 +9,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
 use super::session::BackendSession;
-use super::{command_numbering, expect_named, indexes, with_session};
+use super::{expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, BackendTransaction, ImportError, LockMode, Snapshot, Table, TableId};
@@ -192,7 +192,7 @@ fn view(
         );
     }
     let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
-    command_numbering::expect_short(&hidden).or_raise();
+    hidden.expect_short().or_raise();
     let pg_snapshot = snapshot.to_pg_snapshot();
     // A foreign key's action, and any trigger that it fires, can have a later one.
     let is_only = transaction::isolation() != Isolation::ReadCommitted

@@ -11,7 +11,7 @@ use snapdex_link::Token;
 use snapdex_mvcc::{Command, Commit, Generation, Incarnation};
 use snapdex_schema::Result;
 
-use super::command_numbering::{self, CommandNumbering};
+use super::command_numbering::CommandNumbering;
 use super::concurrent_overwrites::ConcurrentOverwrites;
 use super::connection::{Connection, StreamOffset, commit_timeout, lost, shared, short_timeout};
 use super::index_changes::IndexChanges;
@@ -156,7 +156,7 @@ impl BackendSession {
             return Ok(None);
         };
         let rolled_back = self.transaction.commands.rolled_back();
-        command_numbering::expect_short(&rolled_back)?;
+        rolled_back.expect_short()?;
         let connection = self.connection()?;
         let commit: Option<Commit> = connection
             .call_within(Call::Prepare(rolled_back), timeout.saturating_sub(began.elapsed()))?;

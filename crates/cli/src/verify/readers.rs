@@ -184,9 +184,10 @@ fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Underscores are encoded too, so that a table called `_pins` is not taken for that endpoint.
 fn path_segment(name: &str) -> String {
     let encode = |byte: u8| match byte {
-        b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'_' | b'-' => char::from(byte).to_string(),
+        b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'-' => char::from(byte).to_string(),
         _ => format!("%{byte:02X}"),
     };
     name.bytes().map(encode).collect()

@@ -104,6 +104,8 @@ impl Transaction {
     }
 
     async fn send(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
+        // Each range that is added later needs a change, so this bounds the list.
+        self.rolled_back.expect_short()?;
         let serial = stream.send(change).await?;
         let (_, mark) =
             self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial));

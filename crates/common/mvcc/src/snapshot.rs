@@ -8,6 +8,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
+use snapdex_schema::{ErrorKind, Result};
 
 use crate::{Command, HighWaterMarks, IncarnationNonce, Position, Stamp, Writer};
 
@@ -153,6 +154,21 @@ impl OwnChanges {
 }
 
 impl RolledBackCommands {
+    /// Every shard that a transaction has changed gets the whole list.
+    pub const MAX_RANGES: usize = 1_000_000;
+
+    /// Fails if the list is too long to be sent to the shards.
+    pub fn expect_short(&self) -> Result<()> {
+        if self.0.len() > Self::MAX_RANGES {
+            return Err(ErrorKind::Overloaded.because(format!(
+                "this transaction has rolled back changes to indexed tables in more than {} \
+                 separate places; split it into several transactions",
+                Self::MAX_RANGES
+            )));
+        }
+        Ok(())
+    }
+
     /// Undoes `commands`, which must extend to the writer's current command.
     pub fn add(&mut self, mut commands: Range<Command>) {
         if commands.is_empty() {

@@ -6,7 +6,7 @@ mod histories;
 use std::pin::pin;
 
 use futures::FutureExt;
-use snapdex_mvcc::{Change, Command, Incarnation, Serial};
+use snapdex_mvcc::{Change, Command, Incarnation, RolledBackCommands, Serial};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::to_node::{AppliedSerial, NotLeader};
 use snapdex_schema::Key;
@@ -45,6 +45,17 @@ async fn a_million_rows_pass_in_order_through_a_bounded_queue() {
     }
     let commit = transaction.prepare().await.unwrap().unwrap();
     assert!(commit.marks.iter().map(|mark| mark.serial).eq([Serial(ROWS as u64)]));
+}
+
+#[tokio::test]
+async fn a_writer_with_too_many_rolled_back_ranges_can_change_nothing_more() {
+    let cluster = FakeCluster::new(1).await;
+    let mut transaction = cluster.link.transaction(1);
+    for n in 0..=RolledBackCommands::MAX_RANGES as u32 {
+        transaction.roll_back(Command(2 * n)..Command(2 * n + 1));
+    }
+    let error = cluster.insert(&mut transaction, 1).await.unwrap_err();
+    assert!(error.reason.contains("separate places"), "{error}");
 }
 
 /// Followers are told when a stream falls quiet too, so this one is kept busy.
