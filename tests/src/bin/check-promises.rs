@@ -30,6 +30,9 @@ struct Arguments {
     /// Inject these faults instead of random ones, such as KillAll,EmptyDisk.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Inject restores, reloads and folders of other histories instead.
+    #[arg(long, conflicts_with = "faults")]
+    histories: bool,
     /// With PostgreSQL as the database, in place of the stand-in.
     #[arg(long)]
     postgres: bool,
@@ -42,11 +45,13 @@ struct Arguments {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seed, runs, jobs, seconds, faults, postgres, keep, judge } = Arguments::parse();
+    let Arguments { seed, runs, jobs, seconds, faults, histories, postgres, keep, judge } =
+        Arguments::parse();
     if let Some(path) = judge {
         return judge_again(&path);
     }
     let schedule = match faults.is_empty() {
+        true if histories => FaultSchedule::Histories(Duration::from_secs(seconds)),
         true => FaultSchedule::Drawn(Duration::from_secs(seconds)),
         false => FaultSchedule::Listed(faults),
     };

@@ -44,6 +44,9 @@ pub struct RunHistory {
     pub rebuilds: Vec<TimeSpan>,
     /// When a new index may have been taking over from the old, which leaves no gap.
     pub takeovers: Vec<TimeSpan>,
+    /// Each time that the database was taken back, in order. Each begins a history, and the first is 0.
+    #[serde(default)]
+    pub restores: Vec<Restore>,
     /// When most stores may have been short of disk space.
     pub shortages: Vec<TimeSpan>,
     /// When `snapdex cleanup` ran and succeeded, in order.
@@ -75,6 +78,15 @@ pub struct RunHistory {
     /// What more there is to know if the database was PostgreSQL.
     #[serde(default)]
     pub postgres: Option<PostgresEvents>,
+}
+
+/// A restore of the database, or a reload of the whole cluster.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restore {
+    /// When the backup was made. A reload has none, and goes back to the set-up.
+    pub backup: Option<TimeSpan>,
+    /// A moment at which the old database had stopped, and the new one had not started.
+    pub at: Micros,
 }
 
 /// What happens only with PostgreSQL.
@@ -354,6 +366,11 @@ impl RequestError {
 }
 
 impl RunHistory {
+    /// The number of the history that the database was in at `moment`.
+    pub fn history_at(&self, moment: Micros) -> usize {
+        self.restores.partition_point(|restore| restore.at < moment)
+    }
+
     /// Whether `read` named a pin.
     pub fn is_pinned(&self, read: &RecordedRead) -> bool {
         read.token.and_then(|token| self.tokens.get(&token)).is_some_and(|it| it.maker.is_none())

@@ -56,6 +56,7 @@ impl RunStatistics {
         let end = record.reads.last().map_or(0, |read| read.span.until);
         tally.0.insert("seconds", (end / 1_000_000) as usize);
         tally.0.insert("cache hits", record.cache_hits as usize);
+        tally.0.insert("restores and reloads", record.restores.len());
         tally.0.insert("relayed answers", record.relayed_answers);
         tally.0.insert("pipelined statements", record.pipelined_statements);
         for transaction in &record.transactions {

@@ -4,6 +4,7 @@
 //! - [`answer_contents`], [`extra_searches`] and [`random_searches`] compare every answer with the model.
 //! - [`commit_chains`] finds which transactions committed.
 //! - [`commit_order`] checks that each answer shows the right commits.
+//! - [`histories`] applies those two to each history, if the database was restored.
 //! - [`request_errors`] checks the requests that failed.
 //! - [`postgres`] checks the promises that apply only to PostgreSQL.
 
@@ -11,6 +12,7 @@ mod answer_contents;
 mod commit_chains;
 mod commit_order;
 mod extra_searches;
+mod histories;
 mod model;
 mod postgres;
 mod random_searches;
@@ -71,7 +73,9 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     let model = model::ReferenceModel::replay(record, &mut verdict);
     answer_contents::check(record, &model, &mut verdict);
     random_searches::check(record, &model, &mut verdict);
-    if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
+    if !record.restores.is_empty() {
+        histories::check(record, &model, &mut verdict);
+    } else if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
         commit_order::check(record, &model, &chains, &mut verdict);
     }
     request_errors::check(record, &mut verdict);

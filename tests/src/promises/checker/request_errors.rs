@@ -1,7 +1,7 @@
 //! Checks that the cluster refused what it had to refuse and nothing that it had to accept, with the
 //! documented error codes.
 
-use super::{CheckResult, Promise, postgres};
+use super::{CheckResult, Promise, histories, postgres};
 use crate::promises::history::{
     ReadChannel, RecordedRead, RequestError, RequestKind, RunHistory, TimeSpan, TokenLifetime,
     Transaction, TransactionOutcome,
@@ -42,6 +42,12 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
 fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut CheckResult) {
     let token = read.token.and_then(|token| record.tokens.get(&token));
     let closed_from = token.and_then(|token| token.closed_from);
+    // A restore brings back the pins of its backup, even those that have been released since.
+    let closed_from = closed_from.filter(|closed| {
+        let released = token.map_or(*closed, |token| token.open_until);
+        let holds = |moment| histories::has_kept(record, moment, read.span.until);
+        !record.is_pinned(read) || (holds(released) && holds(*closed))
+    });
     match &read.reply {
         Ok(_) if closed_from.is_some_and(|closed| closed < read.span.from) => {
             verdict.broken_by(Promise::Tokens, read, format!("{token:?} was answered"));

@@ -42,6 +42,8 @@ pub struct SharedRunState<'a> {
     pub resting: AtomicBool,
     /// Set while the index may be missing, so that nothing makes a commit wait for PostgreSQL's disk.
     pub unindexed: AtomicBool,
+    /// Set while the table is being made again. Clients are then kept out of the database.
+    pub reloading: AtomicBool,
     /// While set, writers prepare their transactions and leave them so.
     pub doubting: AtomicBool,
     /// The latest tokens of transactions, for others to use while they end and afterwards.
@@ -84,6 +86,7 @@ impl<'a> SharedRunState<'a> {
             stopping: false.into(),
             resting: false.into(),
             unindexed: true.into(),
+            reloading: false.into(),
             doubting: false.into(),
             offered: Mutex::default(),
             record: Mutex::new(record),
@@ -247,7 +250,9 @@ impl<'a> Client<'a> {
             self.session_number = self.shared.number();
             stores.iter().find_map(|store| {
                 let session = RawPgClient::connect(&store.address, self.time_limit);
-                session.inspect_err(|it| self.shared.note_error(RequestKind::Connect, it)).ok()
+                let session =
+                    session.inspect_err(|it| self.shared.note_error(RequestKind::Connect, it));
+                session.ok().filter(|_| !self.shared.reloading.load(Ordering::SeqCst))
             })
         });
         if self.session.is_none() {

@@ -265,6 +265,18 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
                 injector.inject(deck.remove(0))?;
             }
         }
+        FaultSchedule::Histories(length) => {
+            let deadline = Instant::now() + *length;
+            let mut steps_back = plan.faults();
+            steps_back.shuffle(&mut injector.rng);
+            for (round, step_back) in steps_back.iter().cycle().enumerate() {
+                if round >= steps_back.len() && Instant::now() >= deadline {
+                    break;
+                }
+                let faults = injector.draw_round(*step_back);
+                faults.into_iter().try_for_each(|fault| injector.inject(fault))?;
+            }
+        }
     }
     // If it never is enough, the judge will say so.
     _ = wait_for("enough to happen", || {

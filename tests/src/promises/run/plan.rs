@@ -38,6 +38,8 @@ pub enum FaultSchedule {
     Listed(Vec<Fault>),
     /// Faults of every kind, drawn at random for this long.
     Drawn(Duration),
+    /// Restores and reloads in turn, each followed by earlier folders: one of each, and more for this long.
+    Histories(Duration),
 }
 
 /// Something that is done to a green cluster, and then undone.
@@ -138,6 +140,14 @@ pub enum Fault {
     /// A node loses its links with the database, and must answer with snapshots from other nodes.
     /// Then those nodes, or the database's leader, are struck.
     RelayedSnapshots,
+    /// The database is backed up, and the nodes' folders are copied.
+    Backup,
+    /// The database is put back to any earlier backup.
+    Restore,
+    /// Every folder is emptied, and the table is loaded again.
+    Reload,
+    /// A process comes back with a folder from any earlier moment of any history.
+    EarlierFolder,
     /// `kill -9` of any of PostgreSQL's backends. This and the rest are for PostgreSQL alone.
     KillBackend,
     /// `kill -9` of a backend that is in the middle of a commit.
@@ -233,13 +243,15 @@ impl RunPlan {
         }
     }
 
-    /// The faults that it may have.
+    /// The faults that it draws from.
     pub(super) fn faults(&self) -> Vec<Fault> {
         let mut faults = match &self.schedule {
             FaultSchedule::Listed(faults) => return faults.clone(),
+            FaultSchedule::Histories(_) => return vec![Fault::Restore, Fault::Reload],
             FaultSchedule::Drawn(_) if self.is_wide() => Fault::value_variants()[1..].to_vec(),
             FaultSchedule::Drawn(_) => Fault::NARROW.to_vec(),
         };
+        faults.retain(|fault| !(Fault::Backup..=Fault::EarlierFolder).contains(fault));
         let lasting = Fault::PartialCut..=Fault::TwoLostDisks;
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
         faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);

@@ -2,7 +2,7 @@
 //!
 //! The server is configured with a synchronous standby that does not exist, and only commits that ask for
 //! it wait for that standby. This module ends each such wait a little later. It also rolls back
-//! transactions that were prepared without their client learning of it.
+//! transactions that were prepared without their client learning of it, or that a restore has brought back.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -119,8 +119,11 @@ impl Client<'_> {
 
     fn roll_back_orphans(&mut self) {
         for stamp in self.stamps("SELECT gid FROM pg_prepared_xacts") {
-            let given_up =
-                |it: &Transaction| it.stamp == stamp && it.outcome == TransactionOutcome::Aborted;
+            let restored = self.shared.record().restores.last().map_or(0, |restore| restore.at);
+            let given_up = |it: &Transaction| {
+                it.stamp == stamp
+                    && (it.outcome == TransactionOutcome::Aborted || it.began < restored)
+            };
             let given_up = self.shared.record().transactions.iter().rev().any(given_up);
             if given_up {
                 _ = self.try_sql(&format!("ROLLBACK PREPARED '{stamp}'"));

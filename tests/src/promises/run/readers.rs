@@ -83,7 +83,7 @@ impl Client<'_> {
     /// Reads one of `pins` again, and now and then makes or releases one. Of the `most` that it
     /// keeps, the first is held to the end if `keep_first`.
     pub fn tend_pins(&mut self, pins: &mut Vec<HeldToken>, most: usize, keep_first: bool) {
-        // Pins end with PostgreSQL's relay. They are asked a few more times, and then forgotten.
+        // Pins end with PostgreSQL's relay, and with a restore. They are asked a few more times, and then forgotten.
         if let Some(ended) = pins.iter().position(|pin| self.may_have_ended(pin))
             && self.rng.random_bool(0.15)
         {
@@ -127,8 +127,10 @@ impl Client<'_> {
 
     fn may_have_ended(&self, pin: &HeldToken) -> bool {
         let made = pin.snapshot.taken.from;
-        self.shared.postgres(|it| it.restarts.iter().any(|restart| made < restart.gone))
-            == Some(true)
+        let is_restored = self.shared.record().restores.iter().any(|restore| made < restore.at);
+        is_restored
+            || self.shared.postgres(|it| it.restarts.iter().any(|restart| made < restart.gone))
+                == Some(true)
     }
 
     fn read_somehow(&mut self, token: &HeldToken) {

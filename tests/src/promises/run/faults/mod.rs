@@ -4,10 +4,11 @@
 //! and answered a search. Other faults stay for a time that the seed determines. In both cases the cluster
 //! must then turn green again.
 //!
-//! The simplest faults are here. The others are in [`network_faults`], [`disks`], [`persistent`], [`membership`] and
-//! [`postgres`]. [`primitives`] has the actions that all of them are composed of.
+//! The simplest faults are here. The others are in [`network_faults`], [`disks`], [`persistent`], [`membership`],
+//! [`histories`] and [`postgres`]. [`primitives`] has the actions that all of them are composed of.
 
 mod disks;
+mod histories;
 mod membership;
 mod network_faults;
 mod persistent;
@@ -39,6 +40,7 @@ pub struct FaultInjector<'a> {
     /// Draws the faults. Nothing that depends on timing touches it.
     pub rng: StdRng,
     probe: Client<'a>,
+    archive: histories::Archive,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -49,8 +51,9 @@ impl<'a> FaultInjector<'a> {
     ) -> Self {
         let rng = StdRng::seed_from_u64(shared.plan.seed);
         let probe = Client::new(shared, 0, HASTY);
-        let injector =
-            FaultInjector { shared, cluster: shared.cluster, network, machines, rng, probe };
+        let cluster = shared.cluster;
+        let archive = histories::Archive::default();
+        let injector = FaultInjector { shared, cluster, network, machines, rng, probe, archive };
         for process in shared.cluster.processes() {
             let condition =
                 if process.is_alive() { ProcessFaultState::Sound } else { ProcessFaultState::Down };
@@ -143,6 +146,10 @@ impl<'a> FaultInjector<'a> {
             Fault::TwoLostDisks => self.lose_two_disks(&all),
             Fault::StalePairingPromise => self.stale_pairing_promise(&all),
             Fault::RelayedSnapshots => self.relayed_snapshots(leader, &nodes, &all),
+            Fault::Backup => self.back_up(),
+            Fault::Restore => self.restore_database(),
+            Fault::Reload => self.reload(),
+            Fault::EarlierFolder => self.bring_back_a_folder(),
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
