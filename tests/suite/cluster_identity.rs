@@ -106,6 +106,33 @@ fn a_node_from_before_the_cluster_was_loaded_again_catches_up() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+#[test]
+fn a_store_from_before_the_cluster_was_loaded_again_catches_up() -> Result<()> {
+    let cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    reprice(&cluster, 666)?;
+    let earlier_life = back_up(&cluster, "store-1")?;
+    let all: Vec<_> = cluster.processes().iter().map(|process| process.name.as_str()).collect();
+    restart(&cluster, &all, |name| cluster.wipe(name))?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+
+    restart(&cluster, &["store-1"], |name| restore(&cluster, name, &earlier_life))?;
+    cluster.wait_for_green()?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 0))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_new_postgres_gets_the_old_nodes_with_its_first_build() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    sample_table::create(&cluster, 2)?;
+    reprice(&cluster, 666)?;
+    restart(&cluster, &["store-1"], |name| cluster.wipe(name))?;
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)
+}
+
 fn twin_stores(cluster: &Cluster) -> Result<String> {
     Ok(format!("store-1=127.0.0.1:{}", cluster.process("store-1")?.peer_port()? + TWIN_PORTS))
 }

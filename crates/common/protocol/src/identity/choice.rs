@@ -57,7 +57,7 @@ impl Evidence {
             && self
                 .call_from(other)
                 .is_some_and(|role| role == Role::ClaimingStore || !self.has_indexes);
-        if is_claimed || (nodes > 0 && 2 * nodes >= self.nodes.len()) {
+        if is_claimed || (nodes > count(&self.nodes, id) && 2 * nodes >= self.nodes.len()) {
             return Choice::Take(other);
         }
         Choice::Wait(
@@ -211,6 +211,7 @@ mod tests {
         assert_eq!(member(seeing("Y", "Y?")).choose(), Choice::Take(Y));
         assert_eq!(member(store(0, "YY", "YY?")).choose(), Choice::Take(Y));
         assert!(waits(member(seeing("Y", ""))));
+        assert!(waits(member(seeing("Y", "YX"))));
         assert!(waits(called(Role::ClaimingStore, store(0, "YY", "XXY"))));
         assert!(waits(called(Role::Store, seeing("YYY", "XX"))));
         assert_eq!(called(Role::ClaimingStore, seeing("Y", "XX")).choose(), Choice::Take(Y));
