@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
-use crate::sample_table::{self, expect_prices, reprice, wait_for_disk};
+use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -89,6 +89,64 @@ fn two_older_folders_wait_until_the_loss_is_accepted() -> Result<()> {
     accept_loss(&cluster)?;
     insert(&cluster, 10)?;
     expect_keys_after_failovers(&cluster, "10")
+}
+
+#[test]
+fn a_rollback_in_place_within_one_incarnation_stops_commits_until_it_is_accepted() -> Result<()> {
+    let cluster = start()?;
+    // The snapshots are taken under one leader, which then goes on.
+    sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    STORES.iter().try_for_each(|name| cluster.pause(name))?;
+    STORES.iter().try_for_each(|name| back_up(&cluster, name, "monday"))?;
+    STORES.iter().try_for_each(|name| cluster.resume(name))?;
+    roll_back_in_place(&cluster)
+}
+
+#[test]
+fn a_rollback_in_place_across_incarnations_stops_commits_until_it_is_accepted() -> Result<()> {
+    let cluster = Cluster::start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    roll_back_in_place(&cluster)
+}
+
+/// Loses a commit that the nodes have seen. A snapshot of a file system keeps birth times, so the
+/// stores cannot tell by themselves.
+fn roll_back_in_place(cluster: &Cluster) -> Result<()> {
+    reprice(cluster, 1)?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 1))?;
+    cluster.wait_for_green()?;
+    restart(cluster, &STORES, |name| {
+        let birthmark = cluster.process(name)?.dir.join("log/birthmark");
+        let kept = cluster.dir().join("birthmark");
+        fs::rename(&birthmark, &kept)?;
+        put_back(cluster, name, "monday")?;
+        Ok(fs::rename(kept, birthmark)?)
+    })?;
+
+    // The refusal outlasts the leader that found the loss.
+    for _ in 0..2 {
+        wait_for("the stores to report the loss", || {
+            let health = cluster.http(0).get("/_cluster/health")?.json()?;
+            let is_reported = health["problems"].to_string().contains("snapdex accept-loss");
+            ensure!(health["status"] == "red" && is_reported, "{health}");
+            expect_state(cluster.sql()?.run("INSERT INTO orders VALUES (1)"), "25006")
+        })?;
+        restart(cluster, &STORES, |_| Ok(()))?;
+    }
+    wait_for("the loss to be accepted", || {
+        cluster.command(&["accept-loss"])?;
+        cluster.sql()?.run("INSERT INTO orders VALUES (10) ON CONFLICT DO NOTHING")
+    })?;
+
+    // So does the acceptance, although the nodes may still hold the evidence.
+    restart(cluster, &STORES, |_| Ok(()))?;
+    wait_for("the index to be rebuilt", || expect_prices(&cluster.http(0), 0))?;
+    insert(cluster, 11)?;
+    expect_keys(cluster, "10,11")
 }
 
 #[test]

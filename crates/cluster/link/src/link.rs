@@ -269,6 +269,7 @@ impl SharedLinkState {
             self.record_replication(&map, &NodePoll::new(self.incarnation, &map, &reports));
             // A follower's disk may be from an abandoned history, and is not in the way.
             self.foreign_history.note_streams(&reports, |it| it.group.leading && self.wants(it));
+            self.foreign_history.note_readers(&reports, |it| self.wants(it));
             retention.update(&map, reports);
             // An old copy of the map, or one of another history, may lack a generation that does
             // need the feed.

@@ -174,6 +174,7 @@ mod tests {
             failed: false,
             needs_copy: false,
             position: feed.head(),
+            received: Default::default(),
             durable_position: Position(durable),
             stream: Default::default(),
             live_versions: 0,

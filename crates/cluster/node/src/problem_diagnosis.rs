@@ -46,16 +46,19 @@ pub fn diagnose(
 
 /// One problem for each obstacle that some stores report.
 fn waiting_stores(status: &ClusterStatus) -> impl Iterator<Item = ClusterProblem> {
-    let obstacles = [RejoinObstacle::MajorityLost, RejoinObstacle::RivalHistories];
-    obstacles.into_iter().filter_map(|obstacle| {
+    // Health is red anyway if a rival history leaves the database without a leader.
+    let obstacles = [
+        (RejoinObstacle::MajorityLost, Health::Red),
+        (RejoinObstacle::CommitsMissing, Health::Red),
+        (RejoinObstacle::RivalHistories, Health::Yellow),
+    ];
+    obstacles.into_iter().filter_map(|(obstacle, health)| {
         let reports_it = |store: &&MemberStatus| {
             store.group.as_ref().is_some_and(|group| group.obstacle == Some(obstacle))
         };
         let stores = status.stores.iter().filter(reports_it);
         let members: Vec<_> = stores.map(|store| store.name.clone()).collect();
         let message = format!("Waiting: {}. {}", members.join(", "), obstacle.advice_for_stores());
-        // Health is red already if the database has no leader.
-        let health = Health::Yellow;
         (!members.is_empty()).then_some(ClusterProblem {
             kind: ProblemKind::History,
             members,

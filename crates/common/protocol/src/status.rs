@@ -1,7 +1,7 @@
 //! The cluster's status: each process's report about itself, and the summary made from them all.
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
+use snapdex_mvcc::{FeedCursor, Generation, Incarnation, Position, Serial, ShardId};
 
 use crate::map::BootId;
 use crate::membership::Membership;
@@ -288,7 +288,7 @@ pub struct GroupReport {
     pub obstacle: Option<RejoinObstacle>,
 }
 
-/// What keeps a member from taking part in its Raft group.
+/// What keeps a member from taking its full part in its Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RejoinObstacle {
@@ -298,6 +298,8 @@ pub enum RejoinObstacle {
     RivalHistories,
     /// So many members have empty or copied folders that commits may have been lost.
     MajorityLost,
+    /// It leads the stores, and refuses commits, because a node has seen commits that they lack.
+    CommitsMissing,
 }
 
 impl RejoinObstacle {
@@ -317,6 +319,11 @@ impl RejoinObstacle {
                 "Most of the stores have come back with empty folders or copies, so acknowledged \
                  commits may have been lost, and the database is stopped. Put back their latest \
                  folders if you have them. Otherwise run `snapdex accept-loss`."
+            }
+            Self::CommitsMissing => {
+                "A node has seen commits that the stores no longer have, so their folders have gone \
+                 back in time, and the database takes no commits. Put back their latest folders if \
+                 you have them. Otherwise run `snapdex accept-loss`."
             }
         }
     }
@@ -338,6 +345,8 @@ pub struct ReplicaReport {
     pub needs_copy: bool,
     /// It has applied the feed up to here.
     pub position: Position,
+    /// It has received the feed of this history, up to here.
+    pub received: FeedCursor,
     /// After a restart it would need the feed from here.
     pub durable_position: Position,
     /// How much of the shard's stream it has applied.

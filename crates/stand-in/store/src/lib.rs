@@ -127,7 +127,7 @@ async fn serve(
     );
     let router =
         router.request_with(&consensus, async |consensus, VouchForSurvivors| consensus.vouch());
-    let router = router.request_with(&group, async |group, AcceptLoss| group.accept_loss());
+    let router = router.request_with(&store, async |store, AcceptLoss| store.accept_loss().await);
     let monitor = FailureDetector::new(member.id(), directory.clone());
     let monitored = store.clone();
     let leads_database = move || snapdex_link::Database::is_leading(&*monitored);

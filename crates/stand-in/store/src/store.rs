@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use snapdex_consensus::Status;
 use snapdex_link::{CommitFeed, FeedTrim};
 use snapdex_mvcc::{Generation, Incarnation, Position};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
-    GroupReport, OpenSnapshot, PinStatus, StoreReport, TableVersionCounts,
+    GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
 };
 use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
 use snapdex_protocol::{MemberId, Network};
@@ -43,6 +43,18 @@ pub struct Store {
     /// Whether any store is known to have served since this process started. If none has, the
     /// database may just have been restored.
     has_been_served: AtomicBool,
+    acceptance: Mutex<LossAcceptance>,
+}
+
+/// An operator's decision to go on without lost commits, which was made while there was no leader
+/// to log it. A restore is such a decision. Every store remembers it, since any may lead next.
+#[derive(Clone, Copy, Default)]
+enum LossAcceptance {
+    #[default]
+    None,
+    Given,
+    /// This was the first term with a leader afterwards.
+    DueSince(u64),
 }
 
 /// How a store's memory is divided.
@@ -66,8 +78,8 @@ impl Store {
         budgets: Arc<MemoryBudgets>,
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
-        let (leader, has_been_served) = Default::default();
-        Store { me, replica, cleaner, network, budgets, leader, has_been_served }
+        let (leader, has_been_served, acceptance) = Default::default();
+        Store { me, replica, cleaner, network, budgets, leader, has_been_served, acceptance }
     }
 
     /// Cleans this store's rows, for ever.
@@ -82,6 +94,7 @@ impl Store {
         let is_elected = |status: &Status| {
             let follows = status.leader.is_some_and(|leader| leader != self.me);
             self.has_been_served.fetch_or(follows, Relaxed);
+            self.acceptance.lock().follow(status);
             term_led(status).is_some()
         };
         let mut above = Incarnation::default();
@@ -92,6 +105,17 @@ impl Store {
             }
             tracing::info!("no longer leading");
             tokio::time::sleep(PAUSE_AFTER_LEADING).await;
+        }
+    }
+
+    /// Records an operator's decision to go on without the commits that have been lost.
+    pub async fn accept_loss(&self) {
+        if self.replica.group.status().borrow().leader.is_none() {
+            *self.acceptance.lock() = LossAcceptance::Given;
+        }
+        self.replica.group.accept_loss();
+        if let Ok(leader) = self.leader() {
+            leader.accept_loss().await;
         }
     }
 
@@ -126,8 +150,10 @@ impl Store {
     ) -> Result<Incarnation, LeadershipLost> {
         let replica = self.replica.clone();
         let network = self.network.clone();
+        let accepted = self.acceptance.lock().due_since();
         let leader =
-            Arc::new(Leader::begin_incarnation(replica, term, above, network, self.clone()).await?);
+            Leader::begin_incarnation(replica, term, above, accepted, network, self.clone());
+        let leader = Arc::new(leader.await?);
         let _guard = LeadershipGuard(self);
         self.budgets.tables.forget_size();
         *self.leader.write() = Some(leader.clone());
@@ -162,6 +188,22 @@ impl Store {
             self.leader().map(|leader| leader.database.open_snapshots()).unwrap_or_default();
         open.sort_by_key(|snapshot| snapshot.position);
         open.into_iter().take(MAX_REPORTED_SNAPSHOTS).map(describe).collect()
+    }
+}
+
+impl LossAcceptance {
+    fn follow(&mut self, status: &Status) {
+        let is_given = matches!((*self, status.went_back), (Self::Given, _) | (Self::None, true));
+        if is_given && status.leader.is_some() {
+            *self = Self::DueSince(status.term);
+        }
+    }
+
+    fn due_since(&self) -> Option<u64> {
+        match *self {
+            Self::DueSince(term) => Some(term),
+            Self::None | Self::Given => None,
+        }
     }
 }
 
@@ -304,8 +346,11 @@ impl snapdex_link::Database for Store {
         let group = self.replica.group.report().await;
         let VersionCounts { live, pinned, removable } =
             self.replica.state.database().version_counts();
+        let leading = group.leading && self.is_leading();
+        let is_refusing = leading && self.replica.state.loss().are_commits_missing;
+        let obstacle = group.obstacle.or(is_refusing.then_some(RejoinObstacle::CommitsMissing));
         StoreReport {
-            group: GroupReport { leading: group.leading && self.is_leading(), ..group },
+            group: GroupReport { leading, obstacle, ..group },
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),

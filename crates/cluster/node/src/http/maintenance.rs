@@ -103,13 +103,10 @@ fn is_every_group_led(
 pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
-    let mut stores = node.discovery.cluster().stores;
+    let stores = node.discovery.cluster().stores;
     let reports = network.call_all(&stores, &GetStoreReport, TIMEOUT).await;
-    stores.retain(|store| {
-        let report = reports.get(&store.id());
-        report.is_some_and(|report| report.group.obstacle == Some(RejoinObstacle::MajorityLost))
-    });
-    if stores.is_empty() {
+    let waits = |it| matches!(it, RejoinObstacle::MajorityLost | RejoinObstacle::CommitsMissing);
+    if !reports.values().filter_map(|report| report.group.obstacle).any(waits) {
         Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;
     }
     let told = network.call_all(&stores, &AcceptLoss, TIMEOUT).await;

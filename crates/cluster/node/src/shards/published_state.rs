@@ -1,7 +1,7 @@
 //! The state that a replica's driver publishes after each turn, for searches and reports to read.
 
 use snapdex_index::{Replica, ReplicaState};
-use snapdex_mvcc::Position;
+use snapdex_mvcc::{FeedCursor, Position};
 use snapdex_protocol::to_node::AppliedSerial;
 
 /// A replica at one moment.
@@ -10,6 +10,7 @@ pub struct PublishedReplicaState {
     pub state: ReplicaState,
     pub log_index: u64,
     pub stream: AppliedSerial,
+    pub received: FeedCursor,
     pub durable_position: Position,
     pub is_cleaning: bool,
     /// Whether it needs feed that is no longer kept.
@@ -38,6 +39,7 @@ impl PublishedReplicaState {
             state: replica.state(),
             log_index: replica.log_index(),
             stream,
+            received: replica.cursor(),
             durable_position,
             is_cleaning: replica.is_cleaning(),
             lacks_feed: replica.received() < feed_trimmed,

@@ -181,7 +181,7 @@ impl ReplicaHandle {
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;
-        let PublishedReplicaState { durable_position, stream, lacks_feed, .. } =
+        let PublishedReplicaState { received, durable_position, stream, lacks_feed, .. } =
             *self.published.borrow();
         let stats = state.stats();
         let proof = expected.map(|snapshot| state.proves(snapshot));
@@ -193,6 +193,7 @@ impl ReplicaHandle {
                 || matches!(proof, Some(Err(CatchUpError::Failed(_)))),
             needs_copy: lacks_feed || state.failure().is_some() || !state.is_intact(),
             position: stats.position,
+            received,
             durable_position,
             stream,
             live_versions: stats.live_versions,

@@ -20,13 +20,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{Link, PinDeadlines, Token};
+use snapdex_link::{ForeignHistory, Link, PinDeadlines, Token};
 use snapdex_mvcc::{
     self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
+use snapdex_protocol::status::RejoinObstacle;
 use snapdex_protocol::to_database::{
     DatabaseError, IndexCatalogueEntry, NO_GENERATION, SearchSnapshot,
 };
@@ -74,16 +75,21 @@ pub struct ExportedSnapshot {
 
 impl Leader {
     /// Begins an incarnation in `term`, with a higher number than `above`. Nothing more is logged
-    /// until [`Leader::run`].
+    /// until [`Leader::run`], except an operator's acceptance of a loss that has been due since
+    /// the term `accepted_since`.
     pub async fn begin_incarnation(
         replica: StoreReplica,
         term: u64,
         above: Incarnation,
+        accepted_since: Option<u64>,
         network: Network,
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, LeadershipLost> {
         let operation = LogOperation::IncarnationAbove { random: rand::random(), above };
         proposal_queue::log(&replica, term, &[operation]).await?;
+        if accepted_since > Some(replica.state.loss().accepted_in_term) {
+            proposal_queue::log(&replica, term, &[LogOperation::AcceptLoss { term }]).await?;
+        }
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
@@ -139,6 +145,7 @@ impl Leader {
         loop {
             if let Some(history) = found {
                 tracing::warn!("the nodes know a history that this database lacks: {history:?}");
+                self.note_loss(history).await;
                 if let Some(later) = history.later {
                     return later;
                 }
@@ -146,6 +153,31 @@ impl Leader {
             self.surveyed.cancel();
             found = Some(self.link.foreign_history().await);
         }
+    }
+
+    /// Stops commits if `history` proves a loss that no operator has accepted, as when the stores'
+    /// file systems have been rolled back.
+    async fn note_loss(&self, history: ForeignHistory) {
+        // One node's abandoned disk can show almost any history. But it cannot show that the
+        // incarnation before ours went further than our log says.
+        let IncarnationStart { incarnation, follows, .. } = self.replica.state.incarnation_start();
+        let previous = history.diverged_at.filter(|cursor| cursor.nonce == follows);
+        let previous = previous.map(|_| incarnation.number() - 1);
+        let since = previous.max(history.diverged_since.map(Incarnation::number));
+        if let Some(since) = since.filter(|&since| !self.replica.state.loss().explains(since)) {
+            tracing::error!("{}", RejoinObstacle::CommitsMissing.advice_for_stores());
+            let _ = self.queue.push(LogOperation::NoteLoss { since }).await;
+        }
+    }
+
+    /// Lets commits go on without those that have been lost.
+    pub async fn accept_loss(&self) {
+        let _ = self.queue.push(LogOperation::AcceptLoss { term: self.term }).await;
+    }
+
+    /// Whether commits are refused until an operator accepts the loss of earlier ones.
+    pub fn are_commits_missing(&self) -> bool {
+        self.replica.state.loss().are_commits_missing
     }
 
     /// Waits until a first look at the nodes has found nothing that ends this incarnation.

@@ -87,6 +87,15 @@ pub enum LogOperation {
     /// Makes the index stale that this generation serves, if any. No snapshot from this position on
     /// is searched in the generation, so later commits need not reach it.
     MarkStale(Generation),
+    /// The nodes have seen commits that this log lacks, from the incarnation with this number or a
+    /// later one.
+    NoteLoss {
+        since: u64,
+    },
+    /// An operator has restored the database, or has accepted a loss. The leader of `term` logs it.
+    AcceptLoss {
+        term: u64,
+    },
 }
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
@@ -126,6 +135,24 @@ pub struct CleanupState {
     pub is_off: bool,
 }
 
+/// The replicated state that concerns lost commits.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LossState {
+    /// Whether commits are refused, because earlier ones are missing.
+    pub are_commits_missing: bool,
+    /// The term in which a loss was last accepted.
+    pub accepted_in_term: u64,
+    /// The number of the incarnation in which it was.
+    accepted_in_incarnation: u64,
+}
+
+impl LossState {
+    /// Whether an accepted loss can explain commits that are missing since this incarnation.
+    pub fn explains(&self, since: u64) -> bool {
+        since < self.accepted_in_incarnation
+    }
+}
+
 /// The replicated state. One thread changes it, and any may read it.
 #[derive(Default)]
 pub struct ReplicatedState {
@@ -145,6 +172,7 @@ pub struct ReplicatedState {
     applied: watch::Sender<u64>,
     /// The terms of the entries that have been applied.
     lineage: Mutex<Lineage>,
+    loss: Mutex<LossState>,
 }
 
 /// The state after one log entry. It can be written to a file while later entries are applied.
@@ -177,6 +205,7 @@ struct CheckpointMetadata {
     writers_of_pieces: Vec<u64>,
     reservations: ReservedPositions,
     lineage: Lineage,
+    loss: LossState,
 }
 
 impl LogOperation {
@@ -216,6 +245,10 @@ impl ReplicatedState {
     /// The last entry applied.
     pub fn log_index(&self) -> u64 {
         *self.applied.borrow()
+    }
+
+    pub fn loss(&self) -> LossState {
+        *self.loss.lock()
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -441,6 +474,17 @@ impl ReplicatedState {
             }
             LogOperation::TrimFeed(trim) => self.feed.trim(trim),
             LogOperation::Horizon(_) => _ = database.apply(&CommitRecord::default())?,
+            LogOperation::NoteLoss { since } => {
+                let mut loss = self.loss.lock();
+                loss.are_commits_missing |= !loss.explains(since);
+            }
+            LogOperation::AcceptLoss { term } => {
+                *self.loss.lock() = LossState {
+                    are_commits_missing: false,
+                    accepted_in_term: term,
+                    accepted_in_incarnation: self.incarnation_start().incarnation.number(),
+                };
+            }
             LogOperation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
             LogOperation::MarkStale(generation) => {
                 database.apply(&stale_marking(database, generation))?;
@@ -470,6 +514,7 @@ impl ReplicatedState {
             writers_of_pieces,
             reservations: self.reservations.lock().clone(),
             lineage: self.lineage(),
+            loss: self.loss(),
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -507,6 +552,7 @@ impl ReplicatedState {
         *self.cleanup.lock() = metadata.cleanup;
         *self.staged.lock() = staged;
         *self.lineage.lock() = metadata.lineage;
+        *self.loss.lock() = metadata.loss;
         *self.incarnation_start.lock() = metadata.incarnation_start;
         self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
@@ -555,8 +601,8 @@ impl LoadedCheckpoint {
     pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
-        // The metadata of format 6 ends before the lineage, and two zeros are an empty one.
-        let metadata = [metadata, &[0, 0][..]].concat();
+        // The metadata of format 6 ends before the lineage, and zeros give the default values.
+        let metadata = [metadata, &[0; 5][..]].concat();
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(&metadata)?,
