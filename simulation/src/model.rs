@@ -36,6 +36,7 @@ pub struct TransactionId(pub usize);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommitCounts([usize; ACCOUNTS]);
 
+#[derive(Clone)]
 pub struct ReferenceModel {
     turns: Vec<ModelTransaction>,
     /// For each account, the transactions that are known to have committed.
@@ -44,6 +45,7 @@ pub struct ReferenceModel {
     shown: BTreeMap<usize, CommitCounts>,
 }
 
+#[derive(Clone)]
 struct ModelTransaction {
     account: usize,
     /// How many came before it in its account.
@@ -75,6 +77,14 @@ impl ReferenceModel {
         let turns = (0..ACCOUNTS).map(first).collect();
         let chains = std::array::from_fn(|account| vec![TransactionId(account)]);
         (ReferenceModel { turns, chains, shown: BTreeMap::new() }, rows)
+    }
+
+    /// Forgets the commits that a restore discards: those that had not been sent when the model was
+    /// `at_backup`. Their ids are not used again, so any that comes back is noticed.
+    pub fn go_back_to(&mut self, at_backup: &ReferenceModel) {
+        let later = self.turns.split_off(at_backup.turns.len());
+        *self = at_backup.clone();
+        self.turns.extend(later.into_iter().map(|turn| ModelTransaction { rows: None, ..turn }));
     }
 
     /// All that has been acknowledged or seen. A fresh snapshot taken from now on must have it.

@@ -4,6 +4,12 @@
 //!   start ─► fill the table ─► perhaps a persistent fault ─► clients and faults ─► faults end ─► check recovery
 //! ```
 //!
+//! Some seeds then go on:
+//!
+//! ```text
+//!   backup ─► clients and faults ─► restore ─► clients and faults, with disks of both histories ─► check recovery
+//! ```
+//!
 //! Each seed enables only some kinds of fault (swarm testing), so that one kind cannot always hide
 //! another's effect.
 
@@ -16,7 +22,7 @@ use rand::{random_bool, random_range};
 use reqwest::Method;
 use serde_json::json;
 use tokio::task::{JoinSet, LocalSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clients::SharedClientState;
 use crate::event_log::{self, fail, tell};
@@ -26,6 +32,8 @@ use crate::{cluster, host};
 const MAX_FAULT_KINDS: usize = 6;
 const JOINERS: u8 = 2;
 const STORM: Duration = Duration::from_secs(14);
+/// The part of the seeds that end with a restore, unless their faults are named.
+const RESTORE_SHARE: f64 = 0.3;
 /// How long a cluster may take to work, once nothing is wrong with it.
 const RECOVERY: Duration = Duration::from_secs(60);
 
@@ -51,14 +59,22 @@ pub fn run(seed: u64, only: Vec<Fault>) -> ! {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let plan = SeededRunPlan::draw(&only);
         tell!("seed {seed}: {plan:?}");
-        LocalSet::new().block_on(&runtime.expect("it needs nothing real"), plan.carry_out());
+        let carry_out = async {
+            let (shop, storm) = plan.carry_out().await;
+            if only.contains(&Fault::Restore) || (only.is_empty() && random_bool(RESTORE_SHARE)) {
+                plan.restore(&shop, &storm).await;
+            }
+        };
+        LocalSet::new().block_on(&runtime.expect("it needs nothing real"), carry_out);
         event_log::pass()
     })
 }
 
 impl SeededRunPlan {
     fn draw(only: &[Fault]) -> SeededRunPlan {
-        let allowed = if only.is_empty() { Fault::value_variants() } else { only };
+        let mut usual = Fault::value_variants().to_vec();
+        usual.retain(|&fault| fault != Fault::Restore);
+        let allowed = if only.is_empty() { &usual } else { only };
         let kinds = random_range(1..=MAX_FAULT_KINDS);
         SeededRunPlan {
             nodes: random_range(3..=4),
@@ -71,7 +87,7 @@ impl SeededRunPlan {
         }
     }
 
-    async fn carry_out(&self) {
+    async fn carry_out(&self) -> (Rc<SharedClientState>, Rc<FaultInjector>) {
         host::with(|host| host.drag_micros = self.drag_micros);
         let mut servers = cluster::servers(self.nodes, JOINERS);
         let joiners = servers.split_off(servers.len() - usize::from(JOINERS));
@@ -98,13 +114,44 @@ impl SeededRunPlan {
         let _ = timeout(STORM, storm.clone().rage(&self.faults, self.fault_gap)).await;
         clients.shutdown().await;
 
-        tell!("the faults end");
-        storm.calm();
-        in_time("the index did not come back", shop.ensure_index()).await;
-        in_time("writes did not come back", shop.write_everywhere()).await;
-        in_time("searches did not come back", shop.search_everywhere()).await;
-        in_time("the cluster did not turn green", shop.turn_green()).await;
+        expect_recovery(&shop, &storm).await;
+        (shop, storm)
     }
+
+    /// Takes a backup of a green cluster under load, and later goes back to it.
+    async fn restore(&self, shop: &Rc<SharedClientState>, storm: &Rc<FaultInjector>) {
+        let mut clients = JoinSet::new();
+        Rc::clone(shop).open(&mut clients);
+        sleep(self.rest.mul_f64(random_range(0.0..4.0))).await;
+        let _ = timeout(self.rest, shop.committing.notified()).await;
+        sleep(Duration::from_micros(random_range(0..20_000))).await;
+        let backup = storm.back_up();
+        // Kills raise the terms and the incarnations of the history that will be abandoned.
+        let faults = [&self.faults[..], &[Fault::Kill]].concat();
+        let length = STORM.mul_f64(random_range(0.0..0.5));
+        let _ = timeout(length, storm.clone().rage(&faults, self.fault_gap)).await;
+        clients.shutdown().await;
+
+        storm.restore(&backup);
+        storm.calm();
+        if random_bool(0.7) {
+            expect_recovery(shop, storm).await;
+        }
+        Rc::clone(shop).open(&mut clients);
+        let faults = [&self.faults[..], &[Fault::LostDisk, Fault::LostDisk]].concat();
+        let _ = timeout(STORM, storm.clone().rage(&faults, self.fault_gap)).await;
+        clients.shutdown().await;
+        expect_recovery(shop, storm).await;
+    }
+}
+
+async fn expect_recovery(shop: &SharedClientState, storm: &FaultInjector) {
+    tell!("the faults end");
+    storm.calm();
+    in_time("the index did not come back", shop.ensure_index()).await;
+    in_time("writes did not come back", shop.write_everywhere()).await;
+    in_time("searches did not come back", shop.search_everywhere()).await;
+    in_time("the cluster did not turn green", shop.turn_green()).await;
 }
 
 async fn in_time(otherwise: &str, work: impl Future<Output = ()>) {

@@ -59,6 +59,13 @@ fn commits_resume_when_two_of_three_members_fail() {
     assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
+#[test]
+fn a_restore_loses_only_what_its_backup_lacks() {
+    let SimulationOutput { has_passed, event_log, summary } =
+        simulate(&["0..16", "--faults", "restore,kill,blackout,isolation"]);
+    assert!(has_passed && summary.contains("restores"), "{event_log}{summary}");
+}
+
 /// An event log ends with a hash of every scheduling decision and every byte that was sent.
 #[test]
 fn a_seed_replays_exactly() {
@@ -109,6 +116,11 @@ fn answering_without_the_proof_is_caught() {
 #[test]
 fn voting_with_an_older_disk_is_caught() {
     assert_caught(Bug::OlderDiskVotes, "lost-disk-and-more", &[WRONG, STUCK]);
+}
+
+#[test]
+fn trusting_a_log_from_before_a_restore_is_caught() {
+    assert_caught(Bug::ForeignLogTrusted, "restore,blackout", &[WRONG, STUCK]);
 }
 
 #[test]

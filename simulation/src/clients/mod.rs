@@ -91,6 +91,16 @@ impl SharedClientState {
         self.employ(clients, "the operator", async |shop, session| shop.tend(session).await);
     }
 
+    pub fn model(&self) -> ReferenceModel {
+        self.model.borrow().clone()
+    }
+
+    /// Tells the clients that the database has been restored.
+    pub fn go_back_to(&self, at_backup: &ReferenceModel) {
+        self.model.borrow_mut().go_back_to(at_backup);
+        self.pins.borrow_mut().clear();
+    }
+
     pub fn add_node(&self, node: SocketAddrV4) {
         self.nodes.borrow_mut().push(node);
     }

@@ -3,6 +3,7 @@
 mod disks;
 mod network_faults;
 mod persistent;
+mod restores;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -55,6 +56,8 @@ pub enum Fault {
     Drain,
     /// A node is killed and removed, and later comes back as a new one.
     Removal,
+    /// The database goes back to a backup, between two more storms. A storm has a lost disk in its place.
+    Restore,
 }
 
 /// The servers, and what has been done to them.
@@ -115,7 +118,7 @@ impl FaultInjector {
             Fault::PowerCut => self.stop(victim, "loses power", Server::cut_power).await,
             Fault::Pause => self.stop(victim, "is paused", |server| server.pause()).await,
             Fault::Blackout => self.black_out(victim).await,
-            Fault::LostDisk | Fault::TwoLostDisks => self.lose_disk(victim).await,
+            Fault::LostDisk | Fault::TwoLostDisks | Fault::Restore => self.lose_disk(victim).await,
             Fault::LostDiskAndMore => self.lose_disk_and_more(victim).await,
             Fault::RestartWhileDown => self.restart_while_down(victim).await,
             Fault::Isolation => self.isolate(victim).await,
