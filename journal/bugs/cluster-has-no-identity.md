@@ -14,7 +14,7 @@ empty folder deleted every index.
 database says which it is, and a database that has moved as a whole draws a new one. Nodes follow a database with another id only if each side is configured
 with the other, and keep their indexes from one that has none. The rules are in [histories.md](../../docs/histories.md#the-clusters-id).
 
-**Test.** The tests in `cluster_identity` of a namesake, of a copy of each database, and of a store on the wrong folder. The rules themselves are tested in `identity/choice.rs`.
+**Test.** The tests in `cluster_identity` of a namesake, of a copy of each database, of a store on the wrong folder, and of members from before a reload. The rules themselves are tested in `identity/choice.rs`.
 
 **Cost.** The handshake is 17 bytes longer, and each folder has the file `cluster-id`. A node that is emptied or has a new address talks to nobody until it
 reaches a majority of the stores. With a new, empty database, nodes that hold indexes are red until it creates one.
