@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
-use std::io::Write;
+use std::io::{self, Write};
 
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::format::Writer;
@@ -17,6 +17,26 @@ pub const FAILED: &str = "FAILED: ";
 
 static COUNTS: Mutex<BTreeMap<&str, u64>> = Mutex::new(BTreeMap::new());
 
+/// What a store logged when it first gave an index up.
+static FIRST_LOSS: Mutex<Option<String>> = Mutex::new(None);
+
+/// Passes the processes' log lines on to the event log, and watches them for a lost index.
+struct ProcessLog;
+
+impl Write for ProcessLog {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let text = String::from_utf8_lossy(line);
+        if text.contains("] is lost: ") {
+            FIRST_LOSS.lock().get_or_insert_with(|| text.trim().into());
+        }
+        io::stderr().write_all(line).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Adds a line to the event log.
 macro_rules! tell {
     ($($words:tt)*) => { $crate::event_log::write(format_args!($($words)*)) };
@@ -27,7 +47,7 @@ pub(crate) use tell;
 pub fn begin() {
     let stamp: fn(&mut Writer<'_>) -> fmt::Result = |line| line.write_str(&heading());
     let logs = tracing_subscriber::fmt().with_timer(stamp).with_ansi(false).with_target(false);
-    logs.with_writer(std::io::stderr).init();
+    logs.with_writer(|| ProcessLog).init();
     std::panic::set_hook(Box::new(|panic| {
         let words = panic.to_string().replace('\n', " ");
         // That is how the log's engine reports a bad disk, and the product catches it.
@@ -45,7 +65,12 @@ pub fn count(what: &'static str) {
     *COUNTS.lock().entry(what).or_default() += 1;
 }
 
+/// Ends the run well, unless an index was lost. No fault destroys enough for that, and the
+/// automatic rebuild must not hide it.
 pub fn pass() -> ! {
+    if let Some(loss) = FIRST_LOSS.lock().take() {
+        fail(format!("recovery: {loss}"));
+    }
     tell!("fingerprint {:016x}", host::with(|host| host.fingerprint));
     tell!("{PASSED}{}", serde_json::json!(*COUNTS.lock()));
     host::exit(0)

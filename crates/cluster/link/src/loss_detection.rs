@@ -7,7 +7,8 @@
 //! - it has no leader, and waits for nodes that the cluster map has given up.
 //!
 //! A node that is merely silent may come back with a sound replica, so it is waited for until the
-//! map gives it up. No answer depends on these decisions. A wrong one costs a needless rebuild.
+//! map gives it up, and then for [`STALL_TIMEOUT`]. No answer depends on these decisions. A wrong one
+//! costs a needless rebuild.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -174,7 +175,7 @@ fn judge(replicas: &[ReplicaCondition], has_leader: bool) -> ShardVerdict {
     let gone = count(ReplicaCondition::Gone);
     let are_all_known = count(ReplicaCondition::Unknown) == 0;
     if !has_leader && replicas.len() - gone < majority {
-        return ShardVerdict::Lost("has lost its majority to nodes that are gone");
+        return ShardVerdict::Stalled("has lost its majority to nodes that are gone", 0);
     }
     if count(ReplicaCondition::Sound) > 0 {
         // One of the others has lost its disk or its place, and only the node that is gone could
@@ -195,6 +196,9 @@ fn judge(replicas: &[ReplicaCondition], has_leader: bool) -> ShardVerdict {
         }
         _ if !are_all_known => ShardVerdict::MayServe,
         Some(progress) => ShardVerdict::Stalled("has no replica with all its rows", progress),
+        None if gone > 0 => {
+            ShardVerdict::Stalled("has no sound replica but on nodes that are gone", 0)
+        }
         None => ShardVerdict::Lost("has no sound replica"),
     }
 }
@@ -231,17 +235,19 @@ mod tests {
 
     #[test]
     fn a_shard_is_lost_once_nothing_that_it_waits_for_can_help() {
+        for replicas in [&[Failed, Failed, Unknown][..], &[Failed, Unusable, Unusable], &[Unusable]]
+        {
+            assert_eq!(verdict(replicas, false), "lost", "{replicas:?}");
+        }
         for replicas in [
             &[Gone][..],
             &[Sound, Gone],
             &[Sound, Gone, Gone],
-            &[Failed, Failed, Unknown],
+            &[Sound, Unusable, Gone],
             &[Failed, Unusable, Gone],
-            &[Unusable],
+            &[Filling(Serial(0)), Unusable],
         ] {
-            assert_eq!(verdict(replicas, false), "lost", "{replicas:?}");
+            assert_eq!(verdict(replicas, false), "stalled", "{replicas:?}");
         }
-        assert_eq!(verdict(&[Filling(Serial(0)), Unusable], false), "stalled");
-        assert_eq!(verdict(&[Sound, Unusable, Gone], false), "stalled");
     }
 }

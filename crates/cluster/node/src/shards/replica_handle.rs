@@ -181,14 +181,21 @@ impl ReplicaHandle {
     pub async fn report(&self, expected: Option<&Snapshot>, until: Instant) -> ReplicaReport {
         let position = expected.map_or(Position(0), |snapshot| snapshot.position);
         let state = self.state(until, |state| state.position() >= position).await;
-        let PublishedReplicaState { received, durable_position, stream, lacks_feed, .. } =
-            *self.published.borrow();
+        // The link compares `ready` with `stream`, so the two must be from the same moment.
+        let PublishedReplicaState {
+            received,
+            durable_position,
+            stream,
+            lacks_feed,
+            state: latest,
+            ..
+        } = self.published.borrow().clone();
         let stats = state.stats();
         let proof = expected.map(|snapshot| state.proves(snapshot));
         ReplicaReport {
             shard: self.shard,
             group: self.group.report().await,
-            ready: stats.ready && state.is_intact(),
+            ready: latest.is_ready() && latest.is_intact(),
             failed: state.failure().is_some()
                 || matches!(proof, Some(Err(CatchUpError::Failed(_)))),
             needs_copy: lacks_feed || state.failure().is_some() || !state.is_intact(),

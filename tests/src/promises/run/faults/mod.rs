@@ -72,6 +72,7 @@ impl<'a> FaultInjector<'a> {
         nodes.shuffle(&mut self.rng);
         // PostgreSQL has no peer to give it back what it has lost.
         let loser = if self.is_postgres(one) { nodes[0] } else { one };
+        let losses_before = self.losses()?.len();
         match fault {
             Fault::KillEach => all.iter().try_for_each(|name| self.kill_one(fault, name)),
             Fault::KillOne => self.kill_one(fault, one),
@@ -153,7 +154,26 @@ impl<'a> FaultInjector<'a> {
             _ => self.strike_postgres(fault, leader, &all),
         }
         .and_then(|()| self.recover())
+        .and_then(|()| {
+            // The automatic rebuild would otherwise hide a fault that should have lost nothing.
+            let losses = self.losses()?;
+            let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes);
+            ensure!(is_expected || losses.len() == losses_before, "an index was lost: {losses:?}");
+            Ok(())
+        })
         .with_context(|| format!("after {fault:?}, at {}", self.shared.now()))
+    }
+
+    /// What the database has logged each time that it gave an index up.
+    fn losses(&self) -> Result<Vec<String>> {
+        let mut losses = Vec::new();
+        for store in self.cluster.stores() {
+            let log = fs::read(self.cluster.dir().join(format!("logs/{}.log", store.name)))?;
+            let log = String::from_utf8_lossy(&log);
+            losses
+                .extend(log.lines().filter(|line| line.contains("] is lost: ")).map(String::from));
+        }
+        Ok(losses)
     }
 
     /// Waits until the cluster is green and at work.
