@@ -1,5 +1,7 @@
 //! A search that would run for a long time over the newest rows holds up no commit, and stops in time.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -53,10 +55,7 @@ fn commits_go_on_while_a_very_slow_search_runs() -> Result<()> {
     let before = cpu_ticks(&cluster)?;
     let http = cluster.http(0);
     let search = thread::spawn(move || http.post("/shop/_search?timeout=2m", &slow_search()));
-    wait_for("the search to be under way", || {
-        ensure!(cpu_ticks(&cluster)? > before + TICKS_PER_SECOND / 2);
-        Ok(())
-    })?;
+    wait_for_search_to_run(&cluster, before)?;
     for raised in 1..=COMMITS {
         sql.run(&format!(
             "UPDATE shop SET price = id + {raised} WHERE id <= {}",
@@ -74,14 +73,51 @@ fn a_very_slow_search_stops_at_its_timeout() -> Result<()> {
     let (cluster, _) = start()?;
     let response = cluster.http(0).post("/shop/_search?timeout=1s", &slow_search())?;
     ensure!(response.status == 503, "{response:?}");
+    expect_search_to_stop(&cluster)
+}
 
+#[test]
+fn a_very_slow_search_from_sql_stops_when_its_statement_is_cancelled() -> Result<()> {
+    let (cluster, mut sql) = start()?;
+    let body = slow_search().replacen('{', r#"{"timeout": "1d", "#, 1);
+    sql.run("SET statement_timeout = 1000")?;
+    sample_table::expect_state(sql.search("shop", &body), "57014")?;
+    expect_search_to_stop(&cluster)
+}
+
+#[test]
+fn a_very_slow_search_stops_when_its_client_hangs_up_after_extra_bytes() -> Result<()> {
+    let (cluster, _) = start()?;
+    let address = &cluster.process("node-1")?.address;
+    let body = slow_search();
+    let head = format!(
+        "POST /shop/_search?timeout=1d HTTP/1.1\r\nHost: {address}\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let before = cpu_ticks(&cluster)?;
+    let mut client = TcpStream::connect(address)?;
+    client.write_all(format!("{head}{body}\r\n").as_bytes())?;
+    wait_for_search_to_run(&cluster, before)?;
+    drop(client);
+    expect_search_to_stop(&cluster)
+}
+
+fn wait_for_search_to_run(cluster: &Cluster, ticks_before: u64) -> Result<()> {
+    wait_for("the search to be under way", || {
+        ensure!(cpu_ticks(cluster)? > ticks_before + TICKS_PER_SECOND / 2);
+        Ok(())
+    })
+}
+
+fn expect_search_to_stop(cluster: &Cluster) -> Result<()> {
     // Finishing the search would take many times this allowance. Sealing the tails takes part of it.
-    let at_timeout = cpu_ticks(&cluster)?;
-    let mut last = (Instant::now(), at_timeout);
+    let at_first = cpu_ticks(cluster)?;
+    let mut last = (Instant::now(), at_first);
     wait_for("the node to be idle", || {
         ensure!(last.0.elapsed() >= Duration::from_secs(1));
-        let ticks = cpu_ticks(&cluster)?;
-        assert!(ticks - at_timeout < 3 * TICKS_PER_SECOND, "the search runs on");
+        let ticks = cpu_ticks(cluster)?;
+        assert!(ticks - at_first < 3 * TICKS_PER_SECOND, "the search runs on");
         let (_, earlier) = std::mem::replace(&mut last, (Instant::now(), ticks));
         ensure!(ticks - earlier < TICKS_PER_SECOND / 10, "it is still busy");
         Ok(())

@@ -94,6 +94,7 @@ impl NodeClient {
             asked.retain(|&other| other != node);
             match reply {
                 Ok(answer) => return answer,
+                Err(error) if let Some(overload) = error.overload() => return Err(overload),
                 Err(error) if asked.is_empty() && Instant::now() >= deadline => {
                     return Err(ErrorKind::Unavailable
                         .because(format!("no search node can be reached: {error}")));

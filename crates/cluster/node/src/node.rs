@@ -63,6 +63,8 @@ impl Node {
             .request(async |Ping| ())
             .request_with(self, Node::identify_database)
             .request_with(self, Node::queue_search)
+            .cancellable::<SearchAtSnapshot>()
+            .with_reply_memory(self.coordinator.request_memory.clone())
     }
 
     /// The batch is proposed on the connection's own task, so that a stream's batches stay in

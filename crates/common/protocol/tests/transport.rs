@@ -1,12 +1,16 @@
 //! The transport, over real sockets.
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{
-    Channel, Cluster, Member, MemberId, Message, Network, Router, bind, requests,
+    CallError, Channel, Cluster, Member, MemberId, Message, Network, Router, bind, requests,
 };
+use snapdex_runtime::memory::MemoryBudget;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
@@ -227,7 +231,7 @@ async fn a_silent_peer_fails_its_calls_and_is_reached_again() {
 async fn a_peer_that_is_only_slow_is_waited_for() {
     let (listener, cluster) = listen().await;
     let slowly = |Echo(text)| async {
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
         text
     };
     tokio::spawn(Router::default().request(slowly).serve(listener, &cluster));
@@ -264,7 +268,7 @@ async fn a_crowd_can_connect_before_anybody_is_accepted() {
     let listener = bind("127.0.0.1:0").await.unwrap();
     let connect = |_| TcpStream::connect(listener.local_addr().unwrap());
     let crowd = futures::future::try_join_all((0..500).map(connect));
-    tokio::time::timeout(std::time::Duration::from_secs(60), crowd).await.unwrap().unwrap();
+    tokio::time::timeout(Duration::from_secs(60), crowd).await.unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -277,4 +281,60 @@ async fn a_caller_learns_that_its_reply_was_too_large() {
     let reply = network.call(MemberId::of("a"), &Echo("x".repeat(1024))).await;
     assert!(reply.map(drop).unwrap_err().is_reply_too_large());
     assert!(!network.call(MemberId::of("a"), &Unserved).await.unwrap_err().is_reply_too_large());
+}
+
+/// The replies are all made before any is written, and are twice what an outbox holds.
+async fn call_for_large_replies(router: Router) -> Vec<Result<String, CallError>> {
+    let (listener, cluster) = listen().await;
+    let router = router.request(|Echo(text)| async move { text.repeat(16 << 20) });
+    tokio::spawn(router.serve(listener, &cluster));
+    let network = Network::new(&cluster).on(Channel::Search);
+    let call = async |_| network.call(MemberId::of("a"), &Echo("x".into())).await;
+    futures::future::join_all((0..8).map(call)).await
+}
+
+#[tokio::test]
+async fn large_replies_wait_their_turn() {
+    for reply in call_for_large_replies(Router::default()).await {
+        assert_eq!(reply.unwrap().len(), 16 << 20);
+    }
+}
+
+#[tokio::test]
+async fn a_reply_that_has_no_memory_to_wait_in_fails_only_its_own_call() {
+    let router = Router::default().with_reply_memory(MemoryBudget::new(0));
+    let replies = call_for_large_replies(router).await;
+    let errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
+    assert!((1..=4).contains(&errors.len()), "{errors:?}");
+    assert!(errors.iter().all(|error| error.overload().is_some()), "{errors:?}");
+}
+
+#[tokio::test]
+async fn a_cancellable_request_stops_when_its_caller_gives_up_or_its_connection_ends() {
+    let (listener, cluster) = listen().await;
+    let (began, mut requests) = mpsc::unbounded_channel();
+    let router = Router::default().cancellable::<Echo>().request(move |Echo(_)| {
+        let (running, stopped) = oneshot::channel::<()>();
+        began.send(stopped).unwrap();
+        async move {
+            let _running = running;
+            std::future::pending().await
+        }
+    });
+    let serving = tokio::spawn(router.serve(listener, &cluster));
+    let network = Network::new(&cluster).on(Channel::Search);
+    let expect_stop = async |stopped: oneshot::Receiver<()>| {
+        tokio::time::timeout(Duration::from_secs(60), stopped).await.unwrap().unwrap_err()
+    };
+
+    // The request and its cancellation are sent together.
+    assert!(echo(&network, "given up").now_or_never().is_none());
+    expect_stop(requests.recv().await.unwrap()).await;
+
+    let (reply, _) = tokio::join!(echo(&network, "cut off"), async {
+        let stopped = requests.recv().await.unwrap();
+        serving.abort();
+        expect_stop(stopped).await
+    });
+    assert!(reply.is_err());
 }

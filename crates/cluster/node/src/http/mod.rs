@@ -10,6 +10,7 @@ mod rate_limit;
 mod request;
 mod search;
 mod service;
+mod shared_socket;
 
 use std::sync::Arc;
 

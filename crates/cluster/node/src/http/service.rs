@@ -1,6 +1,5 @@
 //! Serving the requests of one connection, within the node's memory budget.
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -23,6 +22,7 @@ use super::access::{AccessControl, Right};
 use super::connections::{ConnectionPhase, ConnectionState};
 use super::request::{HttpError, HttpRequest};
 use super::search::search;
+use super::shared_socket::SharedSocket;
 use crate::executor::{MAX_SMALL_BODY_BYTES, offload_if};
 use crate::node::Node;
 use crate::search::out_of_memory;
@@ -42,14 +42,20 @@ pub async fn serve(
     node: Arc<Node>,
     router: Router,
     access: Arc<AccessControl>,
-    stream: TcpStream,
+    mut stream: TcpStream,
     state: ConnectionState,
 ) {
+    let (reader, writer) = stream.split();
+    let socket = SharedSocket(writer.as_ref());
     let router = TowerToHyperService::new(router);
     let service = service_fn(async |request| {
         state.enter(ConnectionPhase::Serving);
-        let response = respond(&node, &router, &access, request, &state).await;
-        Ok::<_, Infallible>(response.unwrap_or_else(|error| {
+        let response = tokio::select! {
+            biased;
+            response = respond(&node, &router, &access, request, &state) => response,
+            hang_up = socket.hung_up() => return Err(hang_up),
+        };
+        Ok(response.unwrap_or_else(|error| {
             node.metrics.count_outcome(error.kind.name());
             state.enter(ConnectionPhase::Idle);
             HttpError::from(error).into_response()
@@ -58,7 +64,7 @@ pub async fn serve(
     let mut builder = http1::Builder::new();
     // Vectored writes send a body from where it is. Otherwise hyper would copy it, uncounted.
     builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
-    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+    let _ = builder.serve_connection(TokioIo::new(tokio::io::join(reader, socket)), service).await;
 }
 
 /// Fails if the request, or its response, would take more memory than the budget allows.

@@ -19,9 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use super::admission::AdmissionControl;
 use super::leaf::{Leaf, SearchResources};
 use super::leaf_client::{BusyNotice, LeafClient};
-use super::leaf_messages::{
-    CancelAttempt, IsAttemptRunning, LeafError, LeafResponse, RemoteLeafRequest,
-};
+use super::leaf_messages::{IsAttemptRunning, LeafError, LeafResponse, RemoteLeafRequest};
 use super::plan::SearchPlan;
 use super::replica_costs::ReplicaCosts;
 use super::request::{ParsedIndexRequest, Response};
@@ -88,15 +86,14 @@ impl Coordinator {
 
     /// Adds the handlers for requests from other nodes' roots.
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
-        let cancelling = self.clone();
         let listening = self.clone();
         self.database
             .routes(router)
             .request_with(self, async |this, request| {
                 (this.serve(request).await, this.leaves.local.scheduler.load_report())
             })
+            .cancellable::<RemoteLeafRequest>()
             .request_with(self, async |this, IsAttemptRunning(id)| this.leaves.local.is_running(id))
-            .message(move |CancelAttempt(id)| cancelling.leaves.local.cancel(id))
             .message(move |BusyNotice { node, report }| listening.leaves.loads.record(node, report))
     }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use snapdex_index::{CatchUpError, ReplicaState};
 use snapdex_mvcc::ShardId;
@@ -16,7 +16,6 @@ use snapdex_query::AggregationParseCache;
 use snapdex_schema::Result;
 use snapdex_search::{CacheLimits, SearchCaches};
 use snapdex_segment::are_intact;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::Deadline;
@@ -49,8 +48,6 @@ pub struct Leaf {
     pub shared: Arc<SharedLeafResources>,
     /// The attempts whose replicas have caught up.
     running: Mutex<HashSet<AttemptId>>,
-    /// The attempts of other nodes. Dropping one's sender cancels it.
-    remote: Mutex<HashMap<AttemptId, oneshot::Sender<()>>>,
 }
 
 /// Counts an attempt as running until it is dropped.
@@ -77,7 +74,6 @@ impl Leaf {
             scheduler: Scheduler::new(cores, request_bytes / 2)?,
             shared: Arc::new(shared),
             running: Mutex::default(),
-            remote: Mutex::default(),
         })
     }
 
@@ -91,34 +87,21 @@ impl Leaf {
         self.running.lock().contains(&attempt)
     }
 
-    /// Stops working on another node's attempt.
-    pub fn cancel(&self, attempt: AttemptId) {
-        self.remote.lock().remove(&attempt);
-    }
-
-    /// Serves a root on another node, until that cancels the request or its time is up.
+    /// Serves a root on another node, until the future is dropped or its time is up.
     pub async fn serve(
         &self,
         remote: RemoteLeafRequest,
         routing: impl Future<Output = Option<Arc<IndexRouting>>>,
     ) -> Result<LeafResponse, LeafError> {
         let RemoteLeafRequest { request, body, now_micros, timeout } = remote;
-        let attempt = request.attempt;
         let shards = request.shards.clone();
         let deadline = Deadline::resume(request.age, timeout);
-        let (cancel, cancelled) = oneshot::channel();
-        self.remote.lock().insert(attempt, cancel);
         let searching = async {
             let source =
                 RequestSource::Remote { body, routing: routing.await?, now_micros, deadline };
             Some(self.search(request, source).await)
         };
-        let outcome = tokio::select! {
-            biased;
-            outcome = timeout_at(deadline.instant(), searching) => outcome.ok().flatten(),
-            _ = cancelled => None,
-        };
-        self.remote.lock().remove(&attempt);
+        let outcome = timeout_at(deadline.instant(), searching).await.ok().flatten();
         outcome.unwrap_or(Err(LeafError::Behind(shards)))
     }
 

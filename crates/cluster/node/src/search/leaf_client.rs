@@ -14,8 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::leaf::Leaf;
 use super::leaf_job::RequestSource;
 use super::leaf_messages::{
-    AttemptId, CancelAttempt, IsAttemptRunning, LeafError, LeafRequest, LeafResponse,
-    RemoteLeafRequest,
+    AttemptId, IsAttemptRunning, LeafError, LeafRequest, LeafResponse, RemoteLeafRequest,
 };
 use super::node_loads::{LoadReport, NodeLoads};
 use super::request::ParsedIndexRequest;
@@ -54,13 +53,6 @@ pub struct LeafClient {
     pub requests: Counter,
 }
 
-/// Cancels a request to another node if it is dropped before the response has come.
-struct CancelOnDrop<'a> {
-    network: &'a Network,
-    node: MemberId,
-    attempt: AttemptId,
-}
-
 impl LeafClient {
     /// Sends one request of a search to a leaf. Another node needs the `body` as text.
     /// Dropping the future cancels the request.
@@ -74,7 +66,6 @@ impl LeafClient {
         if node == self.me {
             return self.local.search(request, RequestSource::Local(bound.clone())).await;
         }
-        let cancel = CancelOnDrop { network: &self.network, node, attempt: request.attempt };
         let remote = RemoteLeafRequest {
             request,
             body: body(),
@@ -82,10 +73,12 @@ impl LeafClient {
             timeout: bound.deadline.remaining() + TIMEOUT_SLACK,
         };
         let reply = self.network.call(node, &remote).await;
-        std::mem::forget(cancel);
-        let (response, report) = reply.map_err(|error| match error.is_reply_too_large() {
-            true => LeafError::Failed(response_too_large()),
-            false => LeafError::Behind(remote.request.shards),
+        let (response, report) = reply.map_err(|error| {
+            if error.is_reply_too_large() {
+                LeafError::Failed(response_too_large())
+            } else {
+                error.overload().map_or(LeafError::Behind(remote.request.shards), LeafError::Failed)
+            }
         })?;
         self.loads.record(node, report);
         response
@@ -133,13 +126,5 @@ impl LeafClient {
 
     fn others(&self) -> Vec<MemberId> {
         self.network.nodes().iter().map(|node| node.id()).filter(|&node| node != self.me).collect()
-    }
-}
-
-impl Drop for CancelOnDrop<'_> {
-    fn drop(&mut self) {
-        if let Some(peer) = self.network.peer(self.node) {
-            peer.send(&CancelAttempt(self.attempt));
-        }
     }
 }

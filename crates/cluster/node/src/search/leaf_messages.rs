@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Generation, Snapshot};
-use snapdex_protocol::{MAX_SEARCH_SCALAR_BYTES, Message, requests};
+use snapdex_protocol::{MAX_SEARCH_SCALAR_BYTES, requests};
 use snapdex_schema::{Error, ErrorKind, Result};
 use snapdex_search::{RoundRequest, RoundResponse};
 
@@ -71,17 +71,9 @@ pub struct RemoteLeafRequest {
 #[derive(Serialize, Deserialize)]
 pub struct IsAttemptRunning(pub AttemptId);
 
-/// Says that an attempt's response is no longer wanted.
-#[derive(Serialize, Deserialize)]
-pub struct CancelAttempt(pub AttemptId);
-
 requests! {
     RemoteLeafRequest = 40 => (Result<LeafResponse, LeafError>, LoadReport), MAX_SEARCH_SCALAR_BYTES;
     IsAttemptRunning = 58 => bool;
-}
-
-impl Message for CancelAttempt {
-    const METHOD: u16 = 57;
 }
 
 impl AttemptId {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use snapdex_schema::{Error, ErrorKind};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -42,6 +43,14 @@ impl CallError {
     /// Whether the peer had a reply that was too large to send. Asking again would not help.
     pub fn is_reply_too_large(&self) -> bool {
         self.reason == frame::REPLY_TOO_LARGE
+    }
+
+    /// The error for a search, if the peer dropped the reply because too many others were waiting.
+    pub fn overload(&self) -> Option<Error> {
+        (self.reason == frame::NO_MEMORY_FOR_REPLY).then(|| {
+            ErrorKind::Overloaded
+                .because(format!("{self}; try again later, or raise --request-memory there"))
+        })
     }
 }
 
@@ -273,6 +282,7 @@ impl Peer {
         let (sender, reply) = oneshot::channel();
         self.0.calls.lock().insert(call.id, sender);
         if !self.outbox().send_on(self.0.channel, &frame) {
+            self.0.calls.lock().remove(&call.id);
             return Err(failed("too much is waiting to be sent to it".into()));
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
@@ -295,7 +305,7 @@ impl Peer {
     }
 }
 
-/// Forgets a call when its caller stops waiting.
+/// Forgets a call when its caller stops waiting. A search is cancelled at the peer too.
 struct PendingCall<'a> {
     connection: &'a Connection,
     id: u64,
@@ -303,7 +313,11 @@ struct PendingCall<'a> {
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
-        self.connection.calls.lock().remove(&self.id);
+        let is_unanswered = self.connection.calls.lock().remove(&self.id).is_some();
+        if is_unanswered && self.connection.channel == Channel::Search {
+            let cancel = frame::encode(FrameKind::Cancel, 0, self.id, &()).unwrap_or_default();
+            self.connection.outbox.push_beyond_limit(&cancel);
+        }
     }
 }
 

@@ -21,6 +21,8 @@ const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The reason that is sent in place of a reply that does not fit a frame.
 pub const REPLY_TOO_LARGE: &str = "the reply is too large to send";
+/// The reason that is sent in place of a reply for which there is no memory while it waits.
+pub const NO_MEMORY_FOR_REPLY: &str = "it has no memory for the replies that wait to be sent";
 const READ_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,8 @@ pub enum FrameKind {
     Reply,
     /// The request could not be served; the body says why.
     Error,
+    /// The caller no longer wants the reply.
+    Cancel,
 }
 
 pub struct Frame {
@@ -98,6 +102,7 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
         FrameKind::Request,
         FrameKind::Reply,
         FrameKind::Error,
+        FrameKind::Cancel,
     ]
     .get(usize::from(body.get_u8()))
     .ok_or_else(|| io::Error::other("a frame is of no known kind"))?;

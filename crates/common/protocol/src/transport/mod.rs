@@ -11,6 +11,7 @@ mod frame;
 mod handshake;
 mod keepalive;
 mod outbox;
+mod replies;
 mod server;
 
 use serde::Serialize;
@@ -24,8 +25,7 @@ pub use server::{BindError, Router, bind};
 /// The kind of traffic that a connection carries.
 ///
 /// Clients decide how many searches there are and how large their replies get. On a shared
-/// connection, one large reply would delay every Raft message behind it (head-of-line blocking), and
-/// a full outbox would close the connection that commits depend on.
+/// connection, one large reply would delay every Raft message behind it (head-of-line blocking).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     /// Raft, the link's streams, the feed, and everything else but searches.

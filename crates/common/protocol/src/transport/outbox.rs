@@ -7,10 +7,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use super::Channel;
 
@@ -24,6 +26,8 @@ const RETAINED_CAPACITY_BYTES: usize = 256 << 10;
 pub struct Outbox {
     queue: Mutex<SendQueue>,
     filled: Notify,
+    /// Notified whenever the task has written something, or has taken what was queued.
+    progressed: Notify,
 }
 
 #[derive(Default)]
@@ -41,6 +45,25 @@ impl Outbox {
     /// Queues a frame, or returns false if too much is waiting.
     pub fn push(&self, frame: &[u8]) -> bool {
         self.append(&mut self.queue.lock(), frame)
+    }
+
+    /// Queues a small frame that must not be lost, and that follows one which was within the limit.
+    pub fn push_beyond_limit(&self, frame: &[u8]) {
+        self.extend(&mut self.queue.lock(), frame);
+    }
+
+    /// As [`Outbox::push`], but waits for room. It returns false if nothing at all could be written
+    /// to the connection for `stall_timeout`.
+    pub async fn push_when_room(&self, frame: &[u8], stall_timeout: Duration) -> bool {
+        loop {
+            let progressed = self.progressed.notified();
+            if self.push(frame) {
+                return true;
+            }
+            if timeout(stall_timeout, progressed).await.is_err() {
+                return false;
+            }
+        }
     }
 
     /// As [`Outbox::push`], but writes what the connection will take at once.
@@ -64,15 +87,19 @@ impl Outbox {
     }
 
     fn append(&self, queue: &mut SendQueue, bytes: &[u8]) -> bool {
-        if queue.bytes.len() >= MAX_BYTES {
-            return false;
+        let has_room = queue.bytes.len() < MAX_BYTES;
+        if has_room {
+            self.extend(queue, bytes);
         }
+        has_room
+    }
+
+    fn extend(&self, queue: &mut SendQueue, bytes: &[u8]) {
         if queue.idle.take().is_some() {
             self.filled.notify_one();
         }
         queue.bytes.extend_from_slice(bytes);
         queue.has_sent = true;
-        true
     }
 
     /// Whether it has been given anything since this was last asked.
@@ -100,10 +127,24 @@ impl Outbox {
                 // those run first.
                 tokio::task::yield_now().await;
             }
-            write_all(&writer, &writing).await?;
+            self.write_all(&writer, &writing).await?;
             writing.clear();
             writing.shrink_to(RETAINED_CAPACITY_BYTES);
         }
+    }
+
+    async fn write_all(&self, writer: &OwnedWriteHalf, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            self.progressed.notify_waiters();
+            writer.writable().await?;
+            match writer.try_write(bytes) {
+                Ok(written) => bytes = &bytes[written..],
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
     }
 }
 
@@ -111,19 +152,6 @@ impl Drop for CloseOutboxOnDrop<'_> {
     fn drop(&mut self) {
         *self.0.queue.lock() = SendQueue::default();
     }
-}
-
-async fn write_all(writer: &OwnedWriteHalf, mut bytes: &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        writer.writable().await?;
-        match writer.try_write(bytes) {
-            Ok(written) => bytes = &bytes[written..],
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
-        }
-        tokio::task::coop::consume_budget().await;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

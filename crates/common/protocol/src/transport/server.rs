@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
+use snapdex_runtime::memory::MemoryBudget;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot::error::TryRecvError;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::decode::{MAX_SCALAR_BYTES, decode};
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
-use super::outbox::Outbox;
+use super::replies::Replies;
 use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, MemberId};
 
@@ -44,19 +46,36 @@ const FILES_PER_GREETED: u64 = 4;
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Requests that one connection may have in progress.
 const MAX_REQUESTS: usize = 16 << 10;
+/// The budget for replies that wait for room in an outbox, unless the router is given another.
+const REPLY_MEMORY_BYTES: usize = 1 << 30;
 
 /// Decodes a frame and acts on it. For a request, it returns the work of making the reply's frame.
 type Handler = Box<dyn Fn(&Frame) -> postcard::Result<Option<ReplyFuture>> + Send + Sync>;
 type ReplyFuture = BoxFuture<'static, Option<Vec<u8>>>;
 
 /// What a process does with each type of request and message.
-#[derive(Default)]
 pub struct Router {
     handlers: HashMap<u16, Handler>,
     member: Option<MemberId>,
     /// The methods that a caller may use without naming this member.
     allowed_by_address: Vec<u16>,
+    /// The methods whose work stops when the caller gives up.
+    cancellable: Vec<u16>,
     search_runtime: Option<Handle>,
+    reply_memory: MemoryBudget,
+}
+
+impl Default for Router {
+    fn default() -> Self {
+        Router {
+            handlers: HashMap::new(),
+            member: None,
+            allowed_by_address: Vec::new(),
+            cancellable: Vec::new(),
+            search_runtime: None,
+            reply_memory: MemoryBudget::new(REPLY_MEMORY_BYTES),
+        }
+    }
 }
 
 /// Why a process cannot listen.
@@ -111,7 +130,20 @@ impl Router {
         Router { search_runtime: Some(runtime), ..self }
     }
 
-    /// Answers requests of type `R`, each in a task that runs on even if the caller goes away.
+    /// Charges the replies that wait for room in an outbox to `budget`.
+    pub fn with_reply_memory(self, budget: MemoryBudget) -> Self {
+        Router { reply_memory: budget, ..self }
+    }
+
+    /// Drops the future that answers an `R` when its connection ends, or when a caller on
+    /// [`Channel::Search`] stops waiting.
+    pub fn cancellable<R: Request>(mut self) -> Self {
+        self.cancellable.push(R::METHOD);
+        self
+    }
+
+    /// Answers requests of type `R`, each in a task. That runs on even if the caller goes away,
+    /// unless `R` is [cancellable](Router::cancellable).
     pub fn request<R: Request, F>(self, answer: impl Fn(R) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = R::Reply> + Send + 'static,
@@ -257,23 +289,26 @@ impl Router {
         channel: Channel,
         is_named: bool,
     ) -> io::Error {
-        let replies =
-            Arc::new(ReplySender { channel, outbox: Outbox::default(), overflowed: Notify::new() });
+        let replies = Arc::new(Replies::new(channel, self.reply_memory.clone()));
+        let _closing = replies.closed.drop_guard_ref();
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS));
         let receive = |frame: Frame| {
             if !is_named && !self.allowed_by_address.contains(&frame.method) {
                 return Err(io::Error::other("it has not named the member that it calls"));
             }
-            self.dispatch(&frame, &replies, &slots);
+            match frame.kind {
+                FrameKind::Cancel => replies.end_cancellable(frame.call),
+                _ => self.dispatch(&frame, &replies, &slots),
+            }
             Ok(())
         };
         tokio::select! {
             error = frame::run_connection(stream, &replies.outbox, ServerKeepalive::new(), receive) => error,
-            () = replies.overflowed.notified() => io::Error::other("it does not read its replies"),
+            () = replies.closed.cancelled() => io::Error::other("it does not read its replies"),
         }
     }
 
-    fn dispatch(&self, frame: &Frame, replies: &Arc<ReplySender>, slots: &Arc<Semaphore>) {
+    fn dispatch(&self, frame: &Frame, replies: &Arc<Replies>, slots: &Arc<Semaphore>) {
         let kind = frame.kind;
         let method = frame.method;
         let call = frame.call;
@@ -291,11 +326,24 @@ impl Router {
         match handler(frame) {
             Ok(Some(replying)) => {
                 let replies = replies.clone();
+                // The call is registered here and not in its task, since the frame that cancels it
+                // may have been read already.
+                let cancelled =
+                    self.cancellable.contains(&method).then(|| replies.begin_cancellable(call));
                 tokio::spawn(async move {
-                    match std::panic::AssertUnwindSafe(replying).catch_unwind().await {
-                        Ok(Some(reply)) => replies.push(&reply),
-                        Ok(None) => replies.refuse(method, call, frame::REPLY_TOO_LARGE),
-                        Err(_) => replies.refuse(method, call, "it failed; see its log"),
+                    let answering = async {
+                        let reply = match AssertUnwindSafe(replying).catch_unwind().await {
+                            Ok(reply) => reply.ok_or(frame::REPLY_TOO_LARGE),
+                            Err(_) => Err("it failed; see its log"),
+                        };
+                        replies.send(method, call, reply).await;
+                    };
+                    match cancelled {
+                        Some(cancelled) => {
+                            cancelled.run_until_cancelled(answering).await;
+                            replies.end_cancellable(call);
+                        }
+                        None => answering.await,
                     }
                     drop(slot);
                 });
@@ -317,26 +365,6 @@ impl RefusalLog {
             *last = Some(Instant::now());
             tracing::warn!("refused a connection from {from}: {error}");
         }
-    }
-}
-
-/// Sends one connection's replies. A reply that does not fit closes the connection, because its
-/// caller would wait for ever if it were simply dropped.
-struct ReplySender {
-    channel: Channel,
-    outbox: Outbox,
-    overflowed: Notify,
-}
-
-impl ReplySender {
-    fn push(&self, frame: &[u8]) {
-        if !self.outbox.send_on(self.channel, frame) {
-            self.overflowed.notify_one();
-        }
-    }
-
-    fn refuse(&self, method: u16, call: u64, reason: &str) {
-        self.push(&frame::encode(FrameKind::Error, method, call, &reason).unwrap_or_default());
     }
 }
 
