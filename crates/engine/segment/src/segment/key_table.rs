@@ -4,10 +4,15 @@
 //! docs are grouped into buckets by a hash of their key. Each bucket has a one-word head that holds
 //! the start of its docs and a tiny Bloom filter of their keys. Most lookups of an absent key read
 //! only that word.
+//!
+//! Clients choose the keys, and a lookup visits its whole bucket. So the hash is SipHash, with a
+//! random seed for each segment.
 
 use std::hint::black_box;
+use std::io;
 
-use xxhash_rust::xxh3::xxh3_64;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::column::{KeyRef, PackedInts};
 use crate::ids::Doc;
@@ -17,7 +22,14 @@ const DOCS_PER_BUCKET: usize = 4;
 const MAX_PASSES: usize = 3;
 const MIN_BUCKETS_PER_PASS: usize = if cfg!(test) { 8 } else { 1 << 18 };
 
+/// The hash function of one table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct KeyHasher {
+    seed: [u8; 16],
+}
+
 pub(super) struct PrimaryKeyHashTable<'a> {
+    pub hasher: KeyHasher,
     pub buckets: u32,
     /// The filter in the high half, and the start in `docs` in the low. A last head marks the end.
     pub heads: PackedInts<'a>,
@@ -27,11 +39,11 @@ pub(super) struct PrimaryKeyHashTable<'a> {
 impl PrimaryKeyHashTable<'_> {
     /// Prefetches the head of the key's bucket.
     pub fn prefetch(&self, key: KeyRef<'_>) {
-        black_box(self.heads.get(locate(hash(key), self.buckets).0));
+        black_box(self.heads.get(locate(self.hasher.hash(key), self.buckets).0));
     }
 
     pub fn find(&self, key: KeyRef<'_>, has_key: impl Fn(Doc) -> bool, each: impl FnMut(Doc)) {
-        let (bucket, filter) = locate(hash(key), self.buckets);
+        let (bucket, filter) = locate(self.hasher.hash(key), self.buckets);
         let head = self.heads.get(bucket) as u64;
         if head & filter == filter {
             let places = head as u32..self.heads.get(bucket + 1) as u32;
@@ -41,7 +53,7 @@ impl PrimaryKeyHashTable<'_> {
     }
 }
 
-/// The heads of the table for `len` docs, given their keys' [`hash`]es in batches.
+/// The heads of the table for `len` docs, given their keys' hashes in batches.
 pub(crate) fn heads(len: usize, hashes: impl Iterator<Item = Vec<u64>>) -> Vec<u64> {
     let buckets = len.div_ceil(DOCS_PER_BUCKET).max(1);
     let mut heads = vec![0u64; buckets + 1];
@@ -77,11 +89,20 @@ pub(crate) fn docs(
     })
 }
 
-#[inline]
-pub(crate) fn hash(key: KeyRef<'_>) -> u64 {
-    match key {
-        KeyRef::Int(key) => xxh3_64(&key.to_le_bytes()),
-        KeyRef::Text(key) => xxh3_64(key),
+impl KeyHasher {
+    pub fn random() -> io::Result<Self> {
+        let mut seed = [0; 16];
+        getrandom::fill(&mut seed).map_err(io::Error::other)?;
+        Ok(KeyHasher { seed })
+    }
+
+    #[inline]
+    pub fn hash(&self, key: KeyRef<'_>) -> u64 {
+        let hasher = SipHasher13::new_with_key(&self.seed);
+        match key {
+            KeyRef::Int(key) => hasher.hash(&key.to_le_bytes()),
+            KeyRef::Text(key) => hasher.hash(key),
+        }
     }
 }
 
@@ -94,9 +115,39 @@ fn locate(hash: u64, buckets: u32) -> (usize, u64) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use proptest::prelude::*;
+    use snapdex_schema::{Key, KeyType, Mapping, Row};
 
     use super::*;
+    use crate::{Part, Segment, Tail};
+
+    fn seal(keys: impl Iterator<Item = i64>) -> Segment {
+        let mapping = Arc::new(Mapping {
+            key_column: "id".into(),
+            key_type: KeyType::Int,
+            fields: Vec::new(),
+            source: true,
+            sort: Vec::new(),
+        });
+        let mut tail = Tail::new(mapping.clone());
+        keys.for_each(|key| _ = tail.push(&Row { key: Key::Int(key), values: Vec::new() }));
+        let dir = tempfile::tempdir().unwrap();
+        let inputs = [Part::Tail(Arc::new(tail))];
+        crate::write(&dir.path().join("segment"), &mapping, &inputs, |_, _| true).unwrap().0
+    }
+
+    #[test]
+    fn keys_that_share_a_bucket_in_one_segment_are_spread_in_the_next() {
+        const KEYS: usize = 1024;
+        let PrimaryKeyHashTable { hasher, buckets, .. } = seal(0..KEYS as i64).key_table();
+        let chosen = (0..).filter(|&key| locate(hasher.hash(KeyRef::Int(key)), buckets).0 == 0);
+        let segment = seal(chosen.take(KEYS));
+        let start = |bucket: u32| segment.key_table().heads.get(bucket as usize) as u32;
+        let fullest = (0..buckets).map(|bucket| start(bucket + 1) - start(bucket)).max();
+        assert!(fullest < Some(64), "a bucket has {fullest:?} docs");
+    }
 
     proptest! {
         #[test]

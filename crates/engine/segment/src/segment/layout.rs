@@ -5,10 +5,11 @@
 use serde::{Deserialize, Serialize};
 use snapdex_schema::Mapping;
 
+use super::key_table::KeyHasher;
 use crate::column::{FsstSymbol, IntEncoding};
 
 pub(crate) const MAGIC: [u8; 8] = *b"SNAPDEXS";
-pub(crate) const FORMAT: u32 = 10;
+pub(crate) const FORMAT: u32 = 11;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SegmentLayout {
@@ -62,6 +63,7 @@ pub(crate) enum KeysLayout {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrimaryKeyHashTableLayout {
+    pub hasher: KeyHasher,
     pub buckets: u32,
     pub heads: PackedIntsId,
     pub docs: PackedIntsId,

@@ -153,7 +153,7 @@ impl Segment {
         let layout = &self.layout.key_table;
         let heads = self.ints(layout.heads);
         let docs = self.ints(layout.docs);
-        PrimaryKeyHashTable { buckets: layout.buckets, heads, docs }
+        PrimaryKeyHashTable { hasher: layout.hasher, buckets: layout.buckets, heads, docs }
     }
 
     pub(crate) fn numbers(&self, field: FieldId) -> NumericColumn<'_> {

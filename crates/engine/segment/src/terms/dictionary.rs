@@ -13,7 +13,7 @@ use std::ops::{Bound, Range, RangeBounds};
 
 use super::hash_table::TermHashTable;
 use super::postings::{Postings, PostingsChunk};
-use super::postings_format::{OccurrenceReader, PostingsReader};
+use super::postings_format::{PostingSource, PostingsReader};
 use crate::column::{PackedInts, StringArray, partition_point, text_of};
 use crate::ids::Ordinal;
 use crate::tail::TailTerms;
@@ -269,12 +269,12 @@ impl<'a> TermDictionary<'a> {
         terms.prefetch_lists(ordinals);
     }
 
-    /// All of a term's occurrences.
+    /// All of a term's postings, for the segment writer.
     #[inline]
-    pub(crate) fn source(&self, ordinal: Ordinal) -> OccurrenceReader<'a> {
+    pub(crate) fn source(&self, ordinal: Ordinal) -> PostingSource<'a> {
         match self.index {
-            TermIndex::Growing(terms) => OccurrenceReader::growing(terms.occurrences(ordinal).1),
-            TermIndex::Sealed { lists, .. } => OccurrenceReader::sealed(self.list(lists, ordinal)),
+            TermIndex::Growing(terms) => PostingSource::growing(terms.occurrences(ordinal).1),
+            TermIndex::Sealed { lists, .. } => PostingSource::sealed(self.list(lists, ordinal)),
         }
     }
 

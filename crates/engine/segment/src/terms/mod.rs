@@ -17,5 +17,7 @@ pub(crate) use impact::Norms;
 pub use impact::{BlockMax, Impact};
 pub use positions::Positions;
 pub use postings::{Postings, PostingsChunk, count_through};
-pub(crate) use postings_format::{DecodeBuffers, OccurrenceReader, PostingsWriter};
+pub(crate) use postings_format::{
+    DecodeBuffers, PositionRuns, Posting, PostingSource, PostingsWriter,
+};
 pub use range_postings::RangePostings;

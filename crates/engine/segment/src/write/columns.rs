@@ -16,7 +16,7 @@ use crate::column::{
 };
 use crate::ids::Ordinal;
 use crate::reader::PartReader;
-use crate::segment::key_table;
+use crate::segment::key_table::{self, KeyHasher};
 use crate::segment::layout::{
     FieldLayout, KeysLayout, OffsetTableLayout, PackedIntsId, PrimaryKeyHashTableLayout,
     ZoneMapLayout,
@@ -44,7 +44,7 @@ impl<'a> SegmentMergeInputs<'a> {
         let mut texts = out.strings();
         let mut prefix = None;
         for key in windows.clone().flatten() {
-            texts.push(&[key])?;
+            texts.push(key)?;
             let shared = prefix.unwrap_or(key).iter().zip(key).take_while(|(a, b)| a == b).count();
             prefix = Some(&key[..shared]);
         }
@@ -62,12 +62,14 @@ impl<'a> SegmentMergeInputs<'a> {
         self,
         out: &mut SegmentFileWriter<'a>,
     ) -> io::Result<PrimaryKeyHashTableLayout> {
-        let (keys, hash) =
-            (self.each(PartReader::keys), |keys: &KeyColumn, doc| key_table::hash(keys.get(doc)));
+        let keys = self.each(PartReader::keys);
+        let hasher = KeyHasher::random()?;
+        let hash = |keys: &KeyColumn, doc| hasher.hash(keys.get(doc));
         let hashes = self.order.windows().map(|window| window.read(0, &keys, hash));
         let heads = key_table::heads(self.order.docs, hashes.clone());
         let encoding = IntEncoding::packed(width_of(self.order.docs.saturating_sub(1) as u64));
         Ok(PrimaryKeyHashTableLayout {
+            hasher,
             buckets: heads.len() as u32 - 1,
             heads: out.ints(heads.iter().map(|&head| head as i64))?,
             docs: out.coded(encoding, key_table::docs(&heads, hashes).map(|doc| doc.0.into()))?,
@@ -166,44 +168,37 @@ impl<'a> SegmentMergeInputs<'a> {
         ordinals: &OrdinalMap,
     ) -> io::Result<(PackedIntsId, OffsetTableLayout, ZoneMapLayout)> {
         let columns = self.each(|part| part.keywords(field));
-        // The codes of a window's elements, and which of them belong to each doc.
-        let read = |window: DocWindow| {
-            let mut codes = Vec::new();
-            let mut arrays = Vec::new();
-            let spans = window.read((0, 0), &columns, |keywords, doc| {
-                let Range { start, end } = keywords.span(doc);
-                (start, end)
-            });
-            for ((input, _), (start, end)) in window.origins().into_iter().zip(spans) {
-                codes.extend((start..end).map(|at| {
-                    let old = ArrayElement::from_code(columns[input].codes.get(at));
-                    let ordinal = ordinals[input].get(old.ordinal.index());
-                    ArrayElement { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }
-                        .code()
-                }));
-                arrays.push(codes.len() - (end - start)..codes.len());
-            }
-            (codes, arrays)
+        // For each doc of a window, its input and where its elements are there. The elements are
+        // never collected, since one array may have hundreds of thousands.
+        let arrays = |window: DocWindow| -> Vec<(usize, Range<usize>)> {
+            let origins = window.origins().into_iter();
+            origins.map(|(input, doc)| (input, columns[input].span(doc))).collect()
+        };
+        let elements = |(input, span): (usize, Range<usize>)| {
+            let codes = &columns[input].codes;
+            span.map(move |at| {
+                let old = ArrayElement::from_code(codes.get(at));
+                let ordinal = ordinals[input].get(old.ordinal.index());
+                ArrayElement { ordinal: ordinal.copied().unwrap_or(Ordinal::NULL), ..old }
+            })
+        };
+        let counted = |array: &(usize, Range<usize>)| {
+            elements(array.clone()).filter(|it| it.counts).map(|it| i128::from(it.ordinal.0))
         };
         let mut ends = DeltaVarintList::default();
         let mut written = 0;
         let mut zones = ZoneMapBuilder::new();
         let mut has_nulls = false;
-        let encoding =
-            IntEncoding::fitting(self.order.windows().map(read).flat_map(|(codes, arrays)| {
-                let ordinals = |array: &Range<usize>| {
-                    let elements =
-                        codes[array.clone()].iter().map(|&code| ArrayElement::from_code(code));
-                    elements.filter(|it| it.counts).map(|it| i128::from(it.ordinal.0))
-                };
-                zones.extend(&arrays, ordinals);
-                has_nulls =
-                    has_nulls || arrays.iter().any(|array| ordinals(array).next().is_none());
-                arrays.iter().for_each(|array| ends.push(written + array.end));
-                written += codes.len();
-                codes
-            }));
-        let ints = out.coded(encoding, self.order.windows().flat_map(|window| read(window).0))?;
+        for arrays in self.order.windows().map(arrays) {
+            zones.extend(&arrays, counted);
+            has_nulls = has_nulls || arrays.iter().any(|array| counted(array).next().is_none());
+            for (_, span) in arrays {
+                written += span.len();
+                ends.push(written);
+            }
+        }
+        let codes = || self.order.windows().flat_map(arrays).flat_map(elements).map(|it| it.code());
+        let ints = out.coded(IntEncoding::fitting(codes()), codes())?;
         let zones = zone_map(out, &zones, has_nulls)?;
         Ok((ints, out.spans(&ends)?, zones))
     }

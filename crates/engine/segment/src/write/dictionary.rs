@@ -9,19 +9,20 @@ use std::io;
 use snapdex_schema::{FieldId, FieldStorage, FieldType};
 
 use super::SegmentMergeInputs;
-use super::file_writer::SegmentFileWriter;
+use super::file_writer::{SegmentFileWriter, StringArrayWriter};
 use super::term_merger::{InputTerm, TermMerger};
 use crate::ids::{Doc, Ordinal};
-use crate::occurrence::Occurrence;
 use crate::reader::PartReader;
 use crate::segment::layout::{DictionaryLayout, TermsLayout};
-use crate::terms::{DecodeBuffers, Norms, OccurrenceReader, PostingsWriter, TermDictionary};
+use crate::terms::{
+    DecodeBuffers, Norms, PositionRuns, Posting, PostingSource, PostingsWriter, TermDictionary,
+};
 
 const LONG_LIST_DOCS: usize = 1 << 14;
 const STRETCH_DOCS: usize = 1 << 16;
 
-/// From this many occurrences on, a radix sort is faster than a comparison sort.
-const RADIX_OCCURRENCES: usize = 256;
+/// From this many postings on, a radix sort is faster than a comparison sort.
+const RADIX_POSTINGS: usize = 256;
 
 /// For each input, the new ordinal of each old one. Text has no use for it, and gets an empty one.
 pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
@@ -29,9 +30,10 @@ pub(super) type OrdinalMap = Vec<Vec<Ordinal>>;
 /// Merges the postings of one term at a time. The buffers are reused, since most lists are tiny.
 struct PostingsMerger<'a> {
     plan: SegmentMergeInputs<'a>,
-    sources: Vec<(usize, OccurrenceReader<'a>)>,
+    sources: Vec<(usize, PostingSource<'a>)>,
     decoder: DecodeBuffers,
-    batch: Vec<Occurrence>,
+    batch: Vec<Posting>,
+    runs: PositionRuns<'a>,
     writer: PostingsWriter,
 }
 
@@ -78,14 +80,16 @@ impl<'a> SegmentMergeInputs<'a> {
         let sources = Vec::new();
         let decoder = DecodeBuffers::new();
         let batch = Vec::new();
-        let mut maker = PostingsMerger { plan: self, sources, decoder, batch, writer };
+        let runs = PositionRuns::default();
+        let mut maker = PostingsMerger { plan: self, sources, decoder, batch, runs, writer };
 
         let mut lists = out.strings();
         let mut input_terms = Vec::new();
         let mut kept = Vec::new();
         while union.next(&mut input_terms) {
-            let Some(list) = maker.make(&terms, &input_terms) else { continue };
-            lists.push(&list)?;
+            if !maker.write(&terms, &input_terms, &mut lists)? {
+                continue;
+            }
             for input_term in input_terms.iter().filter(|_| !is_text) {
                 ordinals[input_term.input()][input_term.ordinal.index()] =
                     Ordinal(kept.len() as u32);
@@ -98,7 +102,7 @@ impl<'a> SegmentMergeInputs<'a> {
         let lists = lists.finish()?;
         let text = |input_term: &InputTerm| terms[input_term.input()].bytes(input_term.ordinal);
         let mut texts = out.strings();
-        kept.iter().try_for_each(|input_term| texts.push(&[text(input_term)]))?;
+        kept.iter().try_for_each(|input_term| texts.push(text(input_term)))?;
         let texts = texts.finish()?;
         let sampled = kept.iter().step_by(TermDictionary::SPARSE_INDEX_STEP);
         let sparse_index = out
@@ -114,12 +118,15 @@ impl<'a> SegmentMergeInputs<'a> {
 }
 
 impl<'a> PostingsMerger<'a> {
-    /// The merged postings of the term that `input_terms` refer to, unless they are empty.
-    fn make(
+    /// Writes the merged postings of the term that `input_terms` refer to. It returns false, and
+    /// writes nothing, if they are empty.
+    fn write(
         &mut self,
         terms: &[TermDictionary<'a>],
         input_terms: &[InputTerm],
-    ) -> Option<[&[u8]; 3]> {
+        lists: &mut StringArrayWriter,
+    ) -> io::Result<bool> {
+        self.runs.clear();
         self.batch.clear();
         self.sources.clear();
         let open = |it: &InputTerm| (it.input(), terms[it.input()].source(it.ordinal));
@@ -129,26 +136,31 @@ impl<'a> PostingsMerger<'a> {
         } else {
             for (input, source) in &mut self.sources {
                 let start = self.batch.len();
-                while source.read_more(&mut self.decoder, &mut self.batch) {}
+                while source.read_more(&mut self.decoder, &mut self.runs, &mut self.batch) {}
                 self.plan.order.map.renumber(*input, &mut self.batch, start);
             }
             sort(&mut self.batch);
         }
-        (!self.batch.is_empty()).then(|| self.writer.finish(&self.batch))
+        if self.batch.is_empty() {
+            return Ok(false);
+        }
+        self.writer.finish(&self.batch, &self.runs, |piece| lists.write(piece))?;
+        lists.end_string();
+        Ok(true)
     }
 
     /// Gives the writer all but the last of a long list, which stays in the batch.
     fn push_stretches(&mut self) {
         let order = self.plan.order;
         // Read and renumbered, but for a later stretch.
-        let mut ahead = vec![Vec::<Occurrence>::new(); self.sources.len()];
+        let mut ahead = vec![Vec::<Posting>::new(); self.sources.len()];
         for first in (0..order.docs).step_by(STRETCH_DOCS) {
             let end = Doc((first + STRETCH_DOCS) as u32);
             let start = self.batch.len();
             for ((input, source), ahead) in self.sources.iter_mut().zip(&mut ahead) {
                 while let read = ahead.len()
                     && ahead.last().is_none_or(|last| last.doc < end)
-                    && source.read_more(&mut self.decoder, ahead)
+                    && source.read_more(&mut self.decoder, &mut self.runs, ahead)
                 {
                     order.map.renumber(*input, ahead, read);
                     if order.sorted[*input].is_some() {
@@ -158,16 +170,15 @@ impl<'a> PostingsMerger<'a> {
                 self.batch.extend(ahead.drain(..ahead.partition_point(|it| it.doc < end)));
             }
             sort(&mut self.batch[start..]);
-            self.writer.push(&mut self.batch);
+            self.writer.push(&mut self.batch, &self.runs);
         }
     }
 }
 
-/// Each doc's own occurrences are together and in order already.
-fn sort(occurrences: &mut [Occurrence]) {
-    if occurrences.len() < RADIX_OCCURRENCES {
-        occurrences.sort_unstable_by_key(|it| u64::from(it.doc.0) << 32 | u64::from(it.position));
-    } else if !occurrences.is_sorted_by_key(|it| it.doc) {
-        radsort::sort_by_key(occurrences, |it| it.doc.0);
+fn sort(postings: &mut [Posting]) {
+    if postings.len() < RADIX_POSTINGS {
+        postings.sort_unstable_by_key(|it| it.doc);
+    } else if !postings.is_sorted_by_key(|it| it.doc) {
+        radsort::sort_by_key(postings, |it| it.doc.0);
     }
 }

@@ -13,9 +13,8 @@ use snapdex_schema::{FieldType, IndexSort, Mapping};
 use super::term_merger::TermMerger;
 use crate::column::{KeyColumn, KeyRef, KeywordColumn, NumericColumn};
 use crate::ids::Doc;
-use crate::occurrence::Occurrence;
 use crate::reader::PartReader;
-use crate::terms::TermDictionary;
+use crate::terms::{Posting, TermDictionary};
 
 /// Where each doc of a [`write`](crate::write())'s inputs went.
 #[derive(Debug)]
@@ -43,18 +42,18 @@ impl DocMap {
         self.0[input].iter().any(|&doc| doc != DROPPED)
     }
 
-    /// Renumbers the occurrences from `start` on, and leaves out those of docs that were not kept.
+    /// Renumbers the postings from `start` on, and leaves out those of docs that were not kept.
     /// No branch depends on a lookup, so their cache misses overlap.
-    pub(super) fn renumber(&self, input: usize, occurrences: &mut Vec<Occurrence>, start: usize) {
+    pub(super) fn renumber(&self, input: usize, postings: &mut Vec<Posting>, start: usize) {
         let places = &self.0[input];
         let mut kept = start;
-        for at in start..occurrences.len() {
-            let Occurrence { doc, position } = occurrences[at];
-            let doc = places.get(doc.index()).copied().unwrap_or(DROPPED);
-            occurrences[kept] = Occurrence { doc, position };
-            kept += usize::from(doc != DROPPED);
+        for at in start..postings.len() {
+            let mut posting = postings[at];
+            posting.doc = places.get(posting.doc.index()).copied().unwrap_or(DROPPED);
+            postings[kept] = posting;
+            kept += usize::from(posting.doc != DROPPED);
         }
-        occurrences.truncate(kept);
+        postings.truncate(kept);
     }
 }
 

@@ -252,11 +252,19 @@ pub(super) struct StringArrayWriter<'s, 'a> {
 }
 
 impl StringArrayWriter<'_, '_> {
-    /// Writes one string, which comes in pieces.
-    pub fn push(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
-        pieces.iter().filter(|it| !it.is_empty()).try_for_each(|chunk| self.out.write(chunk))?;
+    /// Writes a whole string.
+    pub fn push(&mut self, string: &[u8]) -> io::Result<()> {
+        self.write(string).map(|()| self.end_string())
+    }
+
+    /// Writes the next piece of a string.
+    #[inline]
+    pub fn write(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.out.write(piece)
+    }
+
+    pub fn end_string(&mut self) {
         self.ends.push(self.out.position() - self.start);
-        Ok(())
     }
 
     pub fn finish(self) -> io::Result<StringArrayLayout> {

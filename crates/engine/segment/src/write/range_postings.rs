@@ -14,9 +14,8 @@ use super::doc_window::WINDOW_DOCS;
 use super::file_writer::SegmentFileWriter;
 use crate::column::{NumericColumn, ZoneMapBuilder};
 use crate::ids::Doc;
-use crate::occurrence::Occurrence;
 use crate::segment::layout::{ColumnSketchLayout, RangePostingsLayout};
-use crate::terms::{ColumnSketch, PostingsWriter, RangePostings};
+use crate::terms::{ColumnSketch, PositionRuns, Posting, PostingsWriter, RangePostings};
 
 /// A segment with more docs than this is sampled.
 const UNSAMPLED_DOCS: usize = 2048;
@@ -85,16 +84,18 @@ impl<'a> SegmentMergeInputs<'a> {
 
         let mut lists = out.strings();
         let mut writer = PostingsWriter::default();
+        let no_positions = PositionRuns::default();
         let mut starts = vec![0];
         for band in &bands {
             let mut batch = Vec::new();
             for doc in band.docs.iter() {
-                batch.push(Occurrence { doc: Doc(doc as u32), position: 0 });
+                batch.push(Posting::once(Doc(doc as u32)));
                 if batch.len() == WINDOW_DOCS {
-                    writer.push(&mut batch);
+                    writer.push(&mut batch, &no_positions);
                 }
             }
-            lists.push(&writer.finish(&batch))?;
+            writer.finish(&batch, &no_positions, |piece| lists.write(piece))?;
+            lists.end_string();
             starts.push(starts[starts.len() - 1] + band.docs.len() as i64);
         }
         Ok(Some(RangePostingsLayout {

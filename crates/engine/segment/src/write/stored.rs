@@ -50,9 +50,9 @@ impl<'a> SegmentMergeInputs<'a> {
         for (input, doc) in self.order.windows().flat_map(|window| window.origins()) {
             let stored = &columns[input];
             match &compressor {
-                _ if is_ready[input] => texts.push(&[stored.texts.get(doc.index())]),
-                Some(it) => texts.push(&[&it.compress(stored.get(doc, &mut buffer))]),
-                None => texts.push(&[stored.get(doc, &mut buffer)]),
+                _ if is_ready[input] => texts.push(stored.texts.get(doc.index())),
+                Some(it) => texts.push(&it.compress(stored.get(doc, &mut buffer))),
+                None => texts.push(stored.get(doc, &mut buffer)),
             }?;
         }
         Ok(StoredTextLayout { texts: texts.finish()?, symbols })

@@ -15,17 +15,19 @@
 //! A dense list stores all its docs in one bitmap, and none in its blocks. It can then be
 //! intersected, united and counted at the speed of memory, and any doc is looked up with one load.
 
+mod posting_source;
+mod writer;
+
 use std::ops::RangeInclusive;
 
-use super::doc_gaps::{
-    BLOCK_DOCS, DocGapEncoding, push_block, push_run, read_bitmap, read_block, run_bytes, widest,
-};
-use super::impact::{BlockMax, Impact, Norms};
+pub(crate) use self::posting_source::{DecodeBuffers, PositionRuns, Posting, PostingSource};
+pub(crate) use self::writer::PostingsWriter;
+use super::doc_gaps::{BLOCK_DOCS, DocGapEncoding, read_bitmap, read_block, run_bytes};
+use super::impact::{BlockMax, Impact};
 use super::postings::PostingsChunk;
 use crate::bitmap::decode_bitmap_range;
-use crate::column::{BitWriter, PackedInts, partition_point};
+use crate::column::{PackedInts, partition_point};
 use crate::ids::Doc;
-use crate::occurrence::{Occurrence, by_doc};
 use crate::simd::prefetch;
 
 const LAST_DOC_BITS: u8 = 32;
@@ -35,167 +37,10 @@ const ENTRY_BYTES: usize = (LAST_DOC_BITS + BLOCK_END_BITS) as usize / 8;
 /// The flags of a list that has a table.
 const HAS_IMPACTS: u8 = 1;
 const HAS_BITMAP: u8 = 2;
-/// A list gets a bitmap if that takes at most this many times the bytes that its docs take in
-/// blocks.
-const MAX_BITMAP_GROWTH: usize = 2;
 /// A list's bitmap is visited this many words at a time.
 const WORDS_PER_CHUNK: usize = 512;
 /// The prefetch distance, in blocks.
 const BLOCKS_AHEAD: usize = 6;
-
-/// Encodes lists, and keeps its buffers from one to the next.
-#[derive(Default)]
-pub(crate) struct PostingsWriter {
-    /// How many docs of the list have been written.
-    len: usize,
-    head: BitWriter,
-    table: BitWriter,
-    blocks: BitWriter,
-    /// Those of the last block.
-    docs: Vec<u32>,
-    repeats: Vec<u32>,
-    norms: Option<Norms>,
-    /// How many bytes of `blocks` are docs.
-    doc_bytes: usize,
-    /// The least of the blocks' penalties, as an [`Impact`] keeps it.
-    least_penalty: u16,
-}
-
-impl PostingsWriter {
-    /// Given each doc's length, it writes impacts too.
-    pub fn new(norms: Option<Norms>) -> Self {
-        PostingsWriter { norms, ..PostingsWriter::default() }
-    }
-
-    /// Takes whole blocks from the front of the list's next `occurrences`, which are in order and
-    /// end with the last of a doc. It leaves at least one, and at most a block.
-    pub fn push(&mut self, occurrences: &mut Vec<Occurrence>) {
-        let blocks = by_doc(occurrences).count().saturating_sub(1) / BLOCK_DOCS;
-        let rest = (0..blocks).fold(&occurrences[..], |rest, _| self.push_next(rest));
-        occurrences.drain(..occurrences.len() - rest.len());
-    }
-
-    /// Ends the list with these occurrences, of which there is at least one, and gives it in
-    /// pieces.
-    pub fn finish(&mut self, mut rest: &[Occurrence]) -> [&[u8]; 3] {
-        while !rest.is_empty() {
-            rest = self.push_next(rest);
-        }
-        self.head.clear();
-        push_varint(&mut self.head, self.len as u32);
-        if self.len > BLOCK_DOCS {
-            self.push_entry();
-            let bitmap_words = self.docs[self.docs.len() - 1] as usize / 64 + 1;
-            let has_bitmap = 8 * bitmap_words <= MAX_BITMAP_GROWTH * self.doc_bytes;
-            let impacts_flag = if self.norms.is_some() { HAS_IMPACTS } else { 0 };
-            self.head.push_bytes(&[impacts_flag | if has_bitmap { HAS_BITMAP } else { 0 }]);
-            if let Some(norms) = &self.norms {
-                self.head.push_bytes(&self.least_penalty.to_le_bytes());
-                self.head.push_bytes(&norms.mean_length.to_le_bytes());
-            }
-            if has_bitmap {
-                self.move_docs_to_bitmap(bitmap_words);
-            }
-        }
-        self.len = 0;
-        [self.head.finish(), self.table.finish(), self.blocks.finish()]
-    }
-
-    /// Writes the finished blocks again without their docs, and adds a bitmap of those to the head.
-    fn move_docs_to_bitmap(&mut self, words: usize) {
-        let mut old_table = std::mem::take(&mut self.table);
-        let mut old_blocks = std::mem::take(&mut self.blocks);
-        let mut old = PostingsReader {
-            len: self.len as u32,
-            table: old_table.finish(),
-            entry_bytes: ENTRY_BYTES + if self.norms.is_some() { Impact::BYTES } else { 0 },
-            blocks: old_blocks.finish(),
-            ..PostingsReader::new(&[])
-        };
-        let mut bitmap = vec![0; 8 * words];
-        let mut docs = [0; BLOCK_DOCS];
-        for block in 0..old.entries() {
-            let (widths, _, _) = old.next_block().expect("the block has been written");
-            let len = old.read_block(&mut docs);
-            docs[..len].iter().for_each(|&doc| bitmap[doc as usize / 8] |= 1 << (doc % 8));
-            let frequencies_start = old.blocks.len() - old.repeats.0.len();
-            let widths = BlockBitWidths { gaps: DocGapEncoding::Even { bits: 0 }, ..widths };
-            self.blocks.push(widths.to_header().into(), 16);
-            self.blocks.push_bytes(&old.blocks[frequencies_start..old.end(block)]);
-            self.table.push(old.last_doc(block).into(), LAST_DOC_BITS);
-            self.table.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
-            let entry = &old.table[block * old.entry_bytes..][..old.entry_bytes];
-            self.table.push_bytes(&entry[ENTRY_BYTES..]);
-        }
-        push_varint(&mut self.head, words as u32);
-        self.head.push_bytes(&bitmap);
-    }
-
-    /// A block is entered in the table only once it is known that there will be one.
-    fn push_next<'a>(&mut self, occurrences: &'a [Occurrence]) -> &'a [Occurrence] {
-        let after = self.docs.last().copied().filter(|_| self.len > 0);
-        if after.is_some() {
-            self.push_entry();
-        } else {
-            self.table.clear();
-            self.blocks.clear();
-            self.doc_bytes = 0;
-            self.least_penalty = u16::MAX;
-        }
-        let rest = self.push_block(occurrences, after);
-        self.len += self.docs.len();
-        rest
-    }
-
-    /// Enters the block that was pushed last in the table.
-    fn push_entry(&mut self) {
-        self.table.push(self.docs.last().copied().unwrap_or(0).into(), LAST_DOC_BITS);
-        self.table.push(self.blocks.finish().len() as u64, BLOCK_END_BITS);
-        if let Some(norms) = &self.norms {
-            let docs = self.docs.iter().zip(&self.repeats);
-            let impact @ [.., low, high] =
-                norms.impact(docs.map(|(&doc, repeats)| (doc, repeats + 1)));
-            // Positive floats are in the order of their bits.
-            self.least_penalty = self.least_penalty.min(u16::from_le_bytes([low, high]));
-            self.table.push_bytes(&impact);
-        }
-    }
-
-    /// Returns the occurrences that are left for later blocks.
-    fn push_block<'a>(&mut self, all: &'a [Occurrence], after: Option<u32>) -> &'a [Occurrence] {
-        self.docs.clear();
-        self.repeats.clear();
-        let mut taken = 0;
-        for run in by_doc(all).take(BLOCK_DOCS) {
-            self.docs.push(run[0].doc.0);
-            self.repeats.push(run.len() as u32 - 1);
-            taken += run.len();
-        }
-        assert!(u32::try_from(taken).is_ok(), "a reader numbers a block's positions in 32 bits");
-        let positions = all[..taken].iter().map(|occurrence| occurrence.position);
-        let widths = BlockBitWidths {
-            gaps: DocGapEncoding::choose(&self.docs, after),
-            repeat: widest(self.repeats.iter().copied()),
-            position: widest(positions.clone()),
-        };
-        let out = &mut self.blocks;
-        out.push(widths.to_header().into(), 16);
-        let docs_start = out.len_bytes();
-        widths.gaps.write(out, &self.docs, after);
-        self.doc_bytes += out.len_bytes() - docs_start;
-        push_block(out, &self.repeats, widths.repeat);
-        push_run(out, positions, widths.position);
-        &all[taken..]
-    }
-}
-
-fn push_varint(out: &mut BitWriter, mut number: u32) {
-    while number >= 0x80 {
-        out.push(u64::from(number & 0x7f | 0x80), 8);
-        number >>= 7;
-    }
-    out.push(number.into(), 8);
-}
 
 #[inline]
 fn split_varint(bytes: &[u8]) -> (u32, &[u8]) {
@@ -510,73 +355,6 @@ impl<'a> PostingsReader<'a> {
             return frequencies.fill(1);
         }
         frequencies.iter_mut().for_each(|repeats| *repeats += 1);
-    }
-}
-
-/// Reads every occurrence of a term, from first to last, for the segment writer.
-pub(crate) struct OccurrenceReader<'a>(RemainingOccurrences<'a>);
-
-enum RemainingOccurrences<'a> {
-    Growing(&'a [Occurrence]),
-    Sealed(PostingsReader<'a>),
-}
-
-/// Buffers for one block. Most lists have one or two docs, so the buffers are reused.
-pub(crate) struct DecodeBuffers {
-    docs: [u32; BLOCK_DOCS],
-    frequencies: [u32; BLOCK_DOCS],
-}
-
-impl DecodeBuffers {
-    pub fn new() -> Self {
-        DecodeBuffers { docs: [0; BLOCK_DOCS], frequencies: [0; BLOCK_DOCS] }
-    }
-}
-
-impl<'a> OccurrenceReader<'a> {
-    pub(super) fn growing(occurrences: &'a [Occurrence]) -> Self {
-        OccurrenceReader(RemainingOccurrences::Growing(occurrences))
-    }
-
-    pub(super) fn sealed(list: PostingsReader<'a>) -> Self {
-        OccurrenceReader(RemainingOccurrences::Sealed(list))
-    }
-
-    /// An upper bound on the number of its docs.
-    pub fn len(&self) -> usize {
-        match &self.0 {
-            RemainingOccurrences::Growing(occurrences) => occurrences.len(),
-            RemainingOccurrences::Sealed(list) => list.len as usize,
-        }
-    }
-
-    /// Appends a segment's next block, or the whole of a tail's list. False at the end.
-    #[inline]
-    pub fn read_more(&mut self, decoder: &mut DecodeBuffers, into: &mut Vec<Occurrence>) -> bool {
-        let list = match &mut self.0 {
-            RemainingOccurrences::Sealed(list) if list.next * BLOCK_DOCS < list.len as usize => {
-                list
-            }
-            RemainingOccurrences::Sealed(_) => return false,
-            RemainingOccurrences::Growing(occurrences) => {
-                into.extend_from_slice(occurrences);
-                return !std::mem::take(occurrences).is_empty();
-            }
-        };
-        let len = list.read_block(&mut decoder.docs);
-        let docs = &decoder.docs[..len];
-        let frequencies = &mut decoder.frequencies[..len];
-        let occurrence =
-            |(at, doc)| Occurrence { doc: Doc(doc), position: list.positions.get(at) as u32 };
-        if list.repeats.1 == 0 {
-            into.extend(docs.iter().copied().enumerate().map(occurrence));
-        } else {
-            list.read_frequencies(frequencies);
-            let runs = docs.iter().zip(frequencies);
-            let docs = runs.flat_map(|(&doc, times)| std::iter::repeat_n(doc, *times as usize));
-            docs.enumerate().for_each(|found| into.push(occurrence(found)));
-        }
-        len > 0
     }
 }
 
