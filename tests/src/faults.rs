@@ -28,7 +28,8 @@ impl Process {
         Ok(kill(Pid::from_raw(self.pid()?), signal)?)
     }
 
-    pub(crate) fn wait_until_gone(&self) -> Result<()> {
+    /// Waits until it has let go of its folder and of its port for clients.
+    pub fn wait_until_gone(&self) -> Result<()> {
         wait_for("a process to end", || {
             ensure!(!self.is_alive(), "{} is still running", self.name);
             TcpListener::bind(&self.address)?;

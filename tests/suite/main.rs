@@ -2,6 +2,7 @@
 
 mod access;
 mod addresses;
+mod backups;
 mod bad_input;
 mod cache;
 mod checkpoint_transfer;
