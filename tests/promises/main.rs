@@ -1,8 +1,10 @@
 //! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
-//! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`].
+//! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`], and
+//! those with restores in [`histories`].
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
 mod falsified_histories;
+mod histories;
 mod postgres;
 
 use std::path::Path;

@@ -237,8 +237,14 @@ impl FaultInjector<'_> {
             "--dbname",
             &self.cluster.connection_string(),
         ]);
-        let output = copy.arg("--pgdata").arg(folder.path.join("data")).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        copy.arg("--pgdata").arg(folder.path.join("data"));
+        // A client's `CHECKPOINT` can invalidate the slot that the backup has just made. It then
+        // fails, and removes its files.
+        wait_for("a base backup", || {
+            let output = copy.output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            Ok(())
+        })?;
         // The settings mark the folder as one that `snapdex store --postgres` may use.
         let settings = self.cluster.process(name)?.dir.join("store.conf");
         fs::copy(settings, folder.path.join("store.conf"))?;
