@@ -154,13 +154,17 @@ impl GlobalOrdinals {
             return self.size_bytes.store(contents.size_bytes(), atomic::Ordering::Relaxed);
         }
         let mut table = contents.take_table(part, terms.len() as usize + 2);
+        let mut copy = Vec::new();
         for &mut (place, text, &mut ref mut global) in new {
             let Some(known) = table[..=terms.len() as usize].get_mut(place) else {
                 *global = NULL_ORDINAL;
                 continue;
             };
             if *known == UNKNOWN {
-                *known = contents.intern(text);
+                // A segment that loses a block turns to zeros at any moment. All parts share the
+                // texts, so the one that is stored must be the one that was hashed and compared.
+                text.clone_into(&mut copy);
+                *known = contents.intern(&copy);
             }
             *global = *known;
         }

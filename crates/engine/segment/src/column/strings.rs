@@ -43,17 +43,26 @@ impl<'a> OffsetTable<'a> {
         self.bases.get(index / Self::BLOCK).wrapping_add(self.ends.get(index)) as usize
     }
 
-    /// Every offset in the given spans, in order, or `None` if they do not fit 32 bits. If `owners`
-    /// is given, it is filled with the index in `spans` that each offset came from.
+    /// Every offset in the given spans, in order, or `None` if they do not fit 32 bits or the table is
+    /// damaged. If `owners` is given, it is filled with the index in `spans` that each offset came
+    /// from.
     pub fn places(&self, spans: &[u32], mut owners: Option<&mut Vec<u32>>) -> Option<Vec<u32>> {
         // Most spans are no longer than this. Always writing this many offsets, and then
         // overwriting the excess, avoids an unpredictable branch.
         const SHORT: usize = 16;
-        u32::try_from(self.end(bounds_of(spans)?.1 as usize)).ok()?;
+        let last_end = u32::try_from(self.end(bounds_of(spans)?.1 as usize)).ok()?;
         let (starts, lengths) = self.low_starts_and_lengths(spans);
         vectorised(
             #[inline(always)]
             move || {
+                // A span that ends before it starts has a length of gigabytes.
+                let ends = starts
+                    .iter()
+                    .zip(&lengths)
+                    .map(|(&start, &len)| u64::from(start) + u64::from(len));
+                if ends.max()? > last_end.into() {
+                    return None;
+                }
                 let total = lengths.iter().map(|&len| len as usize).sum::<usize>();
                 let mut places = vec![0; total + SHORT];
                 let mut rest = &mut places[..];
@@ -148,4 +157,17 @@ pub(crate) fn text_of(bytes: &[u8]) -> Cow<'_, str> {
         return Cow::Borrowed(unsafe { str::from_utf8_unchecked(bytes) });
     }
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_that_ends_before_it_starts_allocates_nothing() {
+        let ends = [3, 5, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0];
+        let table = OffsetTable::ending_at(PackedInts::packed(&ends, 8));
+        assert_eq!(table.places(&[0, 1], None), Some(vec![0, 1, 2, 3, 4]));
+        assert!(table.places(&[1, 2, 3], None).is_none());
+    }
 }

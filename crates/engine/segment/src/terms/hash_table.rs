@@ -20,13 +20,16 @@ pub(crate) struct TermHashTable {
 }
 
 impl TermHashTable {
-    /// A table of the first `len` texts, which are distinct.
+    /// A table of the first `len` texts. They are distinct, unless the segment has lost a block: then
+    /// they are all empty, and to insert each of them would take quadratic time.
     pub fn of(texts: StringArray<'_>, len: u32) -> Self {
         let mut ordinals = HashTable::with_capacity(len as usize);
         let hasher = RandomState::default();
         let hash = |ordinal: &Ordinal| hasher.hash_one(texts.get(ordinal.index()));
         for ordinal in (0..len).map(Ordinal) {
-            ordinals.insert_unique(hash(&ordinal), ordinal, hash);
+            let text = texts.get(ordinal.index());
+            let is_same = |other: &Ordinal| texts.get(other.index()) == text;
+            ordinals.entry(hasher.hash_one(text), is_same, hash).or_insert(ordinal);
         }
         TermHashTable { ordinals, hasher }
     }
@@ -40,5 +43,15 @@ impl TermHashTable {
     #[inline]
     pub fn guess(&self, term: &[u8]) -> Option<Ordinal> {
         self.ordinals.find(self.hasher.hash_one(term), |_| true).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_texts_make_no_chain_of_collisions() {
+        assert_eq!(TermHashTable::of(StringArray::default(), 1000).ordinals.len(), 1);
     }
 }
