@@ -6,6 +6,7 @@
 
 pub mod repair;
 
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -45,6 +46,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A turn ends with the entries that bring it to this size. It does not linger then, because more
 /// may be waiting.
 const TURN_BYTES: usize = 256 << 10;
+
+/// A replica's own read of the feed: where it read from, and the reply.
+type FeedRead = BoxFuture<'static, (FeedCursor, FeedReply)>;
 
 /// One input of a turn.
 enum ReplicaInput {
@@ -142,17 +146,40 @@ impl ReplicaDriver {
         inbox: FeedInbox,
         stop: CancellationToken,
     ) -> Result<()> {
-        let result = stop.run_until_cancelled(self.drive(events, inbox)).await;
+        let result = stop.run_until_cancelled(self.drive_through_damage(events, inbox)).await;
         while self.jobs.join_next().await.is_some() {}
         result.unwrap_or(Ok(()))
     }
 
-    async fn drive(&mut self, mut events: Events, mut inbox: FeedInbox) -> Result<()> {
+    /// A segment that has lost a block reads as zeros, which can break any of the replica's
+    /// invariants. The replica is replaced whole then, so a panic does no harm.
+    async fn drive_through_damage(
+        &mut self,
+        mut events: Events,
+        mut inbox: FeedInbox,
+    ) -> Result<()> {
+        let mut reading = None;
+        loop {
+            let driving = self.drive(&mut events, &mut inbox, reading);
+            match AssertUnwindSafe(driving).catch_unwind().await {
+                Ok(result) => return result,
+                Err(panic) if self.is_intact() => resume_unwind(panic),
+                Err(_) => self.repair(&mut events).await?,
+            }
+            reading = Some(self.read_feed(Duration::ZERO));
+        }
+    }
+
+    async fn drive(
+        &mut self,
+        events: &mut Events,
+        inbox: &mut FeedInbox,
+        mut reading: Option<FeedRead>,
+    ) -> Result<()> {
         // Replicas that start together should not all checkpoint together.
         let first = Instant::now() + CHECKPOINT_INTERVAL.mul_f64(rand::random());
         let mut checkpoints = interval_at(first, CHECKPOINT_INTERVAL);
         checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut reading: Option<BoxFuture<(FeedCursor, FeedReply)>> = None;
         let mut cleanup_wanted = self.cleanup_wanted.subscribe();
         cleanup_wanted.mark_changed();
         let mut disk = self.node.disk.subscribe();
@@ -166,18 +193,18 @@ impl ReplicaDriver {
             let takes_log = !self.replica.is_backlogged();
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
-                let inbox = (!is_reading).then_some(&mut inbox);
-                next_input(takes_log.then_some(&mut events), inbox, received).await
+                let inbox = (!is_reading).then_some(&mut *inbox);
+                next_input(takes_log.then_some(&mut *events), inbox, received).await
             };
             tokio::select! {
                 first = input => {
-                    let inbox = (!is_reading).then_some(&mut inbox);
-                    if !self.turn(first, &mut events, inbox, &mut linger).await? {
+                    let inbox = (!is_reading).then_some(&mut *inbox);
+                    if !self.turn(first, events, inbox, &mut linger).await? {
                         reading = Some(self.read_feed(Duration::ZERO));
                     }
                 }
                 Some((after, reply)) = OptionFuture::from(reading.as_mut()) => {
-                    let is_taken = self.take_reply(after, reply, &mut events).await?;
+                    let is_taken = self.take_reply(after, reply, events).await?;
                     reading = (!is_taken).then(|| self.read_feed(RETRY_PAUSE));
                 }
                 Some(done) = self.jobs.join_next() => self.finish(done)?,
@@ -195,7 +222,7 @@ impl ReplicaDriver {
                 () = empty_range.changed(), if is_awaited => {}
             }
             if !self.is_intact() {
-                self.repair(&mut events).await?;
+                self.repair(events).await?;
                 reading = Some(self.read_feed(Duration::ZERO));
             }
             self.start_wanted_cleanup(&mut empty_range);
@@ -407,8 +434,8 @@ impl ReplicaDriver {
         Ok(true)
     }
 
-    /// Reads the feed for this replica alone, after a pause. The result says where it read from.
-    fn read_feed(&self, pause: Duration) -> BoxFuture<'static, (FeedCursor, FeedReply)> {
+    /// Reads the feed for this replica alone, after a pause.
+    fn read_feed(&self, pause: Duration) -> FeedRead {
         let database = self.node.database.clone();
         let received = self.replica.cursor();
         let shard = self.config.shard;
