@@ -139,7 +139,11 @@ impl Leaf {
         let response = self.scheduler.run(priority, |permit| Ok(job.run(permit))).await;
         // A segment may have been damaged while it was being searched.
         expect_intact(&shards, &states)?;
-        response?
+        // A panic may be due to something that only this node has, so other replicas are tried.
+        response.map_err(|panic| match shards.first() {
+            Some(&shard) => LeafError::Broken(shard, panic),
+            None => panic.into(),
+        })?
     }
 
     /// Waits until each replica has a state that is caught up to the request's snapshot.
