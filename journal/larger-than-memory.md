@@ -1,6 +1,7 @@
 # An index that is larger than memory
 
 **Decision:** a segment's columns are mapped for huge pages, and everything else for random access (`segment/paging.rs`).
+This has been replaced: segments are [no longer mapped](verified-reads.md).
 
 ## The problem
 

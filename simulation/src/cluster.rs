@@ -138,6 +138,7 @@ impl Server {
                     listen,
                     cores: 2,
                     cache_bytes: 1 << 24,
+                    segment_bytes: 1 << 30,
                     request_bytes: 1 << 28,
                     max_connections: 1024,
                 })

@@ -235,7 +235,7 @@ fn outlives_damage_to_the_leaders_log(
     expect_prices(&cluster.http(0), 1)
 }
 
-/// This is what a search gets for touching a page that has been cut from its segment.
+/// This is what a search gets if there is no memory for a block of a segment.
 #[test]
 fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;
@@ -297,7 +297,7 @@ fn a_file_that_cannot_be_read_is_replaced_from_a_peer() -> Result<()> {
     let machines = FaultShim::new()?;
     let cluster = machines.host(Cluster::options().stores(1)).start()?;
     sample_table::create(&cluster, 2)?;
-    for kind in [".origin", ".manifest", ".raftlog"] {
+    for kind in [".segment", ".origin", ".manifest", ".raftlog"] {
         settle(&cluster)?;
         cluster.kill("node-1")?;
         let newest = files(&cluster.process("node-1")?.dir, kind).into_iter().max();

@@ -12,6 +12,8 @@ use crate::config::{Config, MemberConfigEntry};
 use crate::credentials::SecretFileArgument;
 use crate::postgres;
 
+pub const SEGMENT_MEMORY_VARIABLE: &str = "SNAPDEX_SEGMENT_MEMORY";
+
 /// Run one search node
 ///
 /// A node holds replicas of shards, and answers OpenSearch's search API. It may be killed at any
@@ -47,6 +49,10 @@ pub struct NodeArguments {
     /// memory]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_CACHE")]
     cache: Option<u32>,
+    /// The memory for verified copies of segments. What does not fit is read and verified again
+    /// whenever it is needed, which is slower [default: a third of the machine's]
+    #[arg(long, value_name = "MIB", env = SEGMENT_MEMORY_VARIABLE)]
+    segment_memory: Option<u32>,
     /// The memory for searches in progress, with their requests and unread responses. Beyond it,
     /// the largest are refused [default: a quarter of the machine's, and at most 4096]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_REQUEST_MEMORY")]
@@ -156,10 +162,20 @@ impl NodeArguments {
         self.cache.map_or(usual, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
 
+    fn segment_bytes(&self) -> usize {
+        (self.segment_memory.map_or_else(default_segment_mebibytes, u64::from) << 20) as usize
+    }
+
     fn request_bytes(&self) -> usize {
         let default = (snapdex_runtime::memory::machine_bytes() / 4).min(4 << 30);
         self.request_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
+}
+
+/// The rest of the machine's memory is for the heap, and for the page cache from which blocks are
+/// copied.
+pub fn default_segment_mebibytes() -> u64 {
+    (snapdex_runtime::memory::machine_bytes() / 3) >> 20
 }
 
 /// Clients may take half of the limit on open files. The rest is for the log, segments and peers.
@@ -171,6 +187,7 @@ fn max_connections() -> usize {
 pub async fn node(arguments: NodeArguments) -> Result<()> {
     let cores = arguments.cores();
     let cache_bytes = arguments.cache_bytes();
+    let segment_bytes = arguments.segment_bytes();
     let request_bytes = arguments.request_bytes();
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
@@ -201,6 +218,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         listen,
         cores,
         cache_bytes,
+        segment_bytes,
         request_bytes,
         max_connections: max_connections(),
     };

@@ -1,8 +1,7 @@
 //! Restarting the process in place, under the same pid, so that it needs no external supervisor.
 //!
-//! This also handles SIGBUS, which is raised by touching a mapped page that has been truncated from
-//! its file or cannot be read. The next start detects that file by its checksum, without touching
-//! such a page, so the signal is not raised again.
+//! This also handles SIGBUS, which is raised when a page cannot be provided: there is no memory for
+//! a block of a segment, or the program's own file cannot be read.
 
 use std::ffi::{CString, OsString, c_char, c_int};
 use std::io;
@@ -51,7 +50,7 @@ impl ProcessRestart {
 }
 
 extern "C" fn on_bus_error(_: c_int) {
-    let said = b"error: a mapped file was cut short or cannot be read; starting again\n";
+    let said = b"error: a page of memory cannot be provided; starting again\n";
     // SAFETY: the bytes are there to be read.
     unsafe { libc::write(libc::STDERR_FILENO, said.as_ptr().cast(), said.len()) };
     ARMED.get().map(ProcessRestart::run);

@@ -74,6 +74,8 @@ pub struct Config {
     pub cores: usize,
     /// The size of the search caches.
     pub cache_bytes: usize,
+    /// The memory for verified copies of segments. All the nodes of one process share it.
+    pub segment_bytes: usize,
     /// The memory that searches in progress may take, with their requests and unread responses.
     pub request_bytes: usize,
     /// How many HTTP connections may be open. Each takes a file descriptor.
@@ -101,6 +103,7 @@ pub async fn run(config: Config) -> Result<()> {
         listen,
         cores,
         cache_bytes,
+        segment_bytes,
         request_bytes,
         max_connections,
     } = config;
@@ -124,8 +127,7 @@ pub async fn run(config: Config) -> Result<()> {
         cluster = map::discover_cluster(folder.path(), &cluster, &info.member, &join).await;
     }
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
-    // The rest of the memory is for the heap, and for the other sections of the segments.
-    snapdex_segment::limit_resident_bytes((snapdex_runtime::memory::machine_bytes() / 3) as usize);
+    snapdex_segment::limit_segment_memory(segment_bytes);
     let resources = SearchResources { cores, cache_bytes, request_bytes };
     let http = HttpListener { socket: http_listener, access, max_connections };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await

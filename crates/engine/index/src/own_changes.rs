@@ -34,7 +34,7 @@ use indexmap::map::Entry;
 use smallvec::SmallVec;
 use snapdex_mvcc::{Command, OwnChanges, Writer};
 use snapdex_schema::Key;
-use snapdex_segment::{Doc, View};
+use snapdex_segment::{Doc, View, are_intact};
 
 use crate::commit_replay::visible_versions;
 use crate::error::CatchUpError;
@@ -133,7 +133,10 @@ impl OverlayCache {
         // The overlay is taken out while it changes, so that a panic cannot leave half of a change.
         let mut overlay = std::mem::take(&mut *cached);
         let views = overlay.views(part_states, committed, own, changes);
-        *cached = overlay;
+        // Keys that were read from a damaged segment would outlast it in the overlay.
+        if are_intact(part_states.iter().filter_map(|part_state| part_state.part().segment())) {
+            *cached = overlay;
+        }
         views
     }
 

@@ -48,7 +48,7 @@ pub use doc_bitmap::{DocBitmap, and, and_not, count_bits};
 pub use error::SegmentError;
 pub use field_values::{BorrowedValue, FieldValueReader};
 pub use ids::{Doc, Ordinal};
-pub use paging::limit_resident_bytes;
+pub use paging::{is_any_block_lost, limit_segment_memory};
 pub use part::{Part, PartId};
 pub use reader::PartReader;
 pub use segment::{Segment, are_intact};

@@ -86,9 +86,9 @@ struct BenchmarkOptions {
     /// Disables the cache.
     #[arg(long)]
     no_cache: bool,
-    /// How much of the segments' columns can be expected to stay in memory.
+    /// The memory that the segments may take, in MiB.
     #[arg(long)]
-    resident_mib: Option<usize>,
+    segment_mib: Option<usize>,
     /// Stores no text. It needs a folder of its own.
     #[arg(long)]
     no_source: bool,
@@ -129,7 +129,7 @@ struct SearchRunner<'a> {
 
 fn main() {
     let options = BenchmarkOptions::parse();
-    options.resident_mib.inspect(|mib| snapdex_segment::limit_resident_bytes(mib << 20));
+    options.segment_mib.inspect(|mib| snapdex_segment::limit_segment_memory(mib << 20));
     let catalogue = Catalogue::new(1, options.table_rows.unwrap_or(options.rows));
     let mapping = Arc::new(Mapping { source: !options.no_source, ..table::mapping() });
     let mut index =

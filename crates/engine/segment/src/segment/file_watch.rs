@@ -1,10 +1,9 @@
-//! Detects writes to a mapped file after its checksum was verified.
+//! Detects writes to a segment's file after its checksum was verified.
 //!
-//! A mapping shows at once whatever another program writes to the file. A checksum for each block
-//! would not help, because the block could change just after its check. So we watch the file with
-//! inotify, and a reader checks for events *after* reading the mapping and before using what it
-//! read. All files share one event queue, so a check costs one system call however many segments
-//! were read.
+//! No answer depends on this, because readers see only [verified copies](crate::paging). But a
+//! replica whose file has changed has nothing to restart from, so it should be repaired at once, and
+//! not when the scrubber comes by. We watch the file with inotify. All files share one event queue,
+//! so a check costs one system call however many segments there are.
 //!
 //! If the kernel has no watches left, the file's size and modification time are compared instead.
 

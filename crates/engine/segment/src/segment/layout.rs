@@ -21,15 +21,6 @@ pub(crate) struct SegmentLayout {
     pub fields: Vec<FieldLayout>,
 }
 
-impl SegmentLayout {
-    /// Where the columns begin, unless there are none. They are written last, after the table of
-    /// keys.
-    pub fn columns_start(&self) -> Option<usize> {
-        let key_table = self.int_arrays.get(self.key_table.docs.0 as usize)?.start;
-        self.int_arrays.iter().map(|ints| ints.start).filter(|&start| start > key_table).min()
-    }
-}
-
 /// An index in [`SegmentLayout::int_arrays`]. An array gets its id before its position in the file
 /// is known.
 #[derive(Clone, Copy, Serialize, Deserialize)]

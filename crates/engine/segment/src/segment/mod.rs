@@ -1,4 +1,4 @@
-//! A sealed part: one file, mapped into memory and read in place.
+//! A sealed part: one file, [copied into memory](crate::paging) and read in place.
 //!
 //! ```text
 //!   │ magic │ format │ postings, terms, text, columns … │ layout │ its start │ CRC-32 │
@@ -9,8 +9,8 @@
 //! row is read with a few loads. There is no document store. `_source` is reconstructed from the
 //! columns, and only text, which cannot be recovered from its terms, is stored a second time.
 //!
-//! The checksum covers the whole file and is verified on opening, so later reads need not return
-//! errors. After reading a segment, the caller must check that it [is still intact](are_intact).
+//! The checksum covers the whole file and is verified on opening. Later reads return no errors.
+//! After reading a segment, the caller must check that it [is still intact](are_intact).
 
 mod file_watch;
 pub(crate) mod key_table;
@@ -20,7 +20,6 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use memmap2::Mmap;
 use snapdex_schema::{FieldId, Key, Mapping};
 
 use self::file_watch::{FileModificationWatch, InotifyDrainedProof};
@@ -35,13 +34,12 @@ use crate::column::{
 };
 use crate::error::SegmentError;
 use crate::ids::Doc;
-use crate::paging::{self, ResidentBytes};
+use crate::paging::VerifiedBytes;
 use crate::terms::{ColumnSketch, RangePostings, TermDictionary, TermHashTable};
 
-/// One immutable, memory-mapped, checksummed file. It can still be read once its name is removed.
+/// One immutable, checksummed file. It can still be read once its name is removed.
 pub struct Segment {
-    bytes: Mmap,
-    _resident_bytes: ResidentBytes,
+    bytes: VerifiedBytes,
     layout: SegmentLayout,
     mapping: Arc<Mapping>,
     path: PathBuf,
@@ -54,24 +52,17 @@ impl Segment {
     /// Opens the file, and verifies that it is whole and was written for `mapping`.
     pub fn open(path: &Path, mapping: Arc<Mapping>) -> Result<Segment, SegmentError> {
         let file = File::open(path).map_err(SegmentError::io(path))?;
-        // SAFETY: we never write to a segment's file once it is complete. `write` replaces a file
-        // by unlinking it, which leaves this one's contents alone. If another program writes to
-        // it, what was read meanwhile is thrown away.
-        let map = || unsafe { Mmap::map(&file) }.map_err(SegmentError::io(path));
-        let bytes = map()?;
-        // The checksum is read through a mapping of its own, which brings the file in as huge
-        // pages. Matches are scattered, so with small pages most of them would miss the TLB.
-        let scanned = map()?;
-        let _ = scanned.advise(memmap2::Advice::HugePage);
-        // This tells the kernel not to take the reading as a sign that the pages are needed.
-        let _ = scanned.advise(memmap2::Advice::Sequential);
+        let bytes = VerifiedBytes::read(path, &file)?;
         let file_watch = FileModificationWatch::set(path, file).map_err(SegmentError::io(path))?;
-        let layout = read_layout(path, &scanned)?;
+        let layout = read_layout(path, &bytes);
+        if bytes.has_lost_a_block() {
+            return Err(SegmentError::damaged(path, "cannot be read"));
+        }
+        let layout = layout?;
         if layout.mapping != *mapping || layout.fields.len() != mapping.fields.len() {
             return Err(SegmentError::damaged(path, "belongs to an index with another mapping"));
         }
         Ok(Segment {
-            _resident_bytes: paging::advise(&bytes, layout.columns_start()),
             bytes,
             layout,
             mapping,
@@ -97,12 +88,12 @@ impl Segment {
         is_worthwhile.then(|| TermHashTable::of(self.strings(texts), len))
     }
 
-    /// Verifies the checksum again, unless the segment is already known to be damaged.
-    pub fn verify(&self) -> Result<(), SegmentError> {
-        if !are_intact([self]) {
-            return Err(SegmentError::damaged(&self.path, "has changed since it was opened"));
+    /// Fails unless the segment [is intact](are_intact).
+    pub(crate) fn expect_intact(&self) -> Result<(), SegmentError> {
+        match are_intact([self]) {
+            true => Ok(()),
+            false => Err(SegmentError::damaged(&self.path, "has changed since it was opened")),
         }
-        checked(&self.path, &self.bytes, true).map(drop).inspect_err(|_| self.mark_damaged())
     }
 
     /// Records that the file is damaged, so that nothing read from it is used.
@@ -275,39 +266,17 @@ impl Segment {
     }
 }
 
-/// Whether none of the segments has been modified or marked as damaged, so that what has been read
-/// from them so far may be used. It costs about one system call.
+/// Whether none of the segments has lost a block, been modified or been marked as damaged, so that
+/// what has been read from them so far may be used. It costs about one system call.
 pub fn are_intact<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> bool {
     let drained = InotifyDrainedProof::now();
-    segments.into_iter().all(|segment| segment.file_watch.is_unmodified(drained))
+    segments.into_iter().all(|segment| {
+        !segment.bytes.has_lost_a_block() && segment.file_watch.is_unmodified(drained)
+    })
 }
 
-/// Verifies the checksum, and returns the bytes that it covers. Set `reads_ahead` for a mapping on
-/// which the kernel does not read ahead.
-fn checked<'a>(path: &Path, bytes: &'a Mmap, reads_ahead: bool) -> Result<&'a [u8], SegmentError> {
-    const CHUNK_BYTES: usize = 4 << 20;
-    let failed = || SegmentError::damaged(path, "fails its checksum");
-    let (summed, sum) = bytes.split_last_chunk().ok_or_else(failed)?;
-    let mut hasher = crc32fast::Hasher::new();
-    // A chunk at a time, since the whole file may not fit in memory.
-    for start in (0..bytes.len()).step_by(CHUNK_BYTES) {
-        let end = bytes.len().min(start + CHUNK_BYTES);
-        if reads_ahead {
-            paging::prefetch_pages(&bytes[start..end]);
-        }
-        // Touching a page that the disk cannot read would raise SIGBUS. This returns an error
-        // instead.
-        let paged_in = bytes.advise_range(memmap2::Advice::PopulateRead, start, end - start);
-        if paged_in.is_err_and(|error| error.raw_os_error() == Some(nix::libc::EFAULT)) {
-            return Err(SegmentError::damaged(path, "cannot be read"));
-        }
-        hasher.update(summed.get(start..end.min(summed.len())).unwrap_or_default());
-    }
-    if hasher.finalize() == u32::from_le_bytes(*sum) { Ok(summed) } else { Err(failed()) }
-}
-
-fn read_layout(path: &Path, bytes: &Mmap) -> Result<SegmentLayout, SegmentError> {
-    let summed = checked(path, bytes, false)?;
+fn read_layout(path: &Path, bytes: &[u8]) -> Result<SegmentLayout, SegmentError> {
+    let summed = &bytes[..bytes.len().saturating_sub(size_of::<u32>())];
     let damaged = |reason| SegmentError::damaged(path, reason);
     let format = bytes.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
     let found =

@@ -83,13 +83,13 @@ impl SegmentWriter {
         keep: impl Fn(usize, Doc) -> bool,
     ) -> Result<(Segment, DocMap), SegmentError> {
         let SegmentWriter { mapping, codecs } = self;
-        // Damage that was copied would be hidden for good behind the new file's checksum.
+        // Zeros that stood in for a lost block would be hidden for good behind the new checksum.
         let verify_inputs =
-            || inputs.iter().filter_map(Part::segment).try_for_each(Segment::verify);
+            || inputs.iter().filter_map(Part::segment).try_for_each(Segment::expect_intact);
         verify_inputs()?;
         let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
         let order = DocOrder::new(mapping, &inputs, keep);
-        // Unlink an older file, because truncating it would break any mapping of it.
+        // Unlink an older file, because a segment may still be reading it.
         let _ = fs::remove_file(path);
         let segment = (SegmentMergeInputs { mapping, codecs, inputs: &inputs, order: &order }
             .write(path))

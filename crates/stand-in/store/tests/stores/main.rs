@@ -110,6 +110,7 @@ impl TestCluster {
             snapdex_node::run(snapdex_node::Config {
                 cores: 4,
                 cache_bytes: 1 << 24,
+                segment_bytes: 1 << 30,
                 request_bytes: 1 << 28,
                 max_connections: 1024,
                 join: Vec::new(),

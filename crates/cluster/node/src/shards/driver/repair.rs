@@ -70,7 +70,8 @@ impl ReplicaDriver {
     pub(super) fn is_intact(&mut self) -> bool {
         if self.damage.is_none() && !self.replica.is_intact() {
             let dir = self.config.dir.display();
-            self.damage = Some(format!("a segment in {dir} is damaged: it has been written to"));
+            self.damage =
+                Some(format!("a segment in {dir} is damaged: it has changed or cannot be read"));
         }
         self.damage.is_none() && self.replica.failure().is_none()
     }

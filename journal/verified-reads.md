@@ -1,0 +1,42 @@
+# Verifying every read of a segment
+
+**Decision:** a node searches copies of its segments in its own memory, and verifies every byte as it copies it (`segment/paging`).
+
+## The problem
+
+A segment was verified once and then read through a mapping. The kernel may drop a page of a mapping and read it again, and tells nobody.
+So [one bad read](bugs/wrong-bytes-from-a-disk.md) could reach an answer, a cache, a commit or a merged segment. The rule that we need is that every byte
+that is used was verified after it last came from the disk, by default, on any file system, and for an index that is larger than memory.
+
+## The options
+
+These were weighed, and only the last was built.
+
+| option | |
+|---|---|
+| a checksum for each block, verified when it is first read | It adds nothing. The hole is the second read. |
+| a scrubber that reads the mapping, or a check after each search | A page can be wrong, be used and be evicted between two checks. |
+| fs-verity | It is exact and cheap, but ext4 has it only if it was turned on, and XFS and overlay file systems lack it. Another way would be needed beside it. |
+| `mlock` | It needs a limit that containers do not grant, and does nothing for an index that does not fit. |
+| a buffer pool with pins, as in a database | Every reader and vector kernel takes one plain slice, and would have to be rewritten for values that span blocks. An index that fits would pay too. |
+| `userfaultfd` | Docker's default profile forbids it. |
+| **whole copies while they fit, and beyond that a cache of blocks behind protected addresses** | Readers are unchanged, and an index that fits pays only for one copy. It needs `memfd_create`, `mprotect` and a handler of SIGSEGV. |
+
+The blocks' checksums are computed when a segment is opened, from the same bytes that its file's checksum verifies. So the format is unchanged.
+
+## When a block is lost
+
+A load from memory cannot return an error, and a signal's handler cannot unwind. So a segment whose block is wrong twice is marked, and then all of it reads as zeros. Every reader
+already asked whether its segments were intact before it used a result. What is new is that a reader can meet zeros at any moment:
+
+- Zeros can make a search, a merge or a replica's driver panic. The panic is caught, and the replica is replaced.
+- Nothing that was computed from zeros may outlast the segment. So nothing enters the caches while a damaged segment is open, and global ordinals hash their own copy of a text.
+- A span that starts before the loss and ends after it has a negative length, which was once taken for gigabytes.
+- All terms are equal, which made building their hash table quadratic.
+
+`lost_blocks.rs` loses blocks under random searches and merges. Once, we also had a second thread turn the segment to zeros at a random instant, in about 31,700 searches and merges.
+1,250 of them panicked. None hung, aborted or asked for more than 256 MiB at once.
+
+## What it costs
+
+A resident segment costs one copy when it is opened. A block that is not cached costs a signal, a read, a checksum, a copy and a change of protection.
