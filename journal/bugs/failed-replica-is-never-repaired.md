@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** A failed replica is treated as a damaged one: it abstains, writes and exports nothing, and copies a peer. A checkpoint of a failed replica is not installed. If no replica is sound, the index is lost and is rebuilt.
 
-**Test.** `a_replica_that_fails_on_a_misread_key_copies_a_peer` and `the_checkpoint_of_a_failed_replica_is_not_installed`.
+**Test.** `a_replica_that_misses_a_key_for_no_known_reason_copies_a_peer` and `the_checkpoint_of_a_failed_replica_is_not_installed`.
 
 **Cost.** When all replicas fail at one commit, later commits pause for a second or two, until the index has been marked as stale.

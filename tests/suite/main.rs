@@ -34,3 +34,4 @@ mod status;
 mod store_histories;
 mod third_party_clients;
 mod upgrade;
+mod wrong_bytes;
