@@ -61,6 +61,29 @@ fn a_disk_from_before_the_whole_cluster_was_restored_catches_up() -> Result<()> 
     rebuild(&cluster)
 }
 
+/// Neither the map nor any shard has a majority for either history.
+#[test]
+fn one_of_two_nodes_gives_up_a_disk_from_before_a_restore() -> Result<()> {
+    let cluster = Cluster::options().nodes(2).stores(1).start()?;
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    let all = ["store-1", "node-1", "node-2"];
+    restart(&cluster, &all, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    expect_service(&cluster, 666)?;
+    let abandoned = cluster.dir().join("abandoned");
+    restart(&cluster, &all, |name| {
+        if name == "node-2" {
+            copy(&cluster.process(name)?.dir, &abandoned)?;
+        }
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    expect_service(&cluster, 1)?;
+
+    restart(&cluster, &["node-2"], |name| restore(&cluster, name, &abandoned))?;
+    expect_service(&cluster, 2)?;
+    rebuild(&cluster)
+}
+
 #[test]
 fn a_disk_from_when_a_node_was_the_only_voter_catches_up() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;

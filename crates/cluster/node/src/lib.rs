@@ -159,6 +159,7 @@ async fn serve(
         me,
         disk.clone(),
         consensus.clone(),
+        network.clone(),
         database.clone(),
         resources.cores,
     ));

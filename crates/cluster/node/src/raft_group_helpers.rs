@@ -1,10 +1,18 @@
 //! Helpers for Raft groups, shared by the cluster map and the shards.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use snapdex_consensus::{Group, StartMode};
+use snapdex_consensus::{Group, StartMode, Status};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::status::RejoinObstacle;
 use snapdex_protocol::to_node::{LogEntryId, NotLeader};
-use snapdex_protocol::{CachedMap, MemberId};
+use snapdex_protocol::{CachedMap, MemberId, Network};
+use tokio::time::sleep;
+
+/// Members whose histories are tied give way one after another, this many checks apart.
+const CHECKS_PER_TURN: usize = 10;
+const TIE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Commits an entry, and returns its index and term. Entries here are idempotent, so an unknown
 /// outcome is treated like `NotLeader`. The entry is queued by this call, before the future is
@@ -50,5 +58,42 @@ pub async fn follow_target_members(
             return;
         }
         let _ = changes.changed().await;
+    }
+}
+
+/// Waits until `me` must give up its log and its checkpoint, because they are of another history.
+///
+/// Usually a majority says so. But a group of two has none for either side, and a larger one may be
+/// tied too. The map and the shards can be recomputed, so they do not wait for an operator as the
+/// stores do: if all the members are up, they give way in turn until the rest agree. Those that
+/// have just started go first. If the wrong history is left, its indexes are lost and rebuilt.
+pub async fn wait_to_give_way(
+    group: &Group,
+    replica_group: ReplicaGroup,
+    me: MemberId,
+    maps: &CachedMap,
+    network: &Network,
+) {
+    let is_tied = |status: &Status| status.obstacle == Some(RejoinObstacle::RivalHistories);
+    let loses_tie = async {
+        let mut statuses = group.status();
+        let mut checks = 0;
+        while let Ok(status) = statuses.wait_for(is_tied).await.map(|status| *status) {
+            let mut members = maps.get().target_members(replica_group);
+            members.sort();
+            let rank = members.partition_point(|&member| member < me);
+            let turn = 1 + rank + if status.voting { members.len() } else { 0 };
+            if checks >= turn * CHECKS_PER_TURN {
+                return;
+            }
+            sleep(TIE_CHECK_INTERVAL).await;
+            let are_all_up = members.iter().all(|&member| member == me || !network.is_down(member));
+            checks = if are_all_up && is_tied(&statuses.borrow()) { checks + 1 } else { 0 };
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = group.found_foreign() => {}
+        () = loses_tie => {}
     }
 }

@@ -182,10 +182,11 @@ impl MapVoter {
                 || (is_confirmed && live.conflicts_with(&own))
                 || (is_left_behind && live.map_voters != [self.me])
         });
+        let network = &self.discovery.network;
         let outcome = tokio::select! {
             biased;
             _ = abandoned => Ok(()),
-            () = group.found_foreign() => {
+            () = raft_group_helpers::wait_to_give_way(&group, ReplicaGroup::Map, self.me, maps, network) => {
                 tracing::warn!("this node's log of the map is of another history, so it starts anew");
                 Ok(())
             }

@@ -26,7 +26,7 @@ use snapdex_disk::DiskMonitor;
 use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::map::{BootId, ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::CleanupStatus;
-use snapdex_protocol::{CachedMap, MemberId};
+use snapdex_protocol::{CachedMap, MemberId, Network};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
@@ -51,6 +51,7 @@ pub struct LocalReplicas {
     boot: BootId,
     pub disk: DiskMonitor,
     consensus: Consensus,
+    network: Network,
     database: DatabaseClient,
     pub job_pools: JobPools,
     tails: TailMemoryBudget,
@@ -71,6 +72,7 @@ impl LocalReplicas {
         me: MemberId,
         disk: DiskMonitor,
         consensus: Consensus,
+        network: Network,
         database: DatabaseClient,
         cores: usize,
     ) -> Self {
@@ -87,6 +89,7 @@ impl LocalReplicas {
             boot,
             disk,
             consensus,
+            network,
             database,
             job_pools,
             tails,
@@ -225,7 +228,7 @@ impl LocalReplicas {
         let following = async {
             tokio::select! {
                 () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps) => {}
-                () = group.found_foreign() => {
+                () = raft_group_helpers::wait_to_give_way(&group, replica_group, self.me, &maps, &self.network) => {
                     tracing::warn!("shard {shard} is of another history here, so it starts anew");
                 }
             }
