@@ -50,6 +50,31 @@ fn a_joined_node_follows_its_seeds_when_the_database_moves() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+/// No command but the first node's has the database's address.
+#[test]
+fn nodes_that_joined_through_a_node_follow_it_when_the_database_moves() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    for seed in ["node-1", "node-2"] {
+        let address = format!("127.0.0.1:{}", cluster.process(seed)?.peer_port()?);
+        let name = cluster.spare_node(None)?;
+        let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
+        process.expect("it was just added").set_flag("--join", &address)?;
+        cluster.restart(&name)?;
+        wait_until_listed(&cluster, &name)?;
+    }
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+
+    // The others run on through the first move, and restart for the second.
+    let all = ["store-1", "node-1", "node-2", "node-3"];
+    for (raised, restarted) in [(1, &all[..2]), (2, &all[..])] {
+        move_store(&mut cluster, "store-1", |_| true)?;
+        restart(&cluster, restarted, |_| Ok(()))?;
+        expect_service(&cluster, raised)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?;

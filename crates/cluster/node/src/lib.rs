@@ -130,7 +130,14 @@ pub async fn run(config: Config) -> Result<()> {
     snapdex_segment::limit_segment_memory(segment_bytes);
     let resources = SearchResources { cores, cache_bytes, request_bytes };
     let http = HttpListener { socket: http_listener, access, max_connections };
-    disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
+    let peers = PeerEndpoint { listener: peer_listener, seeds: join };
+    disk.supervise(serve(cluster, info, resources, &folder, &disk, peers, http)).await
+}
+
+/// Where a node waits for its peers, and the addresses by which it has joined them, if it has.
+struct PeerEndpoint {
+    listener: TcpListener,
+    seeds: Vec<String>,
 }
 
 async fn serve(
@@ -139,7 +146,7 @@ async fn serve(
     resources: SearchResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
-    peer_listener: TcpListener,
+    peers: PeerEndpoint,
     http: HttpListener,
 ) -> Result<()> {
     let me = info.member.id();
@@ -206,7 +213,7 @@ async fn serve(
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let keeping = node.clone();
-    parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
+    parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
     let serving_http = async move {
         http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
             .await;
@@ -230,7 +237,8 @@ async fn serve(
     parts.spawn(async move {
         tokio::join!(
             map::bootstrap_if_new(&discovery, me),
-            map::stay_registered(&discovery, &info)
+            map::stay_registered(&discovery, &info),
+            map::follow_seeds(&discovery.network, &peers.seeds)
         );
         Ok(())
     });

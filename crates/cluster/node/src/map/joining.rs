@@ -1,12 +1,13 @@
 //! How a node finds its cluster, and is added to the roster.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;
 use snapdex_protocol::discovery::{ClusterDescription, DescribeCluster, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
@@ -21,6 +22,14 @@ const FILE: &str = "known-stores";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(3);
+const SEED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why a node does not know its cluster yet.
+struct NoDescription {
+    problems: Vec<String>,
+    /// Whether a member of another cluster has answered.
+    has_met_stranger: bool,
+}
 
 /// Waits until `seeds`, or the members saved in `dir`, describe the cluster. There must be at least
 /// one seed.
@@ -32,16 +41,25 @@ pub async fn discover_cluster(
 ) -> Cluster {
     let mut addresses: BTreeSet<_> = seeds.iter().cloned().collect();
     // A folder without an id may be a copy, and the saved addresses those of its original.
-    if cluster.identity.id().is_some() {
-        let stores: Option<Vec<Member>> = state_file::read(&dir.join(FILE)).ok().flatten();
-        let known = stores.into_iter().flatten().chain(NodeDiscovery::known_map(dir).nodes());
-        addresses.extend(known.map(|member| member.address).filter(|it| *it != me.address));
-    }
+    let (saved_nodes, saved_stores): (_, Vec<Member>) = match cluster.identity.id() {
+        Some(_) => (
+            NodeDiscovery::known_map(dir).nodes(),
+            state_file::read(&dir.join(FILE)).ok().flatten().unwrap_or_default(),
+        ),
+        None => Default::default(),
+    };
+    let saved = saved_nodes.iter().chain(&saved_stores).map(|member| member.address.clone());
+    addresses.extend(saved.filter(|address| *address != me.address));
     let mut next_warning = Instant::now();
-    let ClusterDescription { mut nodes, stores, .. } = loop {
+    let (mut nodes, stores) = loop {
         match ask_for_description(cluster, &addresses).await {
-            Ok(description) => break description,
-            Err(problems) if Instant::now() >= next_warning => {
+            Ok(description) => break (description.nodes, description.stores),
+            // That stranger may be this node's own cluster, whose database has moved. It can tell
+            // only once it runs, so that the database can call it.
+            Err(NoDescription { has_met_stranger: true, .. }) if !saved_stores.is_empty() => {
+                break (saved_nodes, saved_stores);
+            }
+            Err(NoDescription { problems, .. }) if Instant::now() >= next_warning => {
                 problems.iter().for_each(|problem| tracing::warn!("{problem}"));
                 next_warning += REFUSAL_PAUSE;
             }
@@ -63,13 +81,9 @@ pub async fn discover_cluster(
 async fn ask_for_description(
     cluster: &Cluster,
     addresses: &BTreeSet<String>,
-) -> Result<ClusterDescription, Vec<String>> {
+) -> Result<ClusterDescription, NoDescription> {
     let own = cluster.identity.id();
-    let client = &Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-    let ask = |address| async move {
-        let reply = timeout(ATTEMPT, Network::call_at(client, address, &DescribeCluster)).await;
-        (address, reply.unwrap_or_else(|elapsed| Err(elapsed.into())))
-    };
+    let ask = |address| async move { (address, describe_at(cluster, address).await) };
     let mut calls: FuturesUnordered<_> = addresses.iter().map(String::as_str).map(ask).collect();
     let mut others: Vec<ClusterDescription> = Vec::new();
     let mut problems = Vec::new();
@@ -90,7 +104,40 @@ async fn ask_for_description(
     let needed = if own.is_some() { addresses.len().min(2) } else { 1 };
     let best = (0..others.len()).max_by_key(|&at| votes(&others, others[at].id));
     let best = best.filter(|&at| votes(&others, others[at].id) >= needed);
-    best.map(|at| others.swap_remove(at)).ok_or(problems)
+    let has_met_stranger = others.iter().any(|other| other.id.is_some());
+    best.map(|at| others.swap_remove(at)).ok_or(NoDescription { problems, has_met_stranger })
+}
+
+/// Asks whatever member is at `address`, of whichever cluster.
+async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<ClusterDescription> {
+    let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
+    timeout(ATTEMPT, Network::call_at(&client, address, &DescribeCluster)).await?
+}
+
+/// Learns the stores' addresses again after the database has moved. It never returns.
+///
+/// A database that moves takes a new id, and a node follows it only if each is configured with the
+/// other's address. For a node that has joined, that is so if the database calls it by name and one
+/// of its `seeds` belongs to that database.
+pub async fn follow_seeds(network: &Network, seeds: &[String]) {
+    let cluster = network.cluster();
+    let stores_by = async |addresses: &[String], id| {
+        let replies = join_all(addresses.iter().map(|address| describe_at(cluster, address))).await;
+        let members = replies.into_iter().flatten().filter(|reply| reply.id == Some(id));
+        members.flat_map(|reply| reply.stores).collect::<Vec<_>>()
+    };
+    loop {
+        sleep(SEED_CHECK_INTERVAL).await;
+        let Some(id) = cluster.identity.claimant() else { continue };
+        let mut stores = stores_by(seeds, id).await;
+        if !stores.is_empty() {
+            // A seed that has joined too may still describe the old addresses.
+            let nodes: Vec<_> = network.nodes().into_iter().map(|node| node.address).collect();
+            stores.extend(stores_by(&nodes, id).await);
+            stores.retain(|store| cluster.stores.iter().any(|known| known.name == store.name));
+            stores.iter().for_each(|store| network.learn(store));
+        }
+    }
 }
 
 /// Keeps this node's entry in the roster up to date. It never returns.

@@ -37,7 +37,7 @@ use tokio::time::timeout;
 use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
-pub use self::joining::{ask_leader, discover_cluster, stay_registered};
+pub use self::joining::{ask_leader, discover_cluster, follow_seeds, stay_registered};
 use crate::raft_group_helpers;
 
 /// A leader that no majority has confirmed in this time offers its copy as any other node would.

@@ -143,6 +143,12 @@ impl ClusterIdentity {
         self.0.iter().for_each(|member| member.claims_nodes.store(true, Relaxed));
     }
 
+    /// The id of another database that has called this member by its name, and has a use for it.
+    pub fn claimant(&self) -> Option<ClusterId> {
+        let caller = (*self.0.as_ref()?.caller.lock())?;
+        caller.id.filter(|_| caller.role == Role::ClaimingStore && caller.id != self.id())
+    }
+
     /// Whether this member's folder has ever been used at another address.
     pub(crate) fn has_changed_address(&self) -> bool {
         self.0.as_ref().is_some_and(|member| member.has_changed_address())
