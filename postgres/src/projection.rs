@@ -74,6 +74,15 @@ impl Projection {
         self.columns().all(|&column| old.has_same_bytes(new, column))
     }
 
+    /// Fails if the index could not hold the row, unless the table no longer has the index's columns.
+    pub fn check(&self, tuple: &Tuple) -> Result<()> {
+        if self.columns().all(|&column| tuple.has_column(column)) {
+            self.routing(tuple)?;
+            self.row(tuple)?;
+        }
+        Ok(())
+    }
+
     pub fn key(&self, tuple: &Tuple) -> Result<Key> {
         match tuple.value(self.key)? {
             Value::Int(key) => Ok(Key::Int(key)),

@@ -88,6 +88,7 @@ pub enum Call {
 /// A generation that needs a table's changes, and the columns that it reads.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CaptureTarget {
+    /// It is `NO_GENERATION` for a lost index, for which rows are only checked.
     pub generation: Generation,
     pub projection: Projection,
 }

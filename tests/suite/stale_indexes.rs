@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use snapdex_tests::{Cluster, wait_for};
 
+use crate::map_histories::restart;
 use crate::sample_table::{
     self, expect_error, expect_prices, expect_recovery, expect_stale, expect_state, hold_rebuilds,
     reprice,
@@ -56,6 +57,49 @@ fn a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt() -> Result<(
         cluster.kill(name).and_then(|()| cluster.wipe(name))?;
     }
     cluster.nodes().iter().try_for_each(|node| cluster.restart(&node.name))?;
+    expect_recovery(&cluster, 1)
+}
+
+/// Both replicas are intact, but neither can lead without a log that reaches its checkpoint.
+#[test]
+fn a_shard_whose_logs_are_all_lost_is_rebuilt() -> Result<()> {
+    let cluster = Cluster::options().nodes(5).stores(1).start()?;
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    let holders: Vec<_> = wait_for("both replicas to have a checkpoint", || {
+        let status = cluster.status()?;
+        let replicas = status["indexes"][0]["shards"][0]["replicas"].as_array().cloned();
+        let saved = replicas.into_iter().flatten().filter(|it| it["report"]["disk_bytes"] != 0);
+        let names: Vec<_> = saved.filter_map(|it| Some(it["node"].as_str()?.to_string())).collect();
+        ensure!(names.len() == 2, "{status}");
+        Ok(names)
+    })?;
+    restart(&cluster, &[&holders[0], &holders[1]], |name| {
+        Ok(std::fs::remove_dir_all(cluster.process(name)?.dir.join("log"))?)
+    })?;
+    reprice(&cluster, 1)?;
+    expect_recovery(&cluster, 1)
+}
+
+/// Such a row would make every rebuild fail.
+#[test]
+fn a_row_that_is_too_large_for_a_lost_index_is_still_refused() -> Result<()> {
+    refuses_a_large_row(Cluster::options().nodes(1).stores(1).start()?)
+}
+
+#[test]
+fn a_row_that_is_too_large_for_a_lost_index_is_still_refused_by_postgres() -> Result<()> {
+    refuses_a_large_row(Cluster::options().nodes(1).postgres().start()?)
+}
+
+fn refuses_a_large_row(cluster: Cluster) -> Result<()> {
+    let mut sql = sample_table::create(&cluster, 0)?;
+    let hold = hold_rebuilds(&cluster, "shop")?;
+    restart(&cluster, &["node-1"], |name| cluster.wipe(name))?;
+    expect_stale(&cluster, &["shop"])?;
+    expect_state(sql.run("INSERT INTO shop VALUES (0, repeat('x', 5000000), 0)"), "22023")?;
+    reprice(&cluster, 1)?;
+    drop(hold);
     expect_recovery(&cluster, 1)
 }
 

@@ -5,6 +5,7 @@
 //! never a change that a search could see and the relay has not been told of. For the exceptions,
 //! see [`super::uncaptured_rows`].
 
+use snapdex_protocol::to_database::NO_GENERATION;
 use snapdex_schema::Result;
 
 use super::session::BackendSession;
@@ -92,6 +93,7 @@ pub(super) fn needs_changes(session: &mut BackendSession, table: TableId) -> Res
     Ok(index_changes.replaced().all(|replaced| replaced != table)
         && captures
             .iter()
+            .filter(|capture| capture.generation != NO_GENERATION)
             .any(|capture| index_changes.retired().all(|it| it != capture.generation)))
 }
 
@@ -110,6 +112,14 @@ fn send(
     for CaptureTarget { generation, projection } in captures {
         let index_changes = &session.transaction.index_changes;
         if index_changes.retired().any(|it| it == *generation) {
+            continue;
+        }
+        // A row that a lost index could not hold would make its rebuild fail. That does not matter
+        // if this transaction has dropped or replaced the index.
+        if *generation == NO_GENERATION {
+            if let Some(new) = new.as_ref().filter(|_| index_changes.of(table.id()).is_none()) {
+                projection.check(new)?;
+            }
             continue;
         }
         // A side record names a row by its key, which must therefore be unique at every instant.

@@ -212,6 +212,11 @@ impl<'a> Tuple<'a> {
         value.ok_or_else(|| self.unsupported_value(column))
     }
 
+    /// Whether its table still has the column, with the same kind.
+    pub fn has_column(&self, column: MappedColumn) -> bool {
+        self.datum(column).is_ok()
+    }
+
     /// Whether both rows have the very same bytes in a column. A large value that an update left
     /// alone is the same pointer in both, and is not read.
     pub fn has_same_bytes(&self, other: &Tuple, column: MappedColumn) -> bool {

@@ -4,7 +4,7 @@
 //! before its backfill is scanned until no row names it and its builder has ended, or until its
 //! table no longer has the identity that the row records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use snapdex_link::failed_build_error;
@@ -15,6 +15,7 @@ use snapdex_schema::{ErrorKind, Result};
 use crate::catalogue::{CatalogueRow, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
 use crate::pg::{Snapshot, TableId};
+use crate::projection::Projection;
 use crate::wire::CaptureTarget;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -24,7 +25,7 @@ pub struct GenerationRegistry {
     /// The tables whose rows are stale, with their names.
     stale: Vec<(TableId, String)>,
     /// Those of them whose generations the cluster has lost. Only these are rebuilt automatically.
-    lost: Vec<TableId>,
+    lost: BTreeMap<TableId, Projection>,
     builds: Vec<PendingBuild>,
 }
 
@@ -80,7 +81,7 @@ impl GenerationRegistry {
         let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
         (self.lost, *lost) = descriptors
             .filter(|it| lost.contains(&it.generation))
-            .map(|it| (it.table, it.generation))
+            .map(|it| ((it.table, it.projection.clone()), it.generation))
             .unzip();
         self.served.clear();
         self.stale.clear();
@@ -106,13 +107,13 @@ impl GenerationRegistry {
     pub fn mark_stale(&mut self, generation: Generation) {
         for it in self.served.extract_if(.., |it| it.generation == generation) {
             self.stale.push((it.table, it.definition.name.clone()));
-            self.lost.push(it.table);
+            self.lost.insert(it.table, it.projection);
         }
     }
 
     /// The tables whose indexes the cluster has lost, with their names.
     pub fn lost(&self) -> impl Iterator<Item = &(TableId, String)> {
-        self.stale.iter().filter(|(table, _)| self.lost.contains(table))
+        self.stale.iter().filter(|(table, _)| self.lost.contains_key(table))
     }
 
     /// Fails the build of `generation`, and returns whether there was one that could still fail.
@@ -205,7 +206,11 @@ impl GenerationRegistry {
             .builds
             .iter()
             .filter(|build| build.table == table && build.stage != BuildStage::Failed);
-        served.chain(builds.map(|build| build.capture.clone())).collect()
+        let lost = self.lost.get(&table).map(|projection| CaptureTarget {
+            generation: NO_GENERATION,
+            projection: projection.clone(),
+        });
+        served.chain(lost).chain(builds.map(|build| build.capture.clone())).collect()
     }
 
     /// The generation that shows `table` as a statement sees it.

@@ -99,6 +99,9 @@ pub struct Status {
     pub obstacle: Option<RejoinObstacle>,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
+    /// Whether its log does not reach the caller's checkpoint. It then neither leads nor takes
+    /// entries until it has a leader's checkpoint.
+    pub needs_checkpoint: bool,
 }
 
 /// The state of a group's log and membership.

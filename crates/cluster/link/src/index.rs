@@ -83,19 +83,23 @@ impl Index {
 
     /// Rejects a row that does not fit the mapping or is too large.
     pub(crate) fn admit(&self, row: &Row) -> Result<()> {
-        let problem = if !self.definition.mapping.fits(row) {
-            "does not fit the mapping".into()
-        } else if row.size_bytes() > MAX_ROW_BYTES {
-            format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
-        } else {
-            return Ok(());
-        };
-        let IndexDefinition { name, .. } = &*self.definition;
-        Err(ErrorKind::Invalid.because(format!("row {} of [{name}] {problem}", row.key)))
+        admit(&self.definition, row)
     }
 
     /// The stream of the shard that rows with this routing value live on.
     pub(crate) fn route(&self, routing: &Value) -> &Arc<ChangeStream> {
         &self.streams[usize::from(shard_of(routing, self.definition.shards))]
     }
+}
+
+/// Fails if an index with this definition cannot hold `row`.
+pub fn admit(definition: &IndexDefinition, row: &Row) -> Result<()> {
+    let problem = if !definition.mapping.fits(row) {
+        "does not fit the mapping".into()
+    } else if row.size_bytes() > MAX_ROW_BYTES {
+        format!("has more than {MAX_ROW_BYTES} bytes in its mapped columns")
+    } else {
+        return Ok(());
+    };
+    Err(ErrorKind::Invalid.because(format!("row {} of [{}] {problem}", row.key, definition.name)))
 }

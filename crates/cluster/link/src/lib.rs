@@ -53,7 +53,7 @@ pub use batcher::{BatchInFlightGuard, Batcher};
 pub use database::{Database, routes};
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
 pub use foreign_history::ForeignHistory;
-pub use index::{Index, MAX_ROW_BYTES};
+pub use index::{Index, MAX_ROW_BYTES, admit};
 pub use leases::HorizonLeases;
 pub use link::{Link, failed_build_error};
 pub use pin_deadlines::PinDeadlines;

@@ -340,8 +340,8 @@ pub struct ReplicaReport {
     pub ready: bool,
     /// Whether it has stopped answering, because it does not match its table.
     pub failed: bool,
-    /// Whether only a peer's files can help it, because it has failed, is damaged, or needs feed
-    /// that is no longer kept.
+    /// Whether only a peer's files can help it, because it has failed, is damaged, has lost its log,
+    /// or needs feed that is no longer kept.
     pub needs_copy: bool,
     /// It has applied the feed up to here.
     pub position: Position,

@@ -9,14 +9,16 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, NO_GENERATION};
 use snapdex_query as query;
 use snapdex_rows::{
-    self as rows, ColumnType, CommitRecord, Database, Datum, Result, Schema, SqlState, Table,
-    Transaction,
+    self as rows, ColumnType, CommitRecord, Database, Datum, Result, RowChange, RowChangeKind,
+    Schema, SqlState, Table, Transaction,
 };
 use snapdex_schema::{IndexDefinition, Key, Row, Value};
 
 /// A row of at most this packed size cannot exceed the link's limit, because each packed byte
 /// unpacks to at most one [`Value`].
 const MAX_UNCHECKED_ROW_BYTES: usize = MAX_ROW_BYTES / (2 * size_of::<Value>());
+/// How many changes are copied out of a transaction at a time.
+const CHANGES_PER_COPY: usize = 256;
 
 /// The description of a search index that is stored with its table.
 #[derive(Serialize, Deserialize)]
@@ -76,6 +78,27 @@ pub fn stale_marking(database: &Database, generation: Generation) -> CommitRecor
         }
     }
     transaction.record()
+}
+
+/// Fails if `transaction` has made a row that a stale index could not hold, so that its rebuild
+/// would fail. Other indexes check each row as it is sent to them.
+pub fn expect_rebuildable(transaction: &Transaction) -> Result<()> {
+    for written in transaction.written_tables() {
+        let table = transaction.table(&written.schema().name).filter(|it| it.id() == written.id());
+        let stale = table.filter(|table| catalogue_entry(table).is_some_and(|it| it.is_stale()));
+        let Some(index) = stale.as_ref().and_then(IndexDescriptor::of) else { continue };
+        let projection = Projection::new(written.schema(), &index.definition)?;
+        for from in (0..transaction.change_count(written.id())).step_by(CHANGES_PER_COPY) {
+            for RowChange { kind, row, .. } in
+                transaction.changes(written.id(), from, CHANGES_PER_COPY)
+            {
+                if kind == RowChangeKind::Created && row.size_bytes() > MAX_UNCHECKED_ROW_BYTES {
+                    snapdex_link::admit(&index.definition, &projection.row(&row))?;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Reads the body of `create_index`.

@@ -190,6 +190,7 @@ impl ReplicaHandle {
             state: latest,
             ..
         } = self.published.borrow().clone();
+        let lacks_log = self.group.status().borrow().needs_checkpoint;
         let stats = state.stats();
         let proof = expected.map(|snapshot| state.proves(snapshot));
         ReplicaReport {
@@ -198,7 +199,7 @@ impl ReplicaHandle {
             ready: latest.is_ready() && latest.is_intact(),
             failed: state.failure().is_some()
                 || matches!(proof, Some(Err(CatchUpError::Failed(_)))),
-            needs_copy: lacks_feed || state.failure().is_some() || !state.is_intact(),
+            needs_copy: lacks_feed || lacks_log || state.failure().is_some() || !state.is_intact(),
             position: stats.position,
             received,
             durable_position,

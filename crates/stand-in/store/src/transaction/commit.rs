@@ -29,6 +29,7 @@ use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::change_forwarder::ChangeForwarder;
+use crate::index_descriptor::expect_rebuildable;
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
 use crate::replica::LogOperation;
 use crate::table_budget::TableMemoryBudget;
@@ -79,6 +80,7 @@ pub async fn commit(
     }
     let _room = table_budget.admit(&leader.database, &transaction)?;
     let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
+    block_if_large(is_large, || expect_rebuildable(&transaction))?;
     let mut pieces = block_if_large(is_large, || transaction.record()).pieces;
     // All pieces but the last are logged first. They have no effect until the last one commits
     // them.
