@@ -65,12 +65,23 @@ pub fn count(what: &'static str) {
     *COUNTS.lock().entry(what).or_default() += 1;
 }
 
-/// Ends the run well, unless an index was lost. No fault destroys enough for that, and the
-/// automatic rebuild must not hide it.
-pub fn pass() -> ! {
-    if let Some(loss) = FIRST_LOSS.lock().take() {
+/// Fails if an index was lost. No fault but a restore destroys enough for that, and the automatic
+/// rebuild must not hide it.
+pub fn expect_no_lost_index() {
+    let loss = FIRST_LOSS.lock().take();
+    if let Some(loss) = loss {
         fail(format!("recovery: {loss}"));
     }
+}
+
+/// Forgets the indexes that a restore has cost.
+pub fn excuse_lost_indexes() {
+    FIRST_LOSS.lock().take();
+}
+
+/// Ends the run well, unless an index was lost.
+pub fn pass() -> ! {
+    expect_no_lost_index();
     tell!("fingerprint {:016x}", host::with(|host| host.fingerprint));
     tell!("{PASSED}{}", serde_json::json!(*COUNTS.lock()));
     host::exit(0)

@@ -132,16 +132,22 @@ impl SeededRunPlan {
         let _ = timeout(length, storm.clone().rage(&faults, self.fault_gap)).await;
         clients.shutdown().await;
 
+        event_log::expect_no_lost_index();
         storm.restore(&backup);
         storm.calm();
-        if random_bool(0.7) {
+        let recovers_first = random_bool(0.7);
+        if recovers_first {
             expect_recovery(shop, storm).await;
+            event_log::excuse_lost_indexes();
         }
         Rc::clone(shop).open(&mut clients);
         let faults = [&self.faults[..], &[Fault::LostDisk, Fault::LostDisk]].concat();
         let _ = timeout(STORM, storm.clone().rage(&faults, self.fault_gap)).await;
         clients.shutdown().await;
         expect_recovery(shop, storm).await;
+        if !recovers_first {
+            event_log::excuse_lost_indexes();
+        }
     }
 }
 

@@ -157,7 +157,7 @@ impl<'a> FaultInjector<'a> {
         .and_then(|()| {
             // The automatic rebuild would otherwise hide a fault that should have lost nothing.
             let losses = self.losses()?;
-            let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes);
+            let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes | Fault::Restore);
             ensure!(is_expected || losses.len() == losses_before, "an index was lost: {losses:?}");
             Ok(())
         })
