@@ -140,6 +140,7 @@ impl Server {
                     cache_bytes: 1 << 24,
                     segment_bytes: 1 << 30,
                     request_bytes: 1 << 28,
+                    change_memory_bytes: 1 << 30,
                     max_connections: 1024,
                 })
             }

@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use snapdex_tests::{Cluster, ProcessGroup, expect_same_answer, sqlstate, wait_for};
+use snapdex_tests::{Cluster, FaultShim, ProcessGroup, expect_same_answer, sqlstate, wait_for};
 
 use crate::sample_table;
 
@@ -106,4 +106,68 @@ fn the_body_and_the_response_of_a_search_from_sql_are_charged() -> Result<()> {
     let wordy = json!({"size": 0, "aggs": {"a": ranges}}).to_string();
     sample_table::expect_state(sql.search("shop", &wordy), "53000")?;
     sql.checked_search("shop", "{}").map(drop)
+}
+
+/// Rolls back a delete of 1 MB of keys again and again, which the replicas must all remember.
+fn expect_rolled_back_changes_to_be_limited(cluster: &Cluster, setting: &str) -> Result<()> {
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE t (id text PRIMARY KEY, n bigint)")?;
+    sql.run("INSERT INTO t SELECT n || repeat('x', 1000), n FROM generate_series(1, 1000) n")?;
+    let body = json!({"mappings": {"properties": {"n": {"type": "long"}}}});
+    sql.run(&format!("SELECT snapdex.create_index('t', '{body}')"))?;
+
+    // The database learns the nodes' budgets when it polls them.
+    let mut bulk = wait_for("a refusal", || {
+        let mut bulk = cluster.sql()?;
+        bulk.run("BEGIN; SAVEPOINT s")?;
+        let rounds = (0..24).try_for_each(|_| bulk.run("DELETE FROM t; ROLLBACK TO s").map(drop));
+        let error = rounds.err().context("nothing was refused")?;
+        ensure!(sqlstate(&error) == Some("53000"), "{error:#}");
+        ensure!(format!("{error:#}").contains(setting), "{error:#}");
+        Ok(bulk)
+    })?;
+    sql.run("INSERT INTO t VALUES ('small', 0)")?;
+    bulk.run("ROLLBACK")?;
+    wait_for("the budget to be returned", || sql.run("UPDATE t SET n = n + 1"))?;
+    cluster.verify("t")
+}
+
+#[test]
+fn open_transactions_cannot_pass_a_nodes_memory_for_changes() -> Result<()> {
+    let cluster =
+        Cluster::options().nodes(1).stores(1).env("SNAPDEX_CHANGE_MEMORY", "8").start()?;
+    expect_rolled_back_changes_to_be_limited(&cluster, "--change-memory")
+}
+
+#[test]
+fn changes_that_were_rolled_back_count_against_a_stores_allowance_on_the_nodes() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    cluster.kill("store-1")?;
+    let command = &cluster.process("store-1")?.command;
+    let mut store = Command::new(&command[0]);
+    cluster.spawn("store-1", store.args(&command[1..]).arg("--max-changes=16"))?;
+    cluster.wait_for_green()?;
+    expect_rolled_back_changes_to_be_limited(&cluster, "--max-changes")
+}
+
+/// The store still reaches the node, which would otherwise hold every change from then on.
+#[test]
+fn a_node_without_the_feed_stops_taking_changes_until_it_has_the_feed_again() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().nodes(1).stores(1)).start()?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    let store_port = cluster.process("store-1")?.peer_port()?;
+    let closed_port = 1;
+    cluster.kill("node-1")?;
+    machines.divert("node-1", store_port, closed_port)?;
+    cluster.restart("node-1")?;
+    wait_for("a commit", || sql.run("UPDATE shop SET price = 0"))?;
+
+    wait_for("a refusal", || {
+        let update = "UPDATE shop SET title = repeat('.', 10000), price = price + 1";
+        sample_table::expect_state(sql.run(update), "57014")
+    })?;
+    machines.divert("node-1", store_port, store_port)?;
+    sample_table::reprice(&cluster, 1)?;
+    cluster.verify("shop")
 }

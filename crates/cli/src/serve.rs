@@ -57,6 +57,10 @@ pub struct NodeArguments {
     /// the largest are refused [default: a quarter of the machine's, and at most 4096]
     #[arg(long, value_name = "MIB", env = "SNAPDEX_REQUEST_MEMORY")]
     request_memory: Option<u32>,
+    /// The memory for the changes of open transactions. The database refuses those that the smallest
+    /// node has no room for [default: an eighth of the machine's]
+    #[arg(long, value_name = "MIB", env = "SNAPDEX_CHANGE_MEMORY")]
+    change_memory: Option<u32>,
     #[command(flatten)]
     member: MemberArguments,
 }
@@ -170,6 +174,11 @@ impl NodeArguments {
         let default = (snapdex_runtime::memory::machine_bytes() / 4).min(4 << 30);
         self.request_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20) as usize
     }
+
+    fn change_memory_bytes(&self) -> u64 {
+        let default = snapdex_runtime::memory::machine_bytes() / 8;
+        self.change_memory.map_or(default, |mebibytes| u64::from(mebibytes) << 20)
+    }
 }
 
 /// The rest of the machine's memory is for the heap, and for the page cache from which blocks are
@@ -189,6 +198,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
     let cache_bytes = arguments.cache_bytes();
     let segment_bytes = arguments.segment_bytes();
     let request_bytes = arguments.request_bytes();
+    let change_memory_bytes = arguments.change_memory_bytes();
     let NodeArguments { http, address, join, zone, mut member, .. } = arguments;
     let role = if join.is_empty() { MemberRole::Node } else { MemberRole::Joiner };
     if let MemberRole::Joiner = role {
@@ -220,6 +230,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         cache_bytes,
         segment_bytes,
         request_bytes,
+        change_memory_bytes,
         max_connections: max_connections(),
     };
     serve(snapdex_node::run(config)).await

@@ -106,6 +106,7 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
     };
     let mut frames = FrameReader::new(File::open(&path).await.map_err(unreadable)?.take(length));
     let mut writer = Writer::new(link, xid);
+    writer.transaction.exempt_from_budget();
     while let Some(Request::Change(generation, command, change)) =
         frames.next().await.map_err(unreadable)?
     {

@@ -29,6 +29,7 @@
 
 mod backfill;
 mod batcher;
+mod change_budget;
 mod chunked_records;
 mod database;
 mod feed;

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::change_budget::ChangeBudget;
 use crate::foreign_history::ForeignHistoryDetector;
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
@@ -43,6 +44,7 @@ struct SharedLinkState {
     database: Arc<dyn Database>,
     nodes: NodeClient,
     group_commit: Arc<GroupCommit>,
+    change_budget: Arc<ChangeBudget>,
     runtime: Handle,
     stopped: CancellationToken,
     /// The generations that the database wants. Maintenance removes all others from the cluster
@@ -73,6 +75,7 @@ impl Link {
             database,
             nodes: NodeClient::new(network),
             group_commit: Arc::new(GroupCommit::new()),
+            change_budget: ChangeBudget::unlimited(),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
             indexes: Mutex::default(),
@@ -111,7 +114,13 @@ impl Link {
         Transaction::new(
             Writer { incarnation: self.0.incarnation, id },
             self.0.group_commit.clone(),
+            self.0.change_budget.empty_reservation(),
         )
+    }
+
+    /// Limits what the replicas hold for all open writers to `bytes`, even if every node allows more.
+    pub fn limit_changes(&self, bytes: u64) {
+        self.0.change_budget.set_database_limit(bytes);
     }
 
     /// The generation's handle, unless it has been dropped.
@@ -260,6 +269,7 @@ impl SharedLinkState {
                 .call_all(&self.nodes.map.get().nodes(), &report, MAINTENANCE_INTERVAL)
                 .await;
 
+            self.change_budget.follow_nodes(reports.values().map(|it| it.change_memory_bytes));
             self.give_up_lost_generations(&indexes, &reports, &mut losses).await;
 
             // This lock ensures that no generation is being added to the map while we decide.

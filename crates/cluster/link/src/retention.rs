@@ -198,6 +198,7 @@ mod tests {
                     map_version: 1,
                     disk: Default::default(),
                     copied_bytes: 0,
+                    change_memory_bytes: 0,
                     replicas,
                     unusable_shards: Vec::new(),
                 },

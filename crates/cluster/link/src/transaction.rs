@@ -17,6 +17,7 @@ use snapdex_protocol::latency::CommitStage;
 use snapdex_schema::{Key, Result, Row, Value};
 
 use crate::Index;
+use crate::change_budget::ChangeReservation;
 use crate::group_commit::GroupCommit;
 use crate::latch::CountdownLatch;
 use crate::stream::ChangeStream;
@@ -30,6 +31,7 @@ pub struct Transaction {
     rolled_back: RolledBackCommands,
     touched: BTreeMap<ShardId, (Arc<ChangeStream>, Serial)>,
     group_commit: Arc<GroupCommit>,
+    replica_memory: ChangeReservation,
 }
 
 /// A commit that is waiting for its changes to become durable on the shards.
@@ -67,13 +69,24 @@ impl PendingCommit {
 }
 
 impl Transaction {
-    pub(crate) fn new(writer: Writer, group_commit: Arc<GroupCommit>) -> Self {
+    pub(crate) fn new(
+        writer: Writer,
+        group_commit: Arc<GroupCommit>,
+        replica_memory: ChangeReservation,
+    ) -> Self {
         Transaction {
             writer,
             rolled_back: RolledBackCommands::default(),
             touched: BTreeMap::new(),
             group_commit,
+            replica_memory,
         }
+    }
+
+    /// Lets its changes pass the nodes' budget, because the database has promised already that it
+    /// can commit.
+    pub fn exempt_from_budget(&mut self) {
+        self.replica_memory.may_be_refused = false;
     }
 
     /// Adds a version, whose routing column holds `routing`. It waits while the shard's queue is
@@ -106,6 +119,7 @@ impl Transaction {
     async fn send(&mut self, stream: &Arc<ChangeStream>, change: Change) -> Result<()> {
         // Each range that is added later needs a change, so this bounds the list.
         self.rolled_back.expect_short()?;
+        self.replica_memory.add(&change)?;
         let serial = stream.send(change).await?;
         let (_, mark) =
             self.touched.entry(stream.shard()).or_insert_with(|| (stream.clone(), serial));

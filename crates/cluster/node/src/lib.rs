@@ -78,6 +78,8 @@ pub struct Config {
     pub segment_bytes: usize,
     /// The memory that searches in progress may take, with their requests and unread responses.
     pub request_bytes: usize,
+    /// The memory that the replicas may hold for the changes of open writers.
+    pub change_memory_bytes: u64,
     /// How many HTTP connections may be open. Each takes a file descriptor.
     pub max_connections: usize,
 }
@@ -105,6 +107,7 @@ pub async fn run(config: Config) -> Result<()> {
         cache_bytes,
         segment_bytes,
         request_bytes,
+        change_memory_bytes,
         max_connections,
     } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
@@ -128,7 +131,8 @@ pub async fn run(config: Config) -> Result<()> {
     }
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
     snapdex_segment::limit_segment_memory(segment_bytes);
-    let resources = SearchResources { cores, cache_bytes, request_bytes };
+    let search = SearchResources { cores, cache_bytes, request_bytes };
+    let resources = NodeResources { search, change_memory_bytes };
     let http = HttpListener { socket: http_listener, access, max_connections };
     let peers = PeerEndpoint { listener: peer_listener, seeds: join };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peers, http)).await
@@ -140,10 +144,16 @@ struct PeerEndpoint {
     seeds: Vec<String>,
 }
 
+/// What a node may use of its machine.
+struct NodeResources {
+    search: SearchResources,
+    change_memory_bytes: u64,
+}
+
 async fn serve(
     cluster: Cluster,
     info: NodeInfo,
-    resources: SearchResources,
+    NodeResources { search: resources, change_memory_bytes }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
     peers: PeerEndpoint,
@@ -194,6 +204,7 @@ async fn serve(
         shards: shards.clone(),
         coordinator,
         executor: executor.clone(),
+        change_memory_bytes,
         metrics,
         status,
         store_metrics,

@@ -38,6 +38,8 @@ pub struct Node {
     pub shards: Arc<LocalReplicas>,
     pub coordinator: Arc<Coordinator>,
     pub executor: RequestExecutor,
+    /// The database keeps the changes of open writers within this.
+    pub change_memory_bytes: u64,
     pub metrics: Metrics,
     pub status: CoalescedPoll<ClusterStatus>,
     /// The stores' metrics, in Prometheus's format.
@@ -114,6 +116,7 @@ impl Node {
             map_version,
             disk: self.shards.disk.state(),
             copied_bytes: self.shards.copied_bytes(),
+            change_memory_bytes: self.change_memory_bytes,
             replicas: join_all(replicas).await,
             unusable_shards: self.shards.unusable(),
         }

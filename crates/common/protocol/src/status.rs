@@ -229,6 +229,8 @@ pub struct NodeReport {
     pub disk: DiskState,
     /// How much it has received of its peers' checkpoints, in this run.
     pub copied_bytes: u64,
+    /// The most that its replicas should have to hold for open writers.
+    pub change_memory_bytes: u64,
     /// The replicas that it has open.
     pub replicas: Vec<ReplicaReport>,
     /// The shards of which it has the only replica, and found that too damaged to open.

@@ -14,15 +14,16 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 
 /// A new chunk is as long as the list, within these bounds.
 const MIN_CHUNK_ITEMS: usize = 2;
 const MAX_CHUNK_ITEMS: usize = 1024;
 
 /// Items in the order in which they were pushed. A clone costs two reference counts.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Vec<T>", into = "Vec<T>")]
+#[derive(Clone, Deserialize)]
+#[serde(from = "Vec<T>")]
 pub struct SharedAppendOnlyList<T: Clone> {
     earlier: Option<Arc<VecDeque<SharedListChunk<T>>>>,
     last: Option<SharedListChunk<T>>,
@@ -156,9 +157,12 @@ impl<T: Clone> From<Vec<T>> for SharedAppendOnlyList<T> {
     }
 }
 
-impl<T: Clone> From<SharedAppendOnlyList<T>> for Vec<T> {
-    fn from(list: SharedAppendOnlyList<T>) -> Self {
-        list.iter().cloned().collect()
+/// It is written as a `Vec` would be, without copying the items into one.
+impl<T: Clone + Serialize> Serialize for SharedAppendOnlyList<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut items = serializer.serialize_seq(Some(self.len))?;
+        self.iter().try_for_each(|item| items.serialize_element(item))?;
+        items.end()
     }
 }
 
@@ -194,7 +198,8 @@ mod tests {
                     let early = Vec::from_iter(plain.iter().take(count));
                     prop_assert!(list.iter_back_from(|it| early.contains(&it)).eq(early.iter().rev().copied()));
                 }
-                prop_assert_eq!(Vec::from(list), Vec::from(plain));
+                let saved = postcard::to_stdvec(&list).unwrap();
+                prop_assert_eq!(postcard::from_bytes::<Vec<usize>>(&saved).unwrap(), Vec::from(plain));
             }
         }
     }

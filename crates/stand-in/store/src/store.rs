@@ -156,6 +156,7 @@ impl Store {
         let leader = Arc::new(leader.await?);
         let _guard = LeadershipGuard(self);
         self.budgets.tables.forget_size();
+        leader.link.limit_changes(self.budgets.changes.limit_bytes());
         *self.leader.write() = Some(leader.clone());
         tokio::select! {
             () = leader.run() => Err(LeadershipLost),

@@ -36,6 +36,10 @@ impl WriteMemoryBudget {
         Arc::new(WriteMemoryBudget { limit_units, taken_units: AtomicUsize::new(0) })
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        (self.limit_units * UNIT_BYTES) as u64
+    }
+
     pub fn empty_reservation(self: &Arc<Self>) -> WriteMemoryReservation {
         WriteMemoryReservation { write_budget: self.clone(), units: 0 }
     }

@@ -236,6 +236,12 @@ impl EmptyFeedRange {
         FeedBatch { after, through: *through, records: Vec::new() }
     }
 
+    /// Whether the database has answered the subscription since the last [`range`](Self::range), or
+    /// since this was last asked.
+    pub fn take_change(&mut self) -> bool {
+        self.dispatched.borrow_and_update().has_changed()
+    }
+
     /// Waits until the feed has moved on from the last [`range`](Self::range).
     pub async fn changed(&mut self) {
         if self.dispatched.changed().await.is_err() {

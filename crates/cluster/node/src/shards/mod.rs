@@ -8,6 +8,7 @@
 mod driver;
 mod early_ack;
 mod feed;
+mod feed_silence;
 mod input_batching;
 mod jobs;
 mod published_state;

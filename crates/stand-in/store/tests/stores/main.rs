@@ -112,6 +112,7 @@ impl TestCluster {
                 cache_bytes: 1 << 24,
                 segment_bytes: 1 << 30,
                 request_bytes: 1 << 28,
+                change_memory_bytes: 1 << 30,
                 max_connections: 1024,
                 join: Vec::new(),
                 zone: None,

@@ -32,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::repair::RepairBackoff;
 use super::feed::{EmptyFeedRange, FeedInbox};
+use super::feed_silence::FeedSilence;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
 use super::jobs::{JobPool, JobPools};
 use super::published_state::{CleanupPhase, PublishedReplicaState};
@@ -90,6 +91,7 @@ pub struct ReplicaDriver {
     repair_backoff: RepairBackoff,
     /// How far the database said that it has trimmed the feed, when it last refused to give it.
     feed_trimmed: Position,
+    feed_silence: FeedSilence,
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
@@ -131,6 +133,7 @@ impl ReplicaDriver {
             damage: None,
             repair_backoff: RepairBackoff::default(),
             feed_trimmed: Position(0),
+            feed_silence: FeedSilence::begin(),
             cleanup_wanted: handle.cleanup_wanted.clone(),
             cleanup_phase,
             jobs: JoinSet::new(),
@@ -187,10 +190,15 @@ impl ReplicaDriver {
         disk.mark_changed();
         let mut empty_range = inbox.empty_range.clone();
         let mut linger = LingerTimer::new(self.waker.clone());
+        let mut subscription = inbox.empty_range.clone();
         loop {
+            if subscription.take_change() {
+                self.feed_silence = FeedSilence::begin();
+            }
+            let waits_for_feed = self.waits_for_feed();
             let received = self.replica.cursor();
             let (is_reading, is_awaited) = (reading.is_some(), cleanup_wanted.borrow().is_some());
-            let takes_log = !self.replica.is_backlogged();
+            let takes_log = !self.replica.is_backlogged() && !waits_for_feed;
             let input = async {
                 linger.over(|| !inbox.is_empty()).await;
                 let inbox = (!is_reading).then_some(&mut *inbox);
@@ -220,6 +228,9 @@ impl ReplicaDriver {
                 }
                 _ = cleanup_wanted.changed() => {}
                 () = empty_range.changed(), if is_awaited => {}
+                () = subscription.changed(), if waits_for_feed => {
+                    self.feed_silence = FeedSilence::begin();
+                }
             }
             if !self.is_intact() {
                 self.repair(events).await?;
@@ -263,6 +274,13 @@ impl ReplicaDriver {
             next = next_input(events, inbox.as_deref_mut(), received).now_or_never();
         }
         Ok(true)
+    }
+
+    /// Whether the replica should apply no more of its log until it hears from the feed. It goes on
+    /// while a commit that it has heard of waits for its changes.
+    fn waits_for_feed(&self) -> bool {
+        self.feed_silence.has_filled(self.node.tails.bytes())
+            && self.replica.state().position() == self.replica.received()
     }
 
     /// A replica whose disk is low accepts no entries, which leaves the remaining space to cleanup.
@@ -312,7 +330,9 @@ impl ReplicaDriver {
             });
             self.replica.apply(entry.index, batch);
         }
-        entries.iter().map(|entry| entry.data.len()).sum()
+        let bytes = entries.iter().map(|entry| entry.data.len()).sum();
+        self.feed_silence.count_applied(bytes);
+        bytes
     }
 
     fn publish(&self) {

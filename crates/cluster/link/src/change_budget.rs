@@ -1,0 +1,97 @@
+//! The budget for the changes that replicas hold for open writers.
+//!
+//! A replica keeps an entry on its heap for every change until the writer ends, even if the change
+//! has been rolled back. It must apply whatever is in its log, so only the link can refuse one.
+//! Replicas move, and one node may have every shard. So all writers together get the budget of the
+//! smallest node.
+//!
+//! Only whole units are counted. So a small transaction never touches the shared counter, and cannot
+//! fail because of another's bulk edit.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use snapdex_mvcc::Change;
+use snapdex_schema::{ErrorKind, Key, Result};
+
+const UNIT_BYTES: u64 = 64 << 10;
+/// What a replica holds for a change, apart from the text of a side record's key.
+const CHANGE_BYTES: u64 = 64;
+
+pub struct ChangeBudget {
+    nodes_limit_bytes: AtomicU64,
+    database_limit_bytes: AtomicU64,
+    taken_units: AtomicU64,
+}
+
+/// One writer's part of the budget. Dropping it returns the memory.
+pub struct ChangeReservation {
+    budget: Arc<ChangeBudget>,
+    bytes: u64,
+    pub may_be_refused: bool,
+}
+
+impl ChangeBudget {
+    pub fn unlimited() -> Arc<Self> {
+        Arc::new(ChangeBudget {
+            nodes_limit_bytes: AtomicU64::new(u64::MAX),
+            database_limit_bytes: AtomicU64::new(u64::MAX),
+            taken_units: AtomicU64::new(0),
+        })
+    }
+
+    /// Takes the budgets of the nodes that have answered a poll, if any have.
+    pub fn follow_nodes(&self, limits_bytes: impl Iterator<Item = u64>) {
+        limits_bytes.min().inspect(|&least| self.nodes_limit_bytes.store(least, Relaxed));
+    }
+
+    pub fn set_database_limit(&self, bytes: u64) {
+        self.database_limit_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn empty_reservation(self: &Arc<Self>) -> ChangeReservation {
+        ChangeReservation { budget: self.clone(), bytes: 0, may_be_refused: true }
+    }
+
+    fn take(&self, units: u64, may_be_refused: bool) -> Result<()> {
+        let (limit_bytes, setting) = Ord::min(
+            (self.nodes_limit_bytes.load(Relaxed), "--change-memory on every node"),
+            (self.database_limit_bytes.load(Relaxed), "--max-changes"),
+        );
+        let fits = |total: &u64| !may_be_refused || *total <= limit_bytes / UNIT_BYTES;
+        let add = |taken: u64| Some(taken + units).filter(fits);
+        self.taken_units.try_update(Relaxed, Relaxed, add).map(drop).map_err(|_| {
+            ErrorKind::Overloaded.because(format!(
+                "open transactions' changes to indexed tables, including those that were rolled \
+                 back to a savepoint, may take {} MiB of a search node; commit fewer rows at a \
+                 time, try again when other transactions have finished, or raise {setting}",
+                limit_bytes >> 20
+            ))
+        })
+    }
+}
+
+impl ChangeReservation {
+    /// Makes room for one more change. A refusal changes nothing.
+    pub fn add(&mut self, change: &Change) -> Result<()> {
+        let key_bytes = match change {
+            Change::SideRecord(_, Key::Text(key)) => key.len() as u64,
+            _ => 0,
+        };
+        let bytes = self.bytes + CHANGE_BYTES + key_bytes;
+        let units = bytes / UNIT_BYTES - self.bytes / UNIT_BYTES;
+        if units > 0 {
+            self.budget.take(units, self.may_be_refused)?;
+        }
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
+impl Drop for ChangeReservation {
+    fn drop(&mut self) {
+        if self.bytes >= UNIT_BYTES {
+            self.budget.taken_units.fetch_sub(self.bytes / UNIT_BYTES, Relaxed);
+        }
+    }
+}
