@@ -26,6 +26,12 @@ use crate::unresolved_changes::PendingChange;
 /// Describes a change or a feed event that a correct database cannot have sent.
 type ApplyError = String;
 
+/// Runs a step that may take seconds, in a way that lets the thread's other work go elsewhere.
+pub type LongStepRunner = fn(&mut dyn FnMut());
+
+/// A commit with more changes than this takes tens of milliseconds or more.
+const MAX_SHORT_COMMIT_CHANGES: usize = 10_000;
+
 impl ReplicaState {
     /// Applies the next changes of the stream.
     pub(crate) fn take(&mut self, changes: impl Iterator<Item = Change>, mapping: &Mapping) {
@@ -37,7 +43,11 @@ impl ReplicaState {
     }
 
     /// Applies every queued feed event that no longer has to wait.
-    pub(crate) fn resolve(&mut self, outcomes: &mut PendingFeedEventQueue) {
+    pub(crate) fn resolve(
+        &mut self,
+        outcomes: &mut PendingFeedEventQueue,
+        run_long: LongStepRunner,
+    ) {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)
         {
@@ -45,9 +55,14 @@ impl ReplicaState {
             self.position = position;
             match outcome {
                 ShardFeedEvent::Commit { writer, rolled_back, .. } => {
-                    let result = self.commit(position, writer, &rolled_back);
-                    self.fail_on(result);
-                    self.forget(writer);
+                    let changes = self.part_states.iter().map(|it| it.unresolved.count_of(writer));
+                    let is_long = changes.sum::<usize>() > MAX_SHORT_COMMIT_CHANGES;
+                    let mut step = || {
+                        let result = self.commit(position, writer, &rolled_back);
+                        self.fail_on(result);
+                        self.forget(writer);
+                    };
+                    if is_long { run_long(&mut step) } else { step() }
                 }
                 ShardFeedEvent::Incarnation(incarnation) => self.begin_incarnation(incarnation),
                 ShardFeedEvent::Horizon(horizon) => self.apply_horizon(&horizon),

@@ -52,6 +52,7 @@ mod undo_log;
 mod unresolved_changes;
 mod visibility_delta;
 
+pub use apply::LongStepRunner;
 pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
 pub use job::{BackgroundJob, FinishedJob};

@@ -19,6 +19,7 @@ use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Incarnation, Position, Se
 use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
+use crate::apply::LongStepRunner;
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{FeedGap, IndexError, Result};
 use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
@@ -55,6 +56,7 @@ pub struct Replica {
     /// Segments that were merged away, and that no checkpoint needs any more.
     obsolete_segments: Vec<PathBuf>,
     room_bytes: u64,
+    run_long: LongStepRunner,
 }
 
 impl Replica {
@@ -130,6 +132,7 @@ impl Replica {
             merging: Vec::new(),
             obsolete_segments: Vec::new(),
             room_bytes: u64::MAX,
+            run_long: |step| step(),
         };
         if replica.state.is_ready() {
             make_tables(replica.state.part_states.iter().map(Arc::as_ref));
@@ -149,6 +152,11 @@ impl Replica {
     /// unsealed.
     pub fn set_tail_bytes(&mut self, tail_bytes: usize) {
         self.state.limits = self.state.limits.with_tail_bytes(tail_bytes);
+    }
+
+    /// From now on, has `run_long` run the replay of each large commit.
+    pub fn set_long_step_runner(&mut self, run_long: LongStepRunner) {
+        self.run_long = run_long;
     }
 
     /// Turns automatic cleanup on or off. The setting is not saved.
@@ -228,7 +236,7 @@ impl Replica {
             self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
             let changes = self.state.progress.streams.admit(batch);
             self.state.take(changes, &self.mapping);
-            self.state.resolve(&mut self.outcomes);
+            self.state.resolve(&mut self.outcomes, self.run_long);
         }
     }
 
@@ -241,7 +249,7 @@ impl Replica {
         if self.received() > position {
             self.state.progress.incarnations.follow(batch.through.nonce);
         }
-        self.state.resolve(&mut self.outcomes);
+        self.state.resolve(&mut self.outcomes, self.run_long);
         Ok(())
     }
 

@@ -16,7 +16,11 @@ use snapdex_mvcc::{ChangeBatch, Incarnation, Serial};
 use snapdex_protocol::to_node::AppliedSerial;
 
 const MAX_BATCH_BYTES: usize = 64 << 10;
-const MAX_ENTRIES_AHEAD: u64 = 64;
+/// The replica may be busy with one large commit for many seconds. This is room for some 70,000
+/// small commits meanwhile.
+const MAX_BYTES_AHEAD: usize = 8 << 20;
+/// An entry counts for this much more than its batch.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// The stream's progress as of some committed entry, which the replica may not have applied yet.
 #[derive(Default)]
@@ -25,6 +29,9 @@ pub struct EarlyAck {
     streams: StreamProgress,
     /// Later entries, by index. They are reported in any order.
     early: BTreeMap<u64, BatchHeader>,
+    /// The sizes of the entries that have been taken and not applied, by index, and their sum.
+    ahead: BTreeMap<u64, usize>,
+    ahead_bytes: usize,
 }
 
 /// The fields of a batch that determine the stream's serial.
@@ -32,6 +39,7 @@ pub struct BatchHeader {
     incarnation: Incarnation,
     first: Serial,
     changes: usize,
+    size_bytes: usize,
 }
 
 impl BatchHeader {
@@ -39,7 +47,12 @@ impl BatchHeader {
     pub fn of(batch: &[u8]) -> Option<BatchHeader> {
         let small = Some(batch).filter(|batch| batch.len() <= MAX_BATCH_BYTES)?;
         let ChangeBatch { incarnation, first, changes } = postcard::from_bytes(small).ok()?;
-        Some(BatchHeader { incarnation, first, changes: changes.len() })
+        Some(BatchHeader {
+            incarnation,
+            first,
+            changes: changes.len(),
+            size_bytes: batch.len() + ENTRY_OVERHEAD_BYTES,
+        })
     }
 }
 
@@ -52,12 +65,17 @@ impl EarlyAck {
             (self.log_index, self.streams) =
                 (applied_index, StreamProgress::at(incarnation, serial));
         }
-        if log_index <= applied_index + MAX_ENTRIES_AHEAD {
+        while let Some(entry) = self.ahead.first_entry().filter(|e| *e.key() <= applied_index) {
+            self.ahead_bytes -= entry.remove();
+        }
+        if self.ahead_bytes + header.size_bytes <= MAX_BYTES_AHEAD {
+            self.ahead_bytes += header.size_bytes;
+            self.ahead_bytes -= self.ahead.insert(log_index, header.size_bytes).unwrap_or(0);
             self.early.insert(log_index, header);
         }
         while let Some(entry) = self.early.first_entry().filter(|e| *e.key() <= self.log_index + 1)
         {
-            let (index, BatchHeader { incarnation, first, changes }) = entry.remove_entry();
+            let (index, BatchHeader { incarnation, first, changes, .. }) = entry.remove_entry();
             if index > self.log_index {
                 self.streams.advance(incarnation, first, changes);
                 self.log_index = index;
@@ -94,14 +112,20 @@ mod tests {
     }
 
     #[test]
-    fn it_runs_ahead_of_the_replica_but_not_far() {
-        let mut early_ack = EarlyAck::default();
-        let last = MAX_ENTRIES_AHEAD;
-        for index in 1..=last + 1 {
-            early_ack.add(index, header(&batch(1, index, 1)), (0, applied(Default::default())));
+    fn it_runs_ahead_of_the_replica_by_many_small_batches_or_a_few_large_ones() {
+        for (changes, expected) in [(1, 50_000..200_000), (10_000, 64..1000)] {
+            let mut early_ack = EarlyAck::default();
+            let first = |index: u64| (index - 1) * changes + 1;
+            let mut is_early = |index, applied_index: u64| {
+                let there = applied((Incarnation(1), Serial(first(applied_index + 1) - 1)));
+                let header = header(&batch(1, first(index), changes as usize));
+                early_ack.add(index, header, (applied_index, there));
+                early_ack.reaching(index).is_some_and(|at| at.serial == Serial(index * changes))
+            };
+            let late = (1..expected.end).find(|&index| !is_early(index, 0)).unwrap();
+            assert!(expected.contains(&late), "entry {late} had to wait");
+            assert!(is_early(late + 1, late));
         }
-        assert_eq!(early_ack.reaching(last).map(|at| at.serial), Some(Serial(last)));
-        assert!(early_ack.reaching(last + 1).is_none());
     }
 
     proptest! {

@@ -192,6 +192,8 @@ impl ReplicaDriver {
         let mut linger = LingerTimer::new(self.waker.clone());
         let mut subscription = inbox.empty_range.clone();
         loop {
+            // A repair or a peer's checkpoint may have replaced the replica.
+            self.replica.set_long_step_runner(|step| block_in_place(step));
             if subscription.take_change() {
                 self.feed_silence = FeedSilence::begin();
             }
