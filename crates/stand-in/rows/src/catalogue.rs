@@ -98,16 +98,21 @@ impl Table {
         self.heap.read().live()
     }
 
+    /// Whether one of its committed secondary indexes is [not filled yet](crate::Database::fill_index).
+    pub fn has_unfilled_index(&self) -> bool {
+        let heap = self.heap.read();
+        self.indexes().iter().any(|index| heap.secondary(index.column).is_none())
+    }
+
     pub(crate) fn new(metadata: TableMetadata) -> Table {
         let heap = Arc::new(Latch::new(Heap::new(&metadata.schema)));
         Table { metadata: Arc::new(metadata), heap }
     }
 
-    /// Builds the secondary indexes that are defined but do not exist yet. Only the thread that
-    /// applies commits may call it.
+    /// Builds the secondary indexes of a table that has just been loaded, and that nobody else uses.
     pub(crate) fn build_indexes(&self) {
         for SecondaryIndexDefinition { column, .. } in self.indexes() {
-            if self.heap.read().secondary(*column).is_none() {
+            if !self.heap.read().has_secondary(*column) {
                 let secondary = self.heap.read().build_secondary(*column);
                 self.heap.write().add_secondary(secondary);
             }

@@ -111,6 +111,7 @@ impl Checkpoint {
                 CheckpointFrame::End => break,
             }
         }
+        tables.iter().for_each(Table::build_indexes);
         let database = Database::new();
         let named = tables.into_iter().map(|table| (table.schema().name.clone(), table));
         database.install(Arc::new(named.collect()), position);

@@ -30,13 +30,19 @@ pub struct PendingCommit {
     /// The unread part of the current piece of the record. `later_pieces` follow it.
     piece: Bytes,
     later_pieces: std::vec::IntoIter<Bytes>,
-    /// The catalogue at `began_at`, with this commit's DDL applied.
+    /// The catalogue when it began, with this commit's DDL applied. It has the tables to write to.
     catalogue: Arc<Catalogue>,
-    began_at: Position,
-    has_definitions: bool,
+    /// Other commits may change the catalogue meanwhile, so the DDL is applied again at the end.
+    definitions: Vec<(String, PendingDefinition)>,
     table: Option<Table>,
     /// Changes to `table` that have been read and not yet written.
     changes: Vec<(Key, HeapChange, Position)>,
+}
+
+enum PendingDefinition {
+    /// A new table, which has the rows that have been written to it.
+    Created(Table),
+    Other(CatalogueChange, Position),
 }
 
 enum HeapChange {
@@ -46,7 +52,7 @@ enum HeapChange {
 
 impl PendingCommit {
     /// Begins to commit `record` at a future `position`. Other commits may be published in the
-    /// meantime only if `record` has no DDL.
+    /// meantime, as long as its transaction's locks are held.
     pub fn begin(database: &Database, record: CommitRecord, position: Position) -> PendingCommit {
         PendingCommit {
             database: database.clone(),
@@ -54,10 +60,9 @@ impl PendingCommit {
             piece: Bytes::new(),
             later_pieces: record.pieces.into_iter(),
             catalogue: database.catalogue(),
-            has_definitions: false,
+            definitions: Vec::new(),
             table: None,
             changes: Vec::new(),
-            began_at: database.position(),
         }
     }
 
@@ -108,12 +113,20 @@ impl PendingCommit {
         self.write(usize::MAX)?;
         let present = self.database.position();
         assert!(present < self.position, "a commit's position has been taken by another");
-        if self.has_definitions {
-            assert_eq!(present, self.began_at, "the catalogue may have changed meanwhile");
-            self.database.install(self.catalogue, self.position);
-        } else {
+        if self.definitions.is_empty() {
             self.database.publish(self.position);
+            return Ok(self.position);
         }
+        let mut catalogue = Catalogue::clone(&self.database.catalogue());
+        for (name, definition) in self.definitions {
+            let current = catalogue.remove(&name);
+            let table = match definition {
+                PendingDefinition::Created(table) => Some(table),
+                PendingDefinition::Other(change, position) => change.apply(current, position),
+            };
+            catalogue.extend(table.map(|table| (name, table)));
+        }
+        self.database.install(Arc::new(catalogue), self.position);
         Ok(self.position)
     }
 
@@ -123,7 +136,7 @@ impl PendingCommit {
             SqlState::DATA_CORRUPTED.because(format!("a commit is unreadable: {error}"))
         })?;
         match (step, &self.table) {
-            (CommitRecordOperation::Define(name, definition), _) => self.define(name, &definition),
+            (CommitRecordOperation::Define(name, definition), _) => self.define(name, *definition),
             (CommitRecordOperation::Table(name), current) => {
                 let next = self.catalogue.get(name);
                 if !next.zip(current.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(&a.heap, &b.heap)) {
@@ -153,12 +166,15 @@ impl PendingCommit {
         Ok(())
     }
 
-    fn define(&mut self, name: &str, definition: &CatalogueChange) {
-        self.has_definitions = true;
+    fn define(&mut self, name: &str, change: CatalogueChange) {
         let catalogue = Arc::make_mut(&mut self.catalogue);
-        if let Some(table) = definition.apply(catalogue.remove(name), self.position) {
-            catalogue.insert(name.into(), table);
-        }
+        let table = change.apply(catalogue.remove(name), self.position);
+        let definition = match (change, &table) {
+            (CatalogueChange::Create(..), Some(table)) => PendingDefinition::Created(table.clone()),
+            (change, _) => PendingDefinition::Other(change, self.position),
+        };
+        self.definitions.push((name.into(), definition));
+        catalogue.extend(table.map(|table| (name.into(), table)));
     }
 
     fn flush(&mut self) {

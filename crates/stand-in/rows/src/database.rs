@@ -1,13 +1,16 @@
 //! The state that all transactions share. It changes only when a commit is applied.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 
 use crate::catalogue::Catalogue;
+use crate::heap::Heap;
 use crate::latch::Latch;
 use crate::locks::{HeldLocks, LockOwner, LockTable};
+use crate::secondary_index::SecondaryIndex;
 use crate::snapshot::{SnapshotRegistry, SnapshotScope};
 use crate::{
     CommitRecord, OpenSnapshot, PendingCommit, Position, Result, RetainedSnapshotPositions,
@@ -32,8 +35,8 @@ struct SharedDatabaseState {
     /// Held for a whole cleanup, so that each cleanup uses later [`RetainedSnapshotPositions`] than the
     /// last.
     cleaning: Mutex<()>,
-    /// Stops cleanup from removing versions while a secondary index is built from them.
-    indexing: Mutex<()>,
+    /// The heap and the column of each secondary index that is not complete, oldest first.
+    unfilled_indexes: Mutex<VecDeque<(Weak<Latch<Heap>>, usize)>>,
     last_table: AtomicU64,
     last_owner: AtomicU64,
 }
@@ -78,7 +81,6 @@ impl Database {
         let retained = self.retained();
         for table in self.tables() {
             let step = || {
-                let _indexing = self.0.indexing.lock();
                 table.heap.read().prefetch_for_cleanup(&retained, CLEANUP_STEP_ITEMS);
                 table.heap.write().clean(&retained, table.schema().key, CLEANUP_STEP_ITEMS)
             };
@@ -137,6 +139,20 @@ impl Database {
         PendingCommit::begin(self, record.clone(), position).publish()
     }
 
+    /// Whether [`fill_index`](Self::fill_index) has work to do.
+    pub fn has_index_to_fill(&self) -> bool {
+        !self.0.unfilled_indexes.lock().is_empty()
+    }
+
+    /// Adds up to `rows` rows to a secondary index that a commit has created. Statements scan its
+    /// table until it is complete. Returns whether this call finished with an index.
+    pub fn fill_index(&self, rows: u32) -> bool {
+        let is_finished = |(heap, column): &mut (Weak<Latch<Heap>>, usize)| {
+            heap.upgrade().is_none_or(|heap| heap.write().fill_secondary(*column, rows))
+        };
+        self.0.unfilled_indexes.lock().pop_front_if(is_finished).is_some()
+    }
+
     pub(crate) fn catalogue(&self) -> Arc<Catalogue> {
         self.0.catalogue.read().clone()
     }
@@ -149,8 +165,13 @@ impl Database {
     pub(crate) fn install(&self, catalogue: Arc<Catalogue>, position: Position) {
         for table in catalogue.values() {
             self.0.last_table.fetch_max(table.id().0, Ordering::Relaxed);
-            let _indexing = self.0.indexing.lock();
-            table.build_indexes();
+            for index in table.indexes() {
+                if !table.heap.read().has_secondary(index.column) {
+                    table.heap.write().add_secondary(SecondaryIndex::unfilled(index.column));
+                    let unfilled = (Arc::downgrade(&table.heap), index.column);
+                    self.0.unfilled_indexes.lock().push_back(unfilled);
+                }
+            }
         }
         let mut current = self.0.catalogue.write();
         *current = catalogue;

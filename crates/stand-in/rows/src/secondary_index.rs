@@ -4,6 +4,9 @@
 //! versions. Digests of numbers and timestamps preserve order. Digests of text are hashes, and
 //! support only equality. So the index is lossy, and one index serves all snapshots. A reader
 //! rechecks each entry against the version that it sees.
+//!
+//! A new index is filled a few slots at a time, between commits. Meanwhile it follows the changes to
+//! the slots that it has covered, and no reader uses it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -19,6 +22,8 @@ pub(crate) struct IndexEntry([u32; 2], pub RowSlot);
 /// The index on one column.
 pub(crate) struct SecondaryIndex {
     pub column: usize,
+    /// The first slot that it does not cover yet, unless it is complete.
+    pub unfilled_from: Option<RowSlot>,
     entries: BTreeSet<IndexEntry>,
     /// For an entry that stands for several versions, the number of versions beyond the first.
     repeats: BTreeMap<IndexEntry, u64>,
@@ -52,6 +57,13 @@ impl IndexEntry {
 }
 
 impl SecondaryIndex {
+    /// An index that covers no slot yet.
+    pub fn unfilled(column: usize) -> SecondaryIndex {
+        let (entries, repeats) = Default::default();
+        SecondaryIndex { column, unfilled_from: Some(RowSlot(0)), entries, repeats }
+    }
+
+    /// A complete index of all of a table's versions.
     pub fn new<'a>(
         column: usize,
         rows: impl Iterator<Item = (RowSlot, &'a Row)>,
@@ -61,11 +73,11 @@ impl SecondaryIndex {
         all.sort_unstable();
         let runs = all.chunk_by(IndexEntry::eq).filter(|run| run.len() > 1);
         let repeats = runs.map(|run| (run[0], run.len() as u64 - 1)).collect();
-        SecondaryIndex { column, entries: all.into_iter().collect(), repeats }
+        SecondaryIndex { column, unfilled_from: None, entries: all.into_iter().collect(), repeats }
     }
 
     pub fn add(&mut self, slot: RowSlot, row: &Row) {
-        if let Some(entry) = IndexEntry::of(row, self.column, slot)
+        if let Some(entry) = self.entry(slot, row)
             && !self.entries.insert(entry)
         {
             *self.repeats.entry(entry).or_default() += 1;
@@ -74,12 +86,18 @@ impl SecondaryIndex {
 
     /// Undoes one [`SecondaryIndex::add`].
     pub fn remove(&mut self, slot: RowSlot, row: &Row) {
-        let Some(entry) = IndexEntry::of(row, self.column, slot) else { return };
+        let Some(entry) = self.entry(slot, row) else { return };
         match self.repeats.get_mut(&entry) {
             None => _ = self.entries.remove(&entry),
             Some(1) => _ = self.repeats.remove(&entry),
             Some(repeats) => *repeats -= 1,
         }
+    }
+
+    /// The entry for `row`, if it has one and its slot is covered.
+    fn entry(&self, slot: RowSlot, row: &Row) -> Option<IndexEntry> {
+        let is_covered = self.unfilled_from.is_none_or(|unfilled| slot < unfilled);
+        is_covered.then(|| IndexEntry::of(row, self.column, slot))?
     }
 
     pub fn range(

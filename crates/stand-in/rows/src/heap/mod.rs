@@ -16,7 +16,7 @@ mod slots;
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 
 use snapdex_schema::Key;
 
@@ -177,20 +177,42 @@ impl Heap {
         self.visible(slot, present)
     }
 
+    /// The index on `column`, if there is one and it is complete.
     pub fn secondary(&self, column: usize) -> Option<&SecondaryIndex> {
-        self.secondaries.iter().find(|secondary| secondary.column == column)
+        self.secondaries.iter().find(|it| it.column == column && it.unfilled_from.is_none())
+    }
+
+    pub fn has_secondary(&self, column: usize) -> bool {
+        self.secondaries.iter().any(|secondary| secondary.column == column)
     }
 
     /// Builds an index over every version. After [`Heap::add_secondary`], the heap maintains it.
     pub fn build_secondary(&self, column: usize) -> SecondaryIndex {
-        let rows = (0..self.slot_count())
-            .map(RowSlot)
-            .flat_map(|slot| self.versions(slot).map(move |version| (slot, version.row)));
-        SecondaryIndex::new(column, rows)
+        SecondaryIndex::new(column, self.rows_in(0..self.slot_count()))
     }
 
     pub fn add_secondary(&mut self, secondary: SecondaryIndex) {
         self.secondaries.push(secondary);
+    }
+
+    /// Extends the index on `column` over up to `slots` more slots. Returns whether it is complete.
+    pub fn fill_secondary(&mut self, column: usize, slots: u32) -> bool {
+        let mut secondaries = std::mem::take(&mut self.secondaries);
+        let secondary = secondaries.iter_mut().find(|secondary| secondary.column == column);
+        let secondary = secondary.expect("an index is added before it is filled");
+        let RowSlot(start) = secondary.unfilled_from.expect("a complete index is not filled again");
+        let end = start.saturating_add(slots).min(self.slot_count());
+        let is_complete = end == self.slot_count();
+        secondary.unfilled_from = (!is_complete).then_some(RowSlot(end));
+        self.rows_in(start..end).for_each(|(slot, row)| secondary.add(slot, row));
+        self.secondaries = secondaries;
+        is_complete
+    }
+
+    /// The rows of all the versions in some slots.
+    fn rows_in(&self, slots: Range<u32>) -> impl Iterator<Item = (RowSlot, &Row)> {
+        let rows = |slot| self.versions(slot).map(move |version| (slot, version.row));
+        slots.map(RowSlot).flat_map(rows)
     }
 
     /// Loads the memory that a change to `key` will touch into the CPU cache. Cache misses are

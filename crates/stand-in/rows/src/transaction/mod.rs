@@ -264,7 +264,11 @@ impl Transaction {
 
     /// Commits with no log, for a database that lives in one process's memory.
     pub fn commit(self) -> Result<Position> {
-        self.database.apply(&self.record())
+        let position = self.database.apply(&self.record())?;
+        while self.database.has_index_to_fill() {
+            self.database.fill_index(u32::MAX);
+        }
+        Ok(position)
     }
 
     fn take_snapshot(&mut self) {

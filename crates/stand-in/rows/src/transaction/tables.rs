@@ -1,7 +1,7 @@
 //! Finding, creating and dropping tables.
 //!
 //! Using a table takes a shared lock on its name. Creating or dropping it takes an exclusive lock.
-//! Creating an index blocks no writer. A secondary index is built from the committed versions when
+//! Creating an index blocks no writer. A secondary index is filled from the committed versions after
 //! its commit is applied, and open transactions send their earlier changes to a new search index
 //! themselves.
 
@@ -106,6 +106,13 @@ impl Transaction {
     /// Whether it has created, dropped or altered anything.
     pub fn has_definitions(&self) -> bool {
         !self.definitions.is_empty()
+    }
+
+    /// The names of the tables on which it has created a secondary index.
+    pub fn newly_indexed_tables(&self) -> Vec<String> {
+        let adds_index = |change| matches!(change, &CatalogueChange::AddIndex(_));
+        let added = self.definitions.iter().filter(|(.., change)| adds_index(change));
+        added.map(|(_, table, _)| table.clone()).collect()
     }
 
     /// Whether a table or an index has this name.

@@ -118,3 +118,77 @@ fn a_checkpoint_holds_its_moment_and_no_damage_goes_unnoticed() {
         assert!(Checkpoint::read(&mut &file[..at]).is_err(), "it was cut at {at}");
     }
 }
+
+#[test]
+fn a_large_commit_with_ddl_keeps_the_ddl_of_those_that_go_ahead_of_it() {
+    let database = database(&[(1, 10)]);
+    let [mut large, mut small] = [(); 2].map(|()| begin(&database));
+    let named = |name: &str| Schema { name: name.into(), ..schema() };
+    now(large.create_table(named("loaded"))).unwrap();
+    let table = now(large.open("loaded")).unwrap();
+    now(large.insert(&table, row((2, 20)), OnConflict::Fail)).unwrap();
+    let table = now(large.open_to_attach("t")).unwrap();
+    large.attach(&table, Some("index".into()));
+    let mut pending = PendingCommit::begin(&database, large.record(), Position(10));
+    pending.write(usize::MAX).unwrap();
+
+    now(small.create_table(named("other"))).unwrap();
+    let table = now(small.open("t")).unwrap();
+    let by_id = SecondaryIndexDefinition { name: "by_id".into(), column: 0 };
+    now(small.create_index(&table, by_id)).unwrap();
+    small.commit().unwrap();
+    assert!(database.table("loaded").is_none());
+
+    pending.publish().unwrap();
+    assert_eq!(database.table("loaded").unwrap().live_rows(), 1);
+    assert!(database.table("other").is_some());
+    let table = database.table("t").unwrap();
+    assert_eq!((table.indexes().len(), table.attachment().unwrap().since), (2, Position(10)));
+}
+
+#[test]
+fn an_index_is_filled_in_steps_while_its_table_changes() {
+    let database = Database::new();
+    let mut setup = begin(&database);
+    now(setup.create_table(schema())).unwrap();
+    (0..100).for_each(|id| _ = now(insert(&mut setup, (id, id % 5), OnConflict::Fail)).unwrap());
+    setup.commit().unwrap();
+    let mut old_reader = repeatable(&database);
+
+    let mut indexing = begin(&database);
+    let table = now(indexing.open("t")).unwrap();
+    let by_value = SecondaryIndexDefinition { name: "by_value".into(), column: 1 };
+    now(indexing.create_index(&table, by_value)).unwrap();
+    database.apply(&indexing.record()).unwrap();
+    drop(indexing);
+
+    // The index is lossy only for text, so once it is complete it gives no row too many.
+    let expect_right_rows = |reader: &mut Transaction| {
+        let table = now(statement(reader)).unwrap();
+        for value in 0..7 {
+            let [low, high] = [(); 2].map(|()| Some(Datum::Int(value)));
+            let mut expected = select(reader);
+            expected.retain(|row| table.has_unfilled_index() || row.1 == value);
+            let found = reader.view(&table).rows(RowSelection::Values { column: 1, low, high });
+            assert_eq!(sorted(found), expected);
+        }
+    };
+    let mut steps = 0;
+    while database.has_index_to_fill() {
+        let mut writer = begin(&database);
+        now(add(&mut writer, steps * 37 % 100, steps % 2)).unwrap();
+        now(delete(&mut writer, steps * 11 % 100)).unwrap();
+        now(insert(&mut writer, (100 + steps, 3), OnConflict::Fail)).unwrap();
+        database.apply(&writer.record()).unwrap();
+        drop(writer);
+        database.clean(|| {});
+        database.fill_index(5);
+        expect_right_rows(&mut old_reader);
+        expect_right_rows(&mut begin(&database));
+        steps += 1;
+    }
+    assert!(steps >= 20);
+    drop(old_reader);
+    database.clean(|| {});
+    expect_right_rows(&mut begin(&database));
+}

@@ -230,6 +230,11 @@ impl Leader {
         }
     }
 
+    /// Waits until the secondary indexes of the table with this name can be used.
+    pub async fn has_filled_indexes(&self, table: &str) {
+        self.replica.state.has_filled_indexes(table).await;
+    }
+
     /// Whether the stores are so low on disk space that no row may be added.
     pub fn is_low_on_disk(&self) -> bool {
         self.replica.is_low_on_disk.load(Ordering::Relaxed)

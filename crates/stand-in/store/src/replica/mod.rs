@@ -1,6 +1,6 @@
 //! What every store does, leader or not: apply the log, keep a checkpoint, and clean its rows.
 //!
-//! A dedicated thread applies the log, because building a secondary index can take seconds. The
+//! A dedicated thread applies the log, because writing a large commit can take seconds. The
 //! same thread replaces the checkpoint file, so a peer is never offered a file that is being
 //! replaced.
 
@@ -159,7 +159,7 @@ impl LogApplier {
                         self.start_checkpoint();
                     }
                 }
-                // While a large commit has rows left to write, the loop does not wait.
+                // While a large commit or a new index has rows left to write, the loop does not wait.
                 () = yield_now(), if self.replica.state.has_rows_to_write() => {}
                 event = events.next() => match event {
                     Some(Event::Committed(entries)) => self.apply(&entries)?,

@@ -167,7 +167,7 @@ pub struct ReplicatedState {
     reservations: Mutex<ReservedPositions>,
     /// The rows of each reserved commit, in the same order, as far as this store has written them.
     pending: Mutex<VecDeque<PendingCommit>>,
-    /// Changes whenever a large commit may have had its last row written.
+    /// Changes whenever a large commit or a new secondary index may have had its last row written.
     rows_written: watch::Sender<()>,
     applied: watch::Sender<u64>,
     /// The terms of the entries that have been applied.
@@ -324,12 +324,13 @@ impl ReplicatedState {
         Ok(())
     }
 
-    /// Whether some large commit has rows that are not yet in the tables.
+    /// Whether some large commit or new secondary index has rows left to write.
     pub fn has_rows_to_write(&self) -> bool {
         self.pending.lock().iter().any(|commit| !commit.is_written())
+            || self.database.read().has_index_to_fill()
     }
 
-    /// Writes up to `limit` of those rows. Only the thread that applies entries may call it.
+    /// Writes up to `limit` rows of each. Only the thread that applies entries may call it.
     pub fn write_rows(&self, limit: usize) -> Result<()> {
         if let Some(commit) = self.pending.lock().iter_mut().find(|commit| !commit.is_written()) {
             commit.write(limit)?;
@@ -337,7 +338,18 @@ impl ReplicatedState {
                 self.rows_written.send_replace(());
             }
         }
+        if self.database.read().fill_index(limit as u32) {
+            self.rows_written.send_replace(());
+        }
         Ok(())
+    }
+
+    /// Waits until this store has filled the secondary indexes of the table with this name.
+    pub async fn has_filled_indexes(&self, table: &str) {
+        let mut changes = self.rows_written.subscribe();
+        while self.database().table(table).is_some_and(|table| table.has_unfilled_index()) {
+            let _ = changes.changed().await;
+        }
     }
 
     /// The writer of the last large commit that is not visible yet. Its rows are written last, and

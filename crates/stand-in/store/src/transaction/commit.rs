@@ -78,7 +78,7 @@ pub async fn commit(
             "the stores' disks are nearly full; free some space, or delete rows or tables",
         ));
     }
-    let _room = table_budget.admit(&leader.database, &transaction)?;
+    let room = table_budget.admit(&leader.database, &transaction)?;
     let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
     block_if_large(is_large, || expect_rebuildable(&transaction))?;
     let mut pieces = block_if_large(is_large, || transaction.record()).pieces;
@@ -96,14 +96,21 @@ pub async fn commit(
     };
     // The commit has been applied or has failed, so the locks can be released.
     let has_definitions = transaction.has_definitions();
+    let newly_indexed = transaction.newly_indexed_tables();
     block_if_large(is_large, || drop(transaction));
+    drop(room);
     if outcome.is_err() && is_staged {
         let _ = leader.queue.push(LogOperation::Discard { writer }).await;
     }
     if has_definitions {
         leader.sweep_generations(None);
     }
-    outcome
+    outcome?;
+    // Otherwise the session's next statements would scan the tables that it has just indexed.
+    for table in newly_indexed {
+        leader.has_filled_indexes(&table).await;
+    }
+    Ok(())
 }
 
 async fn prepare_and_log(
@@ -116,8 +123,8 @@ async fn prepare_and_log(
     // The gap leaves positions for more small commits than can be applied while this one is
     // written.
     let changes = change_count(transaction);
-    let gap = (changes > MAX_CHANGES_APPLIED_AT_ONCE && !transaction.has_definitions())
-        .then(|| u32::try_from(changes).unwrap_or(u32::MAX));
+    let gap =
+        (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| u32::try_from(changes).unwrap_or(u32::MAX));
     let (applied, queued_at) = loop {
         // Read before sending the changes: `queue` rejects the commit if a capture starts after
         // this.

@@ -221,3 +221,21 @@ fn a_checkpoint_keeps_a_large_commit_however_much_of_it_was_written() {
         assert_eq!(state.database().version_counts().live, 101);
     }
 }
+
+#[test]
+fn a_large_commit_that_creates_its_table_lets_others_go_ahead_and_survives_a_restart() {
+    let state = ReplicatedState::default();
+    let (stages, LogOperation::Commit { writer, last_piece, for_feed }) = large_commit(1) else {
+        panic!("it is a commit");
+    };
+    apply(&state, stages);
+    apply(&state, vec![LogOperation::CommitLater { writer, last_piece, for_feed, gap: 10 }]);
+    state.write_rows(100).unwrap();
+    let other = LogOperation::Commit { writer: 2, last_piece: Bytes::new(), for_feed: None };
+    apply(&state, vec![other]);
+    for state in [restarted(&state), state] {
+        assert!(state.database().table("t").is_none());
+        apply(&state, vec![LogOperation::Publish(Position(10))]);
+        assert_eq!(count(&state, &state.database().snapshot("a test")), ROWS);
+    }
+}
