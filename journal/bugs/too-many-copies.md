@@ -11,4 +11,4 @@ State: fixed
 
 **Test.** `refusals_name_their_cause` for definitions, and `a_shard_never_gets_more_copies_than_a_group_can_have_during_a_move`.
 
-**Cost.** A larger `number_of_replicas` is refused even in a small cluster, where it used to mean a copy on every node. A map that an earlier release has already given such a group is not repaired.
+**Cost.** A larger `number_of_replicas` is refused even in a small cluster, where it used to mean a copy on every node. No such map can be met: only the nodes store the map, and a node refuses a folder of an earlier release until it is emptied.

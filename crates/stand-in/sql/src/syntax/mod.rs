@@ -10,9 +10,8 @@ mod token_cursor;
 mod work_limit;
 
 use sqlparser::ast;
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 
 pub(crate) use command::{SessionCommand, SettingAssignment};
 pub(crate) use copy::{CopyFormat, CopyIn, CsvOptions};
@@ -75,7 +74,8 @@ impl CheckedStatement {
 /// returned.
 pub(crate) fn parse(text: &str, memory: &mut MemoryCharge) -> Result<Vec<CheckedStatement>> {
     let mut statements = Vec::new();
-    let mut tokens = tokenize(text)?.into_iter();
+    let (tokens, _tokens_memory) = tokenize(text)?;
+    let mut tokens = tokens.into_iter();
     while tokens.len() > 0 {
         memory.hold_result(|| {
             let one: Vec<_> = tokens.by_ref().take_while(|t| t.token != Token::SemiColon).collect();
@@ -95,7 +95,8 @@ pub(crate) fn parse(text: &str, memory: &mut MemoryCharge) -> Result<Vec<Checked
 
 /// Reads one expression, such as a column's default.
 pub(crate) fn parse_expression(text: &str) -> Result<SyntaxTree<ast::Expr>> {
-    SyntaxTree::parse(tokenize(text)?, |parser| parser.parse_expr())
+    let (tokens, _memory) = tokenize(text)?;
+    SyntaxTree::parse(tokens, |parser| parser.parse_expr())
 }
 
 fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
@@ -119,7 +120,7 @@ fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     cursor.expect_end().map(|()| statement)
 }
 
-fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+fn tokenize(text: &str) -> Result<(Vec<TokenWithSpan>, MemoryCharge)> {
     let too_long = || {
         SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
             "a query may have at most {MAX_TEXT_BYTES} bytes and {MAX_TOKENS} tokens; \
@@ -129,15 +130,14 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(too_long());
     }
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| depth_limit::malformed(error.into()))?;
+    let (mut tokens, memory) = work_limit::tokenize_charged(text)?;
     // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql would.
     let is_blank = |token: &Token| match token {
         Token::CopyData { data, .. } => data.trim().is_empty(),
         token => matches!(token, Token::Whitespace(_)),
     };
     tokens.retain(|token| !is_blank(&token.token));
-    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok(normalise_tokens(tokens)) }
+    if tokens.len() > MAX_TOKENS { Err(too_long()) } else { Ok((normalise_tokens(tokens), memory)) }
 }
 
 /// Rewrites the tokens that the parser would read differently from PostgreSQL.
@@ -190,6 +190,9 @@ fn split_signs(operator: &str) -> Option<impl Iterator<Item = Token>> {
 
 #[cfg(test)]
 mod tests {
+    use sqlparser::dialect::PostgreSqlDialect;
+    use sqlparser::tokenizer::Tokenizer;
+
     use super::*;
 
     #[test]

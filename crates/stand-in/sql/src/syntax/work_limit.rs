@@ -6,13 +6,16 @@
 
 use std::any::TypeId;
 use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use snapdex_runtime::memory::AllocationMeter;
 use sqlparser::ast::Expr;
 use sqlparser::dialect::{BindPlaceholderStyle, Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{TokenWithSpan, Tokenizer};
 
+use super::depth_limit::malformed;
 use crate::error::{self, Error, Result};
 use crate::memory_accounting::MemoryCharge;
 
@@ -21,6 +24,32 @@ const STEPS_PER_TOKEN: usize = 16;
 /// Some forms are read again at each level of nesting, which short statements can afford.
 const FREE_STEPS: usize = 50_000;
 const CHARGE_STEP_BYTES: usize = 1 << 20;
+
+/// Splits `text` into tokens, and charges them as they are made. A single byte can be a token, which
+/// takes about a hundred.
+pub(super) fn tokenize_charged(text: &str) -> Result<(Vec<TokenWithSpan>, MemoryCharge)> {
+    let meter = AllocationMeter::start();
+    let mut memory = MemoryCharge::default();
+    let mut tokens = Vec::new();
+    // The tokenizer's callback cannot fail, so a refusal unwinds out of it. That is not a panic, and
+    // nothing is logged.
+    let charge = |token| match charge_growth(meter, &mut memory) {
+        Ok(()) => token,
+        Err(refusal) => resume_unwind(Box::new(refusal)),
+    };
+    let mut tokenizer = Tokenizer::new(&PostgreSqlDialect {}, text);
+    let tokenize = || tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, charge);
+    match catch_unwind(AssertUnwindSafe(tokenize)) {
+        Ok(outcome) => outcome.map(|()| (tokens, memory)).map_err(|error| malformed(error.into())),
+        Err(payload) => Err(*payload.downcast().unwrap_or_else(|panic| resume_unwind(panic))),
+    }
+}
+
+/// Raises `memory` to what `meter` has measured, once the difference is worth it.
+fn charge_growth(meter: AllocationMeter, memory: &mut MemoryCharge) -> Result<()> {
+    let growth = (meter.net_bytes().max(0) as usize).saturating_sub(memory.bytes());
+    if growth < CHARGE_STEP_BYTES { Ok(()) } else { memory.hold_bytes(growth) }
+}
 
 /// PostgreSQL's dialect, for one statement.
 pub(super) struct LimitedDialect {
@@ -50,9 +79,7 @@ impl LimitedDialect {
     fn step(&self) -> Result<()> {
         self.check()?;
         self.steps_left.set(self.steps_left.get().checked_sub(1).ok_or_else(error::too_complex)?);
-        let mut memory = self.memory.borrow_mut();
-        let growth = (self.meter.net_bytes().max(0) as usize).saturating_sub(memory.bytes());
-        if growth < CHARGE_STEP_BYTES { Ok(()) } else { memory.hold_bytes(growth) }
+        charge_growth(self.meter, &mut self.memory.borrow_mut())
     }
 }
 

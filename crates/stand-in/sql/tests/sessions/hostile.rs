@@ -305,6 +305,8 @@ async fn all_sessions_share_one_budget_which_spares_small_statements() {
     let numbered = "repeat('a', 1000000) || g FROM generate_series(1, 40) g";
     for too_large in [
         "SELECT repeat('a', 40000000)".into(),
+        // Each blank is a token until they have all been read.
+        format!("SELECT{}1", " ".repeat(2 << 20)),
         format!("SELECT {numbered} ORDER BY 1"),
         format!("SELECT DISTINCT {numbered}"),
         format!("SELECT 1 IN (2{})", ",3".repeat(200_000)),
