@@ -15,4 +15,4 @@ Such a connection may therefore only ask for the list of members. A member with 
 
 **Test.** `every_channel_needs_the_secret`, `a_handshake_cannot_be_echoed_replayed_or_altered` and `a_caller_that_names_no_callee_is_served_only_what_is_allowed_by_address` in the protocol's `tests/transport.rs`, the tests in `secret.rs`, and `tests/suite/access`.
 
-**Cost.** The peer protocol is version 7. Opening a connection takes one more round trip. Every member needs the secret file. Frames are still neither encrypted nor signed, so whoever can relay a member's connection to the member that it names can still take it over.
+**Cost.** The peer protocol is version 7. Opening a connection takes one more round trip. Every member needs the secret file. Frames are not encrypted, and were [signed only later](handshake-was-passed-on.md).

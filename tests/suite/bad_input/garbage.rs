@@ -7,7 +7,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use anyhow::{Context, Result, ensure};
-use snapdex_protocol::Network;
+use snapdex_protocol::{FrameKey, Network};
 use snapdex_tests::random::Random;
 use snapdex_tests::{Cluster, TIMEOUT};
 
@@ -122,27 +122,30 @@ fn noise_in_postgres_messages() -> Result<()> {
 /// body ends in the middle of its first number.
 #[test]
 fn noise_in_peer_frames() -> Result<()> {
-    let frame = |kind: u8, method: u16, body: &[u8]| {
-        let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], body].concat();
-        let length = rest.len() as u32;
-        let checksum = crc32fast::hash(&rest);
-        [&length.to_le_bytes(), &checksum.to_le_bytes(), &rest[..]].concat()
+    let frame = |kind: u8, method: u16, key: &mut FrameKey| {
+        let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], &[0xff; 30]].concat();
+        [&(rest.len() as u32).to_le_bytes()[..], &key.sign(&rest), &rest].concat()
     };
     survives(|cluster, _| {
         let mut random = Random::new(1);
         let runtime = tokio::runtime::Runtime::new()?;
         let member = cluster.as_member()?;
         for callee in member.members() {
-            let mut samples = vec![noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]];
-            for method in (0..50).chain(100..110) {
-                samples.extend((0..6).map(|kind| frame(kind, method, &[0xff; 30])));
-            }
-            for sample in samples {
-                let stream = runtime
-                    .block_on(Network::connect_at(&member, &callee.address, Some(callee.id())))?
-                    .into_std()?;
+            let connect = || {
+                let greeting = Network::connect_at(&member, &callee.address, Some(callee.id()));
+                let (stream, keys) = runtime.block_on(greeting)?;
+                let stream = stream.into_std()?;
                 stream.set_nonblocking(false)?;
-                exchange(stream, &sample)?;
+                anyhow::Ok((stream, keys.sending))
+            };
+            for sample in [noise(&mut random, 1000), vec![0; 100], vec![0x0f; 100]] {
+                exchange(connect()?.0, &sample)?;
+            }
+            for method in (0..50).chain(100..110) {
+                for kind in 0..6 {
+                    let (stream, mut key) = connect()?;
+                    exchange(stream, &frame(kind, method, &mut key))?;
+                }
             }
         }
         Ok(())

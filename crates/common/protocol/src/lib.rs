@@ -41,6 +41,6 @@ pub use membership::Membership;
 pub use routing::shard_of;
 pub use secret::{Credential, Secret, SecretError};
 pub use transport::{
-    BindError, CallError, Channel, MAX_SEARCH_SCALAR_BYTES, Message, Network, Peer, RECEIVED,
-    ReceivedFrameTotals, Request, Router, bind,
+    BindError, CallError, Channel, FrameKey, FrameKeys, MAX_SEARCH_SCALAR_BYTES, Message, Network,
+    Peer, RECEIVED, ReceivedFrameTotals, Request, Router, bind,
 };

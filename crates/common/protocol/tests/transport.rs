@@ -11,6 +11,7 @@ use snapdex_runtime::memory::MemoryBudget;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
 
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
@@ -33,6 +34,7 @@ impl Message for TestMessage {
 
 const GREETING_BYTES: usize = 76;
 const PROOF_BYTES: usize = 32;
+const TAG_BYTES: usize = 16;
 
 async fn listen() -> (TcpListener, Cluster) {
     let listener = bind("127.0.0.1:0").await.unwrap();
@@ -112,10 +114,8 @@ async fn strangers_and_garbage_are_turned_away() {
     assert!(echo(&foreign, "hello").await.unwrap_err().contains("another cluster"));
 
     let address = &cluster.nodes[0].address;
-    for stream in
-        [TcpStream::connect(address).await, Network::connect_at(&cluster, address, None).await]
-    {
-        let mut stream = stream.unwrap();
+    let (greeted, _) = Network::connect_at(&cluster, address, None).await.unwrap();
+    for mut stream in [TcpStream::connect(address).await.unwrap(), greeted] {
         stream.write_all(&[0xff; 100]).await.unwrap();
         let _ = stream.read_to_end(&mut Vec::new()).await;
     }
@@ -165,7 +165,7 @@ async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
             }
             caller
         });
-        assert!(called.unwrap_err().to_string().contains("the same secret"));
+        assert!(called.map(drop).unwrap_err().to_string().contains("the same secret"));
     }
 
     // A stranger passes a live handshake on, but changes the channel.
@@ -181,8 +181,63 @@ async fn a_handshake_cannot_be_echoed_replayed_or_altered() {
     });
 }
 
-/// Whoever holds an address can pass such a caller's handshake on to any member, and then take the
-/// connection over.
+async fn read_frame(stream: &mut TcpStream) -> Vec<u8> {
+    let length = stream.read_u32_le().await.unwrap();
+    [&length.to_le_bytes(), &read(stream, TAG_BYTES + length as usize).await[..]].concat()
+}
+
+/// A member calls an address that a stranger holds, and the stranger passes the handshake on to the
+/// real callee. Returns the call, and the stranger's connections to the caller and to the callee.
+async fn intercept(
+    callee: &Cluster,
+    text: &'static str,
+) -> (JoinHandle<Result<String, String>>, TcpStream, TcpStream) {
+    let (tap, tapped) = listen().await;
+    let call = tokio::spawn(async move { echo(&Network::new(&tapped), text).await });
+    let mut caller = tap.accept().await.unwrap().0;
+    let mut callee = TcpStream::connect(&callee.nodes[0].address).await.unwrap();
+    pass_on_handshake(&mut caller, &mut callee).await;
+    (call, caller, callee)
+}
+
+#[tokio::test]
+async fn a_stranger_who_passes_a_handshake_on_cannot_speak_on_the_connection() {
+    let (listener, cluster) = listen().await;
+    let (taken, mut served) = mpsc::unbounded_channel();
+    let router = Router::default().request(move |Echo(text)| {
+        taken.send(text.clone()).unwrap();
+        async { text }
+    });
+    tokio::spawn(router.serve(listener, &cluster));
+    let send_last = async |mut callee: TcpStream, frames: &[u8]| {
+        callee.write_all(frames).await.unwrap();
+        callee.shutdown().await.unwrap();
+        let _ = callee.read_to_end(&mut Vec::new()).await;
+    };
+
+    // The stranger repeats a request.
+    let (_, mut caller, callee) = intercept(&cluster, "once").await;
+    let recorded = read_frame(&mut caller).await;
+    send_last(callee, &recorded.repeat(2)).await;
+    assert_eq!(served.try_recv().unwrap(), "once");
+    assert!(served.try_recv().is_err());
+
+    // It sends a request from another connection, and then one that it has changed.
+    let (_, _caller, callee) = intercept(&cluster, "once").await;
+    send_last(callee, &recorded).await;
+    let (_, mut caller, callee) = intercept(&cluster, "keep").await;
+    let request = read_frame(&mut caller).await;
+    send_last(callee, &[request.strip_suffix(b"keep").unwrap(), b"drop"].concat()).await;
+    assert!(served.try_recv().is_err());
+
+    // It answers the caller with the caller's own frame.
+    let (call, mut caller, _callee) = intercept(&cluster, "hello").await;
+    let request = read_frame(&mut caller).await;
+    caller.write_all(&request).await.unwrap();
+    assert!(call.await.unwrap().unwrap_err().contains("the wrong signature"));
+}
+
+/// Whoever holds an address can pass such a caller's connection on to any member.
 #[tokio::test]
 async fn a_caller_that_names_no_callee_is_served_only_what_is_allowed_by_address() {
     let (listener, cluster) = listen().await;

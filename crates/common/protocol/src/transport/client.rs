@@ -22,6 +22,7 @@ use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
+use super::signing::FrameKeys;
 use super::{Channel, Message, Request, handshake};
 use crate::identity::Sighting;
 use crate::{Cluster, Member, MemberId, essential};
@@ -206,10 +207,11 @@ impl Network {
         cluster: &Cluster,
         address: &str,
         callee: Option<MemberId>,
-    ) -> io::Result<TcpStream> {
+    ) -> io::Result<(TcpStream, FrameKeys)> {
         let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        handshake::call(&mut stream, cluster, callee, Channel::Control).await?.check()?;
-        Ok(stream)
+        let introduction = handshake::call(&mut stream, cluster, callee, Channel::Control).await?;
+        introduction.check()?;
+        Ok((stream, introduction.keys))
     }
 
     /// Calls whichever member of `cluster` is at `address`, over a connection of its own. It serves
@@ -219,7 +221,7 @@ impl Network {
         address: &str,
         request: &R,
     ) -> io::Result<R::Reply> {
-        let stream = Network::connect_at(cluster, address, None).await?;
+        let (stream, keys) = Network::connect_at(cluster, address, None).await?;
         let outbox = Outbox::default();
         let mut reply = None;
         outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
@@ -229,7 +231,7 @@ impl Network {
             Err(io::Error::other("it gave no answer that could be read"))
         };
         let keepalive = ClientKeepalive::new(Instant::now(), &outbox, || true);
-        let error = frame::run_connection(stream, &outbox, keepalive, receive).await;
+        let error = frame::run_connection(stream, keys, &outbox, keepalive, receive).await;
         reply.ok_or(error)
     }
 
@@ -339,7 +341,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                     let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
                     let keepalive = ClientKeepalive::new(epoch, &outbox, has_calls);
                     tokio::select! {
-                        error = frame::run_connection(stream, &outbox, keepalive, receive) => error,
+                        error = frame::run_connection(stream, introduction.keys, &outbox, keepalive, receive) => error,
                         () = identity.clone().changed_from(introduction.ours.id) => {
                             io::Error::other("this member has taken another cluster id")
                         }

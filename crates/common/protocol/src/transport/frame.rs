@@ -1,8 +1,11 @@
 //! What goes over a connection: frames, once the handshake is over.
 //!
 //! ```text
-//! length u32 | crc32 u32 | kind u8 | method u16 | call u64 | postcard body
+//! length u32 | tag, 16 bytes | kind u8 | method u16 | call u64 | postcard body
 //! ```
+//!
+//! A frame may be queued before there is a connection, so its [tag](super::signing) is filled in only
+//! when it is written.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,8 +18,9 @@ use tokio::net::tcp::OwnedReadHalf;
 
 use super::keepalive::Keepalive;
 use super::outbox::Outbox;
+use super::signing::{FrameKey, FrameKeys, TAG_BYTES};
 
-const PREFIX_BYTES: usize = 8;
+const PREFIX_BYTES: usize = 4 + TAG_BYTES;
 const HEADER_BYTES: usize = 11;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The reason that is sent in place of a reply that does not fit a frame.
@@ -76,15 +80,25 @@ pub fn encode(kind: FrameKind, method: u16, call: u64, body: &impl Serialize) ->
         return None;
     }
     prefix.put_u32_le(rest.len() as u32);
-    prefix.put_u32_le(crc32fast::hash(rest));
     Some(frame)
 }
 
+/// Fills in the tags of some whole frames.
+pub fn sign_all(mut frames: &mut [u8], key: &mut FrameKey) {
+    while let Some((length, rest)) = frames.split_first_chunk_mut() {
+        let (tag, rest) = rest.split_at_mut(TAG_BYTES);
+        let content;
+        (content, frames) = rest.split_at_mut(u32::from_le_bytes(*length) as usize);
+        tag.copy_from_slice(&key.sign(content));
+    }
+}
+
 /// Takes the first frame off `buffer`, if it is all there.
-fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
+fn decode(buffer: &mut BytesMut, key: &mut FrameKey) -> io::Result<Option<Frame>> {
     let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else { return Ok(None) };
     let length = prefix.get_u32_le() as usize;
-    let checksum = prefix.get_u32_le();
+    let mut tag = [0; TAG_BYTES];
+    prefix.copy_to_slice(&mut tag);
     if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
         return Err(io::Error::other(format!("a frame claims to have {length} bytes")));
     }
@@ -93,9 +107,7 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
     }
     buffer.advance(PREFIX_BYTES);
     let mut body = buffer.split_to(length).freeze();
-    if crc32fast::hash(&body) != checksum {
-        return Err(io::Error::other("a frame fails its checksum"));
-    }
+    key.verify(&body, &tag)?;
     let kind = *[
         FrameKind::Heartbeat,
         FrameKind::Message,
@@ -112,14 +124,15 @@ fn decode(buffer: &mut BytesMut) -> io::Result<Option<Frame>> {
 /// Writes `outbox` to the stream and hands its frames to `receive`, until the connection fails.
 pub async fn run_connection(
     stream: TcpStream,
+    keys: FrameKeys,
     outbox: &Outbox,
     keepalive: impl Keepalive,
     receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Error {
     let (reader, writer) = stream.into_split();
     let Err(error) = tokio::select! {
-        end = read_frames(reader, outbox, keepalive, receive) => end,
-        end = outbox.drain_into(writer) => end,
+        end = read_frames(reader, keys.receiving, outbox, keepalive, receive) => end,
+        end = outbox.drain_into(writer, keys.sending) => end,
     };
     error
 }
@@ -128,6 +141,7 @@ type ConnectionEnd = io::Result<std::convert::Infallible>;
 
 async fn read_frames(
     mut reader: OwnedReadHalf,
+    mut key: FrameKey,
     outbox: &Outbox,
     mut keepalive: impl Keepalive,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
@@ -147,7 +161,7 @@ async fn read_frames(
                     return Err(io::ErrorKind::ConnectionReset.into());
                 }
                 is_used = true;
-                keepalive.on_receive(deliver_frames(&mut buffer, &mut receive)?)
+                keepalive.on_receive(deliver_frames(&mut buffer, &mut key, &mut receive)?)
             }
             _ = ticks.tick() => {
                 // Otherwise the buffer would stay as large as the largest frame ever received.
@@ -166,10 +180,11 @@ async fn read_frames(
 /// Passes each complete frame in `buffer` to `receive`. Returns whether any was a heartbeat.
 fn deliver_frames(
     buffer: &mut BytesMut,
+    key: &mut FrameKey,
     mut receive: impl FnMut(Frame) -> io::Result<()>,
 ) -> io::Result<bool> {
     let mut has_heartbeat = false;
-    while let Some(frame) = decode(buffer)? {
+    while let Some(frame) = decode(buffer, key)? {
         RECEIVED.count(&frame);
         match frame.kind {
             FrameKind::Heartbeat => has_heartbeat = true,

@@ -15,8 +15,8 @@
 //! Two clusters may have the same name and secret, so frames also need the same id (see
 //! `identity`). Each side learns the other's even if they differ.
 //!
-//! The frames that follow are neither encrypted nor signed, so this does not keep out somebody who
-//! can alter the traffic between two members.
+//! The frames that follow are [signed](super::signing) with keys that are derived as the proofs are.
+//! They are not encrypted.
 
 use std::io;
 
@@ -29,18 +29,21 @@ use tokio::time::timeout;
 
 use super::Channel;
 use super::keepalive::SILENCE_TIMEOUT;
+use super::signing::{FrameKey, FrameKeys};
 use crate::identity::{Affiliation, Role};
 use crate::secret::random_bytes;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 8;
+const VERSION: u16 = 9;
 /// The magic and the version, which begin the greeting of every release.
 const PREAMBLE_BYTES: usize = 10;
 const NONCE_BYTES: usize = 32;
 const PROOF_BYTES: usize = 32;
 const CALLER: &str = "caller";
 const CALLEE: &str = "callee";
+const CALLERS_FRAMES: &str = "caller's frames";
+const CALLEES_FRAMES: &str = "callee's frames";
 
 /// What one side says of itself. None of it may be acted on until that side's proof is checked.
 struct Greeting {
@@ -62,6 +65,7 @@ pub struct Introduction {
     pub channel: Channel,
     /// The member that the caller asked for, if it named one.
     pub callee: Option<MemberId>,
+    pub keys: FrameKeys,
 }
 
 impl Introduction {
@@ -91,7 +95,8 @@ pub async fn call(
     let proof = |side| proof(cluster, side, &ours, &theirs);
     stream.write_all(&proof(CALLER).finalize().into_bytes()).await?;
     check_proof(proof(CALLEE), &read(stream).await?)?;
-    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel, callee })
+    let keys = frame_keys(proof(CALLERS_FRAMES), proof(CALLEES_FRAMES));
+    Ok(Introduction { ours: ours.affiliation, theirs: theirs.affiliation, channel, callee, keys })
 }
 
 /// The callee's side. It fails unless the caller has the secret.
@@ -114,6 +119,7 @@ pub async fn answer(
         theirs: theirs.affiliation,
         channel: theirs.channel,
         callee: theirs.callee,
+        keys: frame_keys(proof(CALLEES_FRAMES), proof(CALLERS_FRAMES)),
     })
 }
 
@@ -191,6 +197,11 @@ async fn exchange_greetings(stream: &mut TcpStream, ours: &Greeting) -> io::Resu
 
 fn proof(cluster: &Cluster, side: &str, caller: &Greeting, callee: &Greeting) -> Hmac<Sha256> {
     cluster.secret.mac(side).chain_update(caller.encode()).chain_update(callee.encode())
+}
+
+fn frame_keys(sending: Hmac<Sha256>, receiving: Hmac<Sha256>) -> FrameKeys {
+    let key = |mac: Hmac<Sha256>| FrameKey::new(&mac.finalize().into_bytes());
+    FrameKeys { sending: key(sending), receiving: key(receiving) }
 }
 
 /// Compares in constant time.

@@ -13,6 +13,7 @@ mod keepalive;
 mod outbox;
 mod replies;
 mod server;
+mod signing;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,7 @@ pub use client::{CallError, Network, Peer};
 pub use decode::MAX_SEARCH_SCALAR_BYTES;
 pub use frame::{RECEIVED, ReceivedFrameTotals};
 pub use server::{BindError, Router, bind};
+pub use signing::{FrameKey, FrameKeys};
 
 /// The kind of traffic that a connection carries.
 ///

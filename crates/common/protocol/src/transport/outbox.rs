@@ -15,6 +15,8 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Channel;
+use super::frame::sign_all;
+use super::signing::FrameKey;
 
 /// An outbox that holds this much takes no more.
 const MAX_BYTES: usize = 64 << 20;
@@ -33,9 +35,17 @@ pub struct Outbox {
 #[derive(Default)]
 struct SendQueue {
     bytes: Vec<u8>,
+    /// How many of the first bytes are left over from a direct write, and so are signed already.
+    signed_bytes: usize,
     /// The connection, while nothing waits and nothing is being written.
-    idle: Option<Arc<OwnedWriteHalf>>,
+    idle: Option<Arc<SigningWriter>>,
     has_sent: bool,
+}
+
+/// The task and the direct writers take turns, so frames are signed in the order that they leave.
+struct SigningWriter {
+    socket: OwnedWriteHalf,
+    key: Mutex<FrameKey>,
 }
 
 /// When a connection ends, this stops direct writes to it, and discards any partly written frame.
@@ -70,10 +80,15 @@ impl Outbox {
     pub fn write(&self, frame: &[u8]) -> bool {
         let mut queue = self.queue.lock();
         queue.has_sent = true;
-        let idle = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES);
+        let Some(writer) = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES) else {
+            return self.append(&mut queue, frame);
+        };
+        let mut signed = frame.to_vec();
+        sign_all(&mut signed, &mut writer.key.lock());
         // An error is ignored here, because the writing task will get it too.
-        let written = idle.and_then(|writer| writer.try_write(frame).ok()).unwrap_or(0);
-        written == frame.len() || self.append(&mut queue, &frame[written..])
+        let rest = &signed[writer.socket.try_write(&signed).unwrap_or(0)..];
+        queue.signed_bytes = rest.len();
+        rest.is_empty() || self.append(&mut queue, rest)
     }
 
     /// Sends a request or a reply in the way that suits its channel. Searches are spread over so
@@ -112,22 +127,30 @@ impl Outbox {
     }
 
     /// Writes what is queued, until that fails.
-    pub async fn drain_into(&self, writer: OwnedWriteHalf) -> io::Result<Infallible> {
-        let (writer, _draining, mut writing) =
-            (Arc::new(writer), CloseOutboxOnDrop(self), Vec::new());
+    pub async fn drain_into(
+        &self,
+        socket: OwnedWriteHalf,
+        key: FrameKey,
+    ) -> io::Result<Infallible> {
+        let writer = Arc::new(SigningWriter { socket, key: Mutex::new(key) });
+        let _draining = CloseOutboxOnDrop(self);
+        let mut writing = Vec::new();
         loop {
-            {
+            let signed_bytes = {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.bytes);
                 queue.idle = writing.is_empty().then(|| writer.clone());
-            }
+                std::mem::take(&mut queue.signed_bytes)
+            };
             if writing.is_empty() {
                 self.filled.notified().await;
                 // A woken task runs next, before others that have more frames for this peer. Let
                 // those run first.
                 tokio::task::yield_now().await;
+                continue;
             }
-            self.write_all(&writer, &writing).await?;
+            sign_all(&mut writing[signed_bytes..], &mut writer.key.lock());
+            self.write_all(&writer.socket, &writing).await?;
             writing.clear();
             writing.shrink_to(RETAINED_CAPACITY_BYTES);
         }
@@ -160,6 +183,7 @@ mod tests {
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::transport::frame::{self, FrameKind};
 
     /// Nothing is read until all is sent, which is more than a socket holds, so some write is partial.
     #[tokio::test]
@@ -168,10 +192,14 @@ mod tests {
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let outbox = Outbox::default();
         let mut peer = listener.accept().await.unwrap().0;
-        let sent: Vec<u8> = (0..8_000_000_u32).flat_map(u32::to_le_bytes).collect();
+        let bodies: Vec<u8> = (0..8_000_000_u32).flat_map(u32::to_le_bytes).collect();
+        let encode = |body: &[u8]| frame::encode(FrameKind::Message, 0, 0, &body).unwrap();
+        let frames = Vec::from_iter(bodies.chunks(10_001).map(encode));
+        let mut sent = frames.concat();
+        sign_all(&mut sent, &mut FrameKey::new(b"key"));
         let mut received = vec![0; sent.len()];
         let exchange = async {
-            for (number, frame) in sent.chunks(10_001).enumerate() {
+            for (number, frame) in frames.iter().enumerate() {
                 assert!(if number % 50 == 7 { outbox.push(frame) } else { outbox.write(frame) });
                 if number % 3 == 0 {
                     tokio::task::yield_now().await;
@@ -180,7 +208,7 @@ mod tests {
             peer.read_exact(&mut received).await.unwrap();
         };
         tokio::select! {
-            Err(error) = outbox.drain_into(stream.into_split().1) => panic!("{error}"),
+            Err(error) = outbox.drain_into(stream.into_split().1, FrameKey::new(b"key")) => panic!("{error}"),
             () = exchange => assert!(received == sent),
         }
     }

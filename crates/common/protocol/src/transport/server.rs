@@ -24,6 +24,7 @@ use super::decode::{MAX_SCALAR_BYTES, decode};
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
 use super::replies::Replies;
+use super::signing::FrameKeys;
 use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, MemberId};
 
@@ -118,8 +119,8 @@ impl Router {
     }
 
     /// Serves `R` even to a caller that knows only an address, and so names no member. `R` must be
-    /// harmless. A stranger who holds any address that such a caller tries can pass its handshake on
-    /// to this member, and then take the connection over.
+    /// harmless, because a stranger who holds any address that such a caller tries can pass its
+    /// connection on to any member.
     pub fn allow_by_address<R: Request>(mut self) -> Self {
         self.allowed_by_address.push(R::METHOD);
         self
@@ -260,7 +261,7 @@ impl Router {
         introduction.check().inspect_err(|_| cluster.identity.note_refused(introduction.theirs))?;
         let is_named = self.member.is_none() || introduction.callee == self.member;
         tokio::select! {
-            ended = self.serve_channel(stream, introduction.channel, is_named) => ended,
+            ended = self.serve_channel(stream, introduction.keys, introduction.channel, is_named) => ended,
             () = cluster.identity.clone().changed_from(introduction.ours.id) => Ok(()),
         }
     }
@@ -268,17 +269,18 @@ impl Router {
     async fn serve_channel(
         self: Arc<Self>,
         stream: TcpStream,
+        keys: FrameKeys,
         channel: Channel,
         is_named: bool,
     ) -> io::Result<()> {
         let Some(runtime) = self.search_runtime.clone().filter(|_| channel == Channel::Search)
         else {
-            return Err(self.serve_connection(stream, channel, is_named).await);
+            return Err(self.serve_connection(stream, keys, channel, is_named).await);
         };
         // The socket has to leave this runtime's poller, and join the other's.
         let stream = stream.into_std()?;
         let serving = async move {
-            Err(self.serve_connection(TcpStream::from_std(stream)?, channel, is_named).await)
+            Err(self.serve_connection(TcpStream::from_std(stream)?, keys, channel, is_named).await)
         };
         AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
@@ -286,6 +288,7 @@ impl Router {
     async fn serve_connection(
         &self,
         stream: TcpStream,
+        keys: FrameKeys,
         channel: Channel,
         is_named: bool,
     ) -> io::Error {
@@ -303,7 +306,7 @@ impl Router {
             Ok(())
         };
         tokio::select! {
-            error = frame::run_connection(stream, &replies.outbox, ServerKeepalive::new(), receive) => error,
+            error = frame::run_connection(stream, keys, &replies.outbox, ServerKeepalive::new(), receive) => error,
             () = replies.closed.cancelled() => io::Error::other("it does not read its replies"),
         }
     }
