@@ -113,6 +113,22 @@ fn a_get_changes_no_settings() -> Result<()> {
     Ok(())
 }
 
+/// A body that was read would be held in the memory that searches need.
+#[test]
+fn no_body_is_read_without_a_key() -> Result<()> {
+    let cluster = closed_cluster()?;
+    for (path, status) in PUBLIC.map(|path| (path, 200)).into_iter().chain([("/_search", 401)]) {
+        let mut stream = TcpStream::connect(&cluster.nodes()[0].address)?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        let headers = "Host: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000";
+        write!(stream, "GET {path} HTTP/1.1\r\n{headers}\r\n\r\n")?;
+        let mut start = [0; 12];
+        stream.read_exact(&mut start)?;
+        assert_eq!(str::from_utf8(&start)?, format!("HTTP/1.1 {status}"), "{path}");
+    }
+    Ok(())
+}
+
 #[test]
 fn another_sites_page_is_refused() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;

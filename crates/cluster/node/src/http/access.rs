@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::ensure;
+use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -72,12 +73,17 @@ fn right_for(route: &str) -> Right {
 /// cannot understand a path differently from the router.
 pub async fn guard(
     State(access): State<Arc<AccessControl>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let route = request.extensions().get::<MatchedPath>();
     // A request that matches no route is only told so.
     let right = route.map_or(Right::Search, |route| right_for(route.as_str()));
+    // No public route takes a body, and a stranger's would take the memory that searches need.
+    if right == Right::Public {
+        *request.body_mut() = Body::empty();
+        request.headers_mut().remove(header::CONTENT_ENCODING);
+    }
     match access.check(request.headers(), right) {
         Ok(()) => next.run(request).await,
         Err(refusal) => refusal.into_response(),

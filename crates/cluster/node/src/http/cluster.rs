@@ -63,6 +63,8 @@ pub async fn health(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Han
     let wants_no_moves =
         call.take("wait_for_no_relocating_shards").is_some_and(|flag| flag != "false");
     call.expect_no_more()?;
+    // Anybody may wait here, so a long list of repeated parameters must not keep its memory.
+    call.parameters.shrink_to_fit();
     let is_acceptable =
         |status: &ClusterStatus| status.health >= wanted && (status.settled || !wants_no_moves);
     let status = loop {
