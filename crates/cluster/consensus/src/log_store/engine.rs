@@ -60,6 +60,7 @@ enum Call {
 
 pub struct LogFile {
     plain: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    permission: Permission,
     syncs_each_write: bool,
     files: ErrorTrackingFileSystem,
 }
@@ -119,10 +120,12 @@ impl ErrorTrackingFileSystem {
     fn wrap(
         &self,
         path: &Path,
+        permission: Permission,
         opened: io::Result<<DefaultFileSystem as FileSystem>::Handle>,
     ) -> io::Result<LogFile> {
         Ok(LogFile {
             plain: Arc::new(self.track(Call::Other, opened)?),
+            permission,
             syncs_each_write: is_of_kind(path, REWRITE_EXTENSION),
             files: self.clone(),
         })
@@ -145,11 +148,11 @@ impl FileSystem for ErrorTrackingFileSystem {
     type Writer = LogFileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), DefaultFileSystem.create(&path))
+        self.wrap(path.as_ref(), Permission::ReadWrite, DefaultFileSystem.create(&path))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission))
+        self.wrap(path.as_ref(), permission, DefaultFileSystem.open(&path, permission))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -219,6 +222,12 @@ impl Seek for LogFileReader {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        // Only the newest files are opened for writing, but the engine takes a flaw at the end of
+        // any file for a torn write. The system's refusal would hide that this is damage.
+        if self.permission == Permission::ReadOnly {
+            let flaw = "the last batch of a file that was complete is damaged";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, flaw));
+        }
         self.files.track(Call::Other, self.plain.truncate(offset))
     }
 

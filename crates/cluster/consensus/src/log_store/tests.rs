@@ -281,7 +281,11 @@ fn damage_before_the_last_synced_batch_is_refused_and_left_as_it_was_found() {
 
 /// Writes batches of one entry each, and returns the bytes of the file that holds them.
 fn write_small_batches(dir: &Path, data: &[Vec<u8>]) -> Vec<u8> {
-    let disk = LogStore::open(dir).unwrap();
+    write_entries(LogStore::open(dir).unwrap(), data);
+    fs::read(dir.join(FIRST_FILE)).unwrap()
+}
+
+fn write_entries(disk: LogStore, data: &[Vec<u8>]) {
     let mut log = GroupLog::new(StoredLog::default(), disk.log_reader(GroupId(0)));
     for (data, index) in data.iter().zip(1..) {
         let entries = vec![Entry { index, term: 1, data: data.clone().into(), ..Entry::default() }];
@@ -291,8 +295,6 @@ fn write_small_batches(dir: &Path, data: &[Vec<u8>]) -> Vec<u8> {
         let change = LogChange::Write(log.write(false, entries, meta));
         disk.write(vec![(GroupId(0), change, ())], drop).unwrap();
     }
-    drop((log, disk));
-    fs::read(dir.join(FIRST_FILE)).unwrap()
 }
 
 /// The file `reach` knows nothing of these batches yet, so only their seals show that they were synced.
@@ -315,6 +317,23 @@ fn no_flipped_bit_in_the_latest_batches_silently_drops_an_entry() {
             }
         }
     }
+}
+
+#[test]
+fn a_flaw_at_the_end_of_an_older_file_is_damage_and_not_a_failed_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    // Every batch fills its file, so the seal that follows the entry is in the next.
+    write_entries(LogStore::open_sized(dir.path(), 1).unwrap(), &[b"an order".to_vec()]);
+    for file in fs::read_dir(dir.path()).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(entry) = memmem::find(&bytes, b"an order") {
+            bytes[entry] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let error = LogStore::open(dir.path()).err().unwrap();
+    assert!(matches!(error, crate::Error::Damaged { .. }), "{error}");
 }
 
 #[test]
