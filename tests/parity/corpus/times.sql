@@ -40,3 +40,24 @@ SET TimeZone = 'CET'
 SELECT timestamptz '2020-07-01 12:00Z', extract(epoch FROM date '2020-01-01'), extract(dow FROM date '2020-01-01'), date_part('epoch', date '2020-01-01'), date_part('hour', date '2020-01-01')
 SELECT extract(hour FROM date '2020-01-01')
 SELECT interval '1.1 years', interval '-1.99 years', interval '1:30.5', interval '-1:30', interval '1:02:03.5', interval '1.5' second * 1
+
+-- Spellings that are nearly right.
+SET TimeZone = 'UTC'
+SELECT '2020-01-01-05'::timestamptz
+SELECT '2020-01/02'::date
+SELECT '2020-010-02'::date
+SELECT '2020-01-01+05'::timestamptz, '2020-01-01 -05'::timestamptz, '2020-01-01 12:00+530'::timestamptz
+SELECT timestamp '2020-01-01' AT TIME ZONE 'UTC+0530'
+SELECT timestamp '2020-01-01' AT TIME ZONE 'z'
+SET TimeZone = 'z'
+SET TimeZone = 'utc+0'; SHOW TimeZone; SET TIME ZONE 0; SHOW TimeZone; SET TimeZone = 'UTC'
+SELECT interval '3 hours 1:30'
+SELECT interval '1 day 2 days'
+SELECT interval '1.5 s 2 ms'
+SELECT interval 'ago'
+SELECT interval '1:+2'
+SELECT interval '1.5 us', interval '1.0000005', interval '-1.7 mons', interval '1.3 weeks', interval '0.33 days'
+SELECT interval '1 mon' * 0.1::real, interval '1 mon 1 day' * 0.51, interval '1 mon -30 days' * 0.7
+SELECT '2020-01-01 12:00 <+03>-3'::timestamptz
+SELECT to_timestamp(16777217.3333334), to_timestamp(0.3333333333333333::float8 + 16777217.0000001)
+SELECT extract(dows FROM date '2020-01-01')

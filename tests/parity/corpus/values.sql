@@ -152,3 +152,18 @@ SELECT '1'::jsonb::bool
 SELECT other.constants.id FROM constants
 SELECT public.constants.id FROM constants WHERE id = 1
 CREATE TABLE contradiction (id int PRIMARY KEY, a int NULL NOT NULL)
+
+-- The edges of numbers, JSON and syntax.
+SELECT 1152921573326323713::real, 1.00000005960464477539062500001::real, power('-0'::float8, 0.5)
+SELECT -(2147483648), - - 2147483648, -(9223372036854775808) / 3
+SELECT 1e-400::float8
+SELECT sqrt('-Infinity'::float8)
+SELECT power(0.1::float8, 9999)
+SELECT '"\u0000"'::jsonb
+SELECT '{"a": "\u0000"}'::json ->> 'a'
+SELECT '["\ud83d"]'::json ->> 0
+SELECT '["\\u0000", "\ud83d\ude00"]'::jsonb, '"\u0000"'::json, '[7]'::json #> '{" 0"}'
+SELECT E'{\013a\013}'::text[]
+SELECT 1 COLLATE "C"
+SELECT 1x
+SELECT 1 ORDER BY NULL

@@ -82,3 +82,8 @@ INSERT INTO numbers (SELECT 4, 4) RETURNING *
 UPDATE numbers SET id = id - 1 WHERE id > 0
 UPDATE numbers SET id = id + 1 WHERE id >= 0
 DROP TABLE numbers
+
+-- Brackets do not give a list of values a common type.
+BEGIN; CREATE TABLE bracketed (id int PRIMARY KEY, i int)
+INSERT INTO bracketed (id, i) (VALUES (1, 2.5), (2, 2.5::float8)) RETURNING *
+ROLLBACK

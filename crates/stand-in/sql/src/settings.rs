@@ -226,8 +226,12 @@ fn canonical(name: &str, value: &str, default: &str, kind: SettingKind) -> Resul
         }
         // A bare number counts hours eastwards, although an offset in a zone's name counts west.
         SettingKind::Zone => match value.parse::<i8>() {
+            Ok(0) => "<+00>-00".into(),
             Ok(hours) => format!("<{hours:+03}>{:+03}", -i16::from(hours)),
-            Err(_) => time::zone(value)?.iana_name().unwrap_or(value).into(),
+            Err(_) => match time::zone(value)?.iana_name() {
+                Some(name) if name.eq_ignore_ascii_case(value) => name.into(),
+                _ => value.to_ascii_uppercase(),
+            },
         },
         SettingKind::Encoding => match &*value.to_uppercase().replace('-', "") {
             "UTF8" | "UNICODE" => "UTF8".into(),

@@ -7,6 +7,7 @@ use sqlparser::ast::{
 use super::Binder;
 use super::coerce::named_type;
 use super::scope::Scope;
+use super::select::without_signs;
 use crate::error::{self, Result, SqlState};
 use crate::expr::{ComparisonOperator, Expr, ExprKind};
 use crate::plan::{InitPlan, SubqueryKind};
@@ -68,11 +69,9 @@ impl Binder<'_> {
             },
             Sql::Value(literal) => self.literal(&literal.value, ""),
             Sql::Nested(inner) => self.expr(inner, scope),
-            Sql::UnaryOp { op, expr: operand } => match (op, &**operand) {
-                (ast::UnaryOperator::Minus, Sql::Value(literal))
-                    if matches!(literal.value, ast::Value::Number(..)) =>
-                {
-                    self.literal(&literal.value, "-")
+            Sql::UnaryOp { op, expr: operand } => match without_signs(expr) {
+                (Sql::Value(literal), signs) if matches!(literal.value, ast::Value::Number(..)) => {
+                    self.literal(&literal.value, if signs % 2 == 0 { "" } else { "-" })
                 }
                 _ => self.expr(operand, scope).and_then(|operand| self.unary(*op, operand)),
             },
@@ -181,7 +180,13 @@ impl Binder<'_> {
                 _ => return Err(error::unsupported("this form of subscript")),
             },
             Sql::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
-                return self.expr(expr, scope);
+                let expr = self.expr(expr, scope)?;
+                let kind = expr.kind.element().unwrap_or(expr.kind);
+                if !kind.is_string() && kind != Type::Unknown {
+                    return Err(SqlState::DATATYPE_MISMATCH
+                        .because(format!("collations are not supported by type {}", expr.kind)));
+                }
+                return Ok(expr);
             }
             Sql::Interval(interval) => return self.interval(interval),
             _ => return Err(error::unsupported("this kind of expression")),

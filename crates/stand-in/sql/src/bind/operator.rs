@@ -102,6 +102,16 @@ impl Binder<'_> {
                 let kind =
                     if is_real { Type::Float4 } else { kinds.try_fold(value.kind, comparable)? };
                 let kind = comparable(kind, kind)?;
+                // With a column in the list, PostgreSQL compares each pair in its own type.
+                let is_exact = |it: &Expr| it.kind.is_number() && !it.kind.is_float();
+                let would_round = kind.is_float()
+                    && is_exact(&value)
+                    && items.iter().any(is_exact)
+                    && !items.iter().all(Expr::is_fixed);
+                error::refuse([(
+                    would_round,
+                    "IN with a column, and both floats and exact numbers,",
+                )])?;
                 let items = items.into_iter().map(|item| self.convert(item, kind));
                 let items = items.collect::<Result<_>>()?;
                 self.array(items)?

@@ -267,6 +267,18 @@ fn without_brackets(mut expr: &ast::Expr) -> &ast::Expr {
     expr
 }
 
+/// What follows an expression's minus signs and brackets, and how many signs there are. PostgreSQL
+/// takes them for a part of a number.
+pub(super) fn without_signs(expr: &ast::Expr) -> (&ast::Expr, usize) {
+    let mut expr = without_brackets(expr);
+    let mut signs = 0;
+    while let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: operand } = expr {
+        expr = without_brackets(operand);
+        signs += 1;
+    }
+    (expr, signs)
+}
+
 fn wait_policy(lock: &ast::LockClause, scope: &Scope) -> Result<LockWaitPolicy> {
     if let Some(relation) = &lock.of {
         scope.columns(Some(&qualified_name(relation).join("."))).map(drop)?;
@@ -305,13 +317,7 @@ fn check(query: &Query) -> Result<()> {
 
 /// The output that `key` names by its number or its bare name, if it does.
 fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<usize>> {
-    // PostgreSQL takes minus signs for a part of the number.
-    let mut key = without_brackets(key);
-    let mut signs = 0;
-    while let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } = key {
-        key = without_brackets(expr);
-        signs += 1;
-    }
+    let (key, signs) = without_signs(key);
     match key {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
             let ordinal = digits.parse::<usize>().ok().and_then(|number| number.checked_sub(1));
@@ -324,9 +330,9 @@ fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<u
                         .because(format!("{clause} position {sign}{digits} is not in select list"))
                 })
         }
-        ast::Expr::Value(ast::ValueWithSpan {
-            value: ast::Value::SingleQuotedString(_), ..
-        }) => Err(error::syntax(format!("non-integer constant in {clause}"))),
+        ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
+            Err(error::syntax(format!("non-integer constant in {clause}")))
+        }
         ast::Expr::Identifier(ident) if signs == 0 => {
             let wanted = name(ident);
             let mut found = (0..query.fields.len()).filter(|at| query.fields[*at].name == wanted);

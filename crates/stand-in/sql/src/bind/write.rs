@@ -112,6 +112,9 @@ impl Binder<'_> {
         let mut fields = target_fields(schema, targets);
         let is_plain =
             query.with.is_none() && query.for_clause.is_none() && !has_last_clauses(query);
+        if let (SetExpr::Query(inner), true) = (&*query.body, is_plain) {
+            return self.nested(|binder| binder.new_rows(inner, schema, targets));
+        }
         let (SetExpr::Values(values), true) = (&*query.body, is_plain) else {
             return self.inner_query(query, &fields);
         };

@@ -35,13 +35,13 @@ pub(super) static FUNCTIONS: &[Function] = &[
         Ok((!x[0].is_null()).then(|| rest.collect::<Vec<_>>()).into())
     })
     .taking_nulls(),
-    function("->", &[Json, Text], Json, |x, _| Ok(child(x).into())),
-    function("->", &[Json, Int4], Json, |x, _| Ok(child(x).into())),
-    function("->", &[Jsonb, Text], Jsonb, |x, _| Ok(child(x).into())),
+    function("->", &[Json, Text], Json, |x, _| Ok(child(x)?.into())),
+    function("->", &[Json, Int4], Json, |x, _| Ok(child(x)?.into())),
+    function("->", &[Jsonb, Text], Jsonb, |x, _| Ok(child(x)?.into())),
     function("->", &[Jsonb, Int4], Jsonb, |x, _| Ok(jsonb_child(x).into())),
-    function("->>", &[Json, Text], Text, |x, _| Ok(child(x).map(json::unquote).into())),
-    function("->>", &[Json, Int4], Text, |x, _| Ok(child(x).map(json::unquote).into())),
-    function("->>", &[Jsonb, Text], Text, |x, _| Ok(child(x).map(json::unquote).into())),
+    function("->>", &[Json, Text], Text, |x, _| Ok(child(x)?.map(json::unquote).into())),
+    function("->>", &[Json, Int4], Text, |x, _| Ok(child(x)?.map(json::unquote).into())),
+    function("->>", &[Jsonb, Text], Text, |x, _| Ok(child(x)?.map(json::unquote).into())),
     function("->>", &[Jsonb, Int4], Text, |x, _| Ok(jsonb_child(x).map(json::unquote).into())),
     function("#>", &[Json, PATH], Json, |x, _| Ok(descendant(x)?.into())),
     function("#>", &[Jsonb, PATH], Jsonb, |x, _| Ok(descendant(x)?.into())),
@@ -61,8 +61,9 @@ fn join(first: &[Value], second: &[Value]) -> Result<Value> {
     Ok([first, second].concat().into())
 }
 
-fn child(x: &[Value]) -> Option<&str> {
-    json::child(x[0].text(), &x[1])
+fn child(x: &[Value]) -> Result<Option<&str>> {
+    json::check_escapes(x[0].text())?;
+    Ok(json::child(x[0].text(), &x[1]))
 }
 
 fn jsonb_child(x: &[Value]) -> Option<&str> {
@@ -70,5 +71,6 @@ fn jsonb_child(x: &[Value]) -> Option<&str> {
 }
 
 fn descendant(x: &[Value]) -> Result<Option<&str>> {
+    json::check_escapes(x[0].text())?;
     json::descendant(x[0].text(), x[1].items())
 }

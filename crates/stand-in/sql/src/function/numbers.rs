@@ -3,7 +3,7 @@
 use snapdex_rows::bigdecimal::RoundingMode::{self, Ceiling, Down, Floor, HalfUp};
 
 use super::{Function, function};
-use crate::error::{self, Result, SqlState};
+use crate::error::{self, Error, Result, SqlState};
 use crate::value::Type::{self, Float4, Float8, Int2, Int4, Int8, Numeric};
 use crate::value::{Value, numeric};
 
@@ -84,22 +84,35 @@ pub(super) static FUNCTIONS: &[Function] = &[
     function("floor", &[Float8], Float8, |x, _| Ok(x[0].float().floor().into())),
     function("ceil", &[Numeric], Numeric, |x, _| round(x, Ceiling)),
     function("ceil", &[Float8], Float8, |x, _| Ok(x[0].float().ceil().into())),
-    function("sqrt", &[Float8], Float8, |x, _| power(x[0].float(), 0.5)),
+    function("sqrt", &[Float8], Float8, |x, _| square_root(x[0].float())),
     function("power", &[Float8, Float8], Float8, |x, _| power(x[0].float(), x[1].float())),
     function("random", &[], Float8, |_, _| Ok(rand::random::<f64>().into())).volatile(),
 ];
 
 fn round(arguments: &[Value], mode: RoundingMode) -> Result<Value> {
     let scale = arguments.get(1).map_or(0, Value::int);
+    numeric::check_scale(scale)?;
     Ok(numeric::round(arguments[0].numeric(), scale, mode).into())
 }
 
+fn square_root(number: f64) -> Result<Value> {
+    if number < 0.0 { Err(undefined_power(number, 0.5)) } else { Ok(number.sqrt().into()) }
+}
+
 fn power(base: f64, exponent: f64) -> Result<Value> {
-    let result = if exponent == 0.5 { base.sqrt() } else { base.powf(exponent) };
-    match result {
-        _ if result.is_finite() || !base.is_finite() || !exponent.is_finite() => Ok(result.into()),
-        _ if result.is_nan() || base == 0.0 => Err(SqlState::INVALID_ARGUMENT_FOR_POWER
-            .because(format!("{base} raised to the power {exponent} is undefined"))),
-        _ => Err(error::out_of_range(Float8)),
+    let is_complex = base < 0.0 && exponent.is_finite() && exponent.fract() != 0.0;
+    if is_complex || (base == 0.0 && exponent < 0.0) {
+        return Err(undefined_power(base, exponent));
     }
+    let result = base.powf(exponent);
+    let is_out_of_range = result.is_infinite() || (result == 0.0 && base != 0.0);
+    if is_out_of_range && base.is_finite() && exponent.is_finite() {
+        return Err(error::out_of_range(Float8));
+    }
+    Ok(result.into())
+}
+
+fn undefined_power(base: f64, exponent: f64) -> Error {
+    SqlState::INVALID_ARGUMENT_FOR_POWER
+        .because(format!("{base} raised to the power {exponent} is undefined"))
 }

@@ -10,6 +10,7 @@ use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND};
 use crate::value::{Interval, Value};
 
 const SPAN: Type = Type::Interval;
+const YEAR_2000_SECONDS: i64 = 946_684_800;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     function("now", &[], Timestamptz, |_, at| Ok(at.began_micros.into())).stable(),
@@ -19,8 +20,10 @@ pub(super) static FUNCTIONS: &[Function] = &[
     })
     .stable(),
     function("to_timestamp", &[Float8], Timestamptz, |x, _| {
-        let micros = Some((x[0].float() * 1e6).round_ties_even()).filter(|micros| !micros.is_nan());
-        Ok(time::checked(micros.map(|micros| micros as i64))?.into())
+        // PostgreSQL counts from 2000, which decides how the last digit is rounded.
+        let micros = ((x[0].float() - YEAR_2000_SECONDS as f64) * 1e6).round_ties_even();
+        let micros = (!micros.is_nan()).then_some(micros as i64);
+        Ok(time::checked(micros.and_then(|it| it.checked_add(YEAR_2000_SECONDS * SECOND)))?.into())
     }),
     function("timezone", &[Text, Timestamptz], Timestamp, |x, _| {
         x[1].clone().cast(Timestamptz, Timestamp, &time::abbreviation_or_zone(x[0].text())?)
@@ -74,13 +77,13 @@ fn difference(x: &[Value]) -> Result<Value> {
 fn truncate(x: &[Value], zone: &TimeZone) -> Result<Value> {
     let unit = x[0].text().to_ascii_lowercase();
     let instant = x[1].int();
-    let local = time::to_local(instant, zone);
+    let local = time::to_checked_local(instant, zone)?;
     // Within a day the offset stays, so that an hour which the clocks repeat is two buckets.
     let keeping_offset = |micros: i64| Ok((instant - local.rem_euclid(micros)).into());
     let date = time::to_civil(local).date();
     let midnight = local - local.rem_euclid(DAY);
     let first_of = |month| time::from_civil(jiff::civil::date(date.year(), month, 1).into());
-    let start = match unit.trim_end_matches('s') {
+    let start = match singular(&unit) {
         "microsecond" => return keeping_offset(1),
         "millisecond" => return keeping_offset(1000),
         "second" => return keeping_offset(SECOND),
@@ -99,9 +102,9 @@ fn truncate(x: &[Value], zone: &TimeZone) -> Result<Value> {
 fn extract(x: &[Value], zone: &TimeZone) -> Result<Value> {
     let unit = x[0].text().to_ascii_lowercase();
     let instant = x[1].int();
-    let local = time::to_local(instant, zone);
+    let local = time::to_checked_local(instant, zone)?;
     let civil = time::to_civil(local);
-    let (units, scale): (i64, _) = match unit.trim_end_matches('s') {
+    let (units, scale): (i64, _) = match singular(&unit) {
         "epoch" => (instant, 6),
         "microsecond" => (local.rem_euclid(MINUTE), 0),
         "millisecond" => (local.rem_euclid(MINUTE), 3),
@@ -123,7 +126,7 @@ fn extract(x: &[Value], zone: &TimeZone) -> Result<Value> {
 
 fn extract_from_date(x: &[Value]) -> Result<Value> {
     let unit = x[0].text().to_ascii_lowercase();
-    match unit.trim_end_matches('s') {
+    match singular(&unit) {
         "epoch" => Ok(BigDecimal::from(x[1].int() / SECOND).into()),
         "microsecond" | "millisecond" | "second" | "minute" | "hour" => {
             Err(SqlState::FEATURE_NOT_SUPPORTED
@@ -131,6 +134,11 @@ fn extract_from_date(x: &[Value]) -> Result<Value> {
         }
         _ => extract(x, &TimeZone::UTC),
     }
+}
+
+fn singular(unit: &str) -> &str {
+    let has_plural = |it: &&str| !["epoch", "dow", "isodow", "doy", "quarter"].contains(it);
+    unit.strip_suffix('s').filter(has_plural).unwrap_or(unit)
 }
 
 fn unknown_unit(unit: &str) -> Error {

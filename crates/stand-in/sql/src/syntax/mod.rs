@@ -131,6 +131,13 @@ fn tokenize(text: &str) -> Result<(Vec<TokenWithSpan>, MemoryCharge)> {
         return Err(too_long());
     }
     let (mut tokens, memory) = work_limit::tokenize_charged(text)?;
+    let has_junk = |pair: &[TokenWithSpan]| match (&pair[0].token, &pair[1].token) {
+        (Token::Number(..), Token::Word(word)) => word.quote_style.is_none(),
+        _ => false,
+    };
+    if tokens.windows(2).any(has_junk) {
+        return Err(error::syntax("trailing junk after numeric literal"));
+    }
     // The tokenizer takes the lines after `COPY … FROM STDIN;` for rows, as psql would.
     let is_blank = |token: &Token| match token {
         Token::CopyData { data, .. } => data.trim().is_empty(),
@@ -145,6 +152,9 @@ fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut normalised = Vec::<TokenWithSpan>::with_capacity(tokens.len());
     for TokenWithSpan { token, span } in tokens {
         let is_qualified = normalised.last().is_some_and(|last| last.token == Token::Period);
+        let is_limit = normalised.last().is_some_and(|last| {
+            matches!(last.token, Token::Word(Word { keyword: Keyword::LIMIT, .. }))
+        });
         let mut push = |token| normalised.push(TokenWithSpan { token, span });
         match &token {
             // In `pg_catalog.floor(…)`, the parser would try the keyword's own syntax first, and so
@@ -160,6 +170,10 @@ fn normalise_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 if value.eq_ignore_ascii_case("isnull") =>
             {
                 ["IS", "NULL"].map(Token::make_keyword).into_iter().for_each(push);
+            }
+            // The parser would forget that there was a `LIMIT`.
+            Token::Word(Word { keyword: Keyword::ALL, .. }) if is_limit => {
+                push(Token::make_keyword("NULL"));
             }
             // The sign in `a>=-1` belongs to the number.
             Token::CustomBinaryOperator(text) if let Some(tokens) = split_signs(text) => {

@@ -45,10 +45,11 @@ impl Value {
             (Value::Int(micros), _) if to.is_time() => cast_time(*micros, from, to, zone)?.into(),
             (Value::Int(value), Type::Bool) => Value::Bool(*value != 0),
             (Value::Int(value), Type::Numeric) => BigDecimal::from(*value).into(),
-            (Value::Int(value), Type::Float4 | Type::Float8) => Value::real(*value as f64, to)?,
+            (Value::Int(value), Type::Float4) => f64::from(*value as f32).into(),
+            (Value::Int(value), Type::Float8) => (*value as f64).into(),
             (Value::Int(value), _) => Value::integer(Some(*value), to)?,
             (Value::Numeric(value), Type::Float4 | Type::Float8) => {
-                Value::real(numeric::to_float(value)?, to)?
+                numeric::to_float(value, to)?.into()
             }
             (Value::Numeric(value), _) => Value::integer(numeric::to_integer(value), to)?,
             (Value::Float(value), Type::Float4) => Value::real(*value, to)?,

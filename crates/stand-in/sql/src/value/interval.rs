@@ -10,8 +10,13 @@ use super::time::{self, DAY, HOUR, MINUTE, SECOND};
 use crate::error::{self, Error, Result, SqlState};
 
 const DAYS_IN_MONTH: f64 = 30.0;
+const SECONDS_IN_DAY: f64 = 86_400.0;
 
-#[derive(Clone, Copy, Debug, Default)]
+/// The units that a time such as `1:02` stands for.
+const CLOCK_UNITS: [Interval; 5] =
+    [of_micros(HOUR), of_micros(MINUTE), of_micros(SECOND), of_micros(1000), of_micros(1)];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Interval {
     pub months: i32,
     pub days: i32,
@@ -29,19 +34,45 @@ impl Interval {
         let mut words = lower.split_ascii_whitespace().peekable();
         words.peek().ok_or_else(malformed)?;
         let mut sum = Interval::default();
+        let mut used_units = Vec::new();
+        let mut has_clock = false;
+        let mut has_fraction = false;
         while let Some(word) = words.next() {
-            sum = match word {
-                "ago" if words.peek().is_none() => sum.negated()?,
-                _ if word.contains(':') => sum.plus(Self::clock(word).ok_or_else(malformed)?)?,
+            let (part, units): (_, &[Interval]) = match word {
+                "ago" if words.peek().is_none() && !used_units.is_empty() => {
+                    sum = sum.negated()?;
+                    break;
+                }
+                _ if word.contains(':') => {
+                    has_clock = true;
+                    (Self::clock(word).ok_or_else(malformed)?, &CLOCK_UNITS)
+                }
                 _ => {
                     let (count, unit) =
                         word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len()));
+                    if count.ends_with('.') && !unit.is_empty() {
+                        return Err(malformed());
+                    }
                     let unit = if unit.is_empty() { words.next().unwrap_or("s") } else { unit };
                     let unit = Self::unit(unit).ok_or_else(malformed)?;
-                    sum.plus(Self::quantity(count.parse().map_err(|_| malformed())?, unit)?)?
+                    let (whole, fraction) = split_count(count).ok_or_else(malformed)?;
+                    has_fraction |= fraction != 0.0;
+                    let part = Self::quantity(whole, fraction, unit)?;
+                    // A fraction of a second stands for the smaller units too.
+                    let is_split_second = unit.micros == SECOND && fraction != 0.0;
+                    (part, if is_split_second { &CLOCK_UNITS[2..] } else { &[unit] })
                 }
             };
+            if units.iter().any(|unit| used_units.contains(unit)) {
+                return Err(malformed());
+            }
+            used_units.extend_from_slice(units);
+            sum = sum.plus(part)?;
         }
+        error::refuse([(
+            has_clock && has_fraction,
+            "an interval with both a fraction and a time",
+        )])?;
         Ok(sum)
     }
 
@@ -54,23 +85,33 @@ impl Interval {
             [hours, minutes, seconds] => [hours, minutes, seconds],
             _ => return None,
         };
-        let minutes = minutes.parse::<u8>().ok().filter(|minutes| *minutes < 60)?;
-        let seconds =
-            seconds.parse::<f64>().ok().filter(|seconds| (0.0..61.0).contains(seconds))?;
-        let rest = i64::from(minutes) * MINUTE + (seconds * 1e6).round_ties_even() as i64;
-        let micros = i64::from(hours.parse::<u32>().ok()?).checked_mul(HOUR)?.checked_add(rest)?;
+        let minutes = time::unsigned::<u8>(minutes).filter(|minutes| *minutes < 60)?;
+        let (seconds, fraction) = split_count(seconds)
+            .filter(|(whole, _)| *whole <= 60.0 && !seconds.starts_with(['+', '-']))?;
+        let rest = i64::from(minutes) * MINUTE
+            + seconds as i64 * SECOND
+            + (fraction * 1e6).round_ties_even() as i64;
+        let micros =
+            i64::from(time::unsigned::<u32>(hours)?).checked_mul(HOUR)?.checked_add(rest)?;
         let sign = if text.starts_with('-') { -1 } else { 1 };
         Some(Interval { micros: sign * micros, ..Interval::default() })
     }
 
-    /// `count` of a unit. A fraction of a year is rounded to whole months.
-    fn quantity(count: f64, unit: Interval) -> Result<Interval> {
-        let is_exact = (count * unit.micros as f64).abs() < 2_f64.powi(53);
+    /// A number of a unit. A fraction of a year is rounded to whole months. Any other is passed down
+    /// to days and microseconds, and half a microsecond is dropped.
+    fn quantity(whole: f64, fraction: f64, unit: Interval) -> Result<Interval> {
+        let is_exact = (whole * unit.micros as f64).abs() < 2_f64.powi(53);
         error::refuse([(!is_exact, "a quantity of over 285 years in hours or smaller units")])?;
-        match unit.months {
-            12 => Interval { months: 1, ..unit }.times((count * 12.0).round_ties_even()),
-            _ => unit.times(count),
+        let mut rest = Interval::default();
+        if unit.months == 12 {
+            rest.months = (fraction * 12.0).round_ties_even() as i32;
+        } else {
+            let days = fraction * (f64::from(unit.months) * DAYS_IN_MONTH + f64::from(unit.days));
+            let micros = days.fract() * DAY as f64 + fraction * unit.micros as f64;
+            rest.days = days as i32;
+            rest.micros = (micros.abs() - 0.5).ceil().copysign(micros) as i64;
         }
+        unit.times(whole)?.plus(rest)
     }
 
     fn unit(name: &str) -> Option<Interval> {
@@ -116,11 +157,17 @@ impl Interval {
         })
     }
 
-    /// A fraction of a month becomes days, and a fraction of a day microseconds.
+    /// A fraction of a month becomes days, and a fraction of a day seconds. As in PostgreSQL, both
+    /// are rounded to six decimals.
     pub fn times(self, factor: f64) -> Result<Interval> {
         let months = f64::from(self.months) * factor;
-        let days = f64::from(self.days) * factor + months.fract() * DAYS_IN_MONTH;
-        let micros = (self.micros as f64 * factor + days.fract() * DAY as f64).round_ties_even();
+        let days = f64::from(self.days) * factor;
+        let rounded = |number: f64| (number * 1e6).round_ties_even() / 1e6;
+        let more_days = rounded(months.fract() * DAYS_IN_MONTH);
+        let seconds = rounded((days.fract() + more_days - more_days.trunc()) * SECONDS_IN_DAY);
+        let days = days.trunc() + more_days.trunc() + (seconds / SECONDS_IN_DAY).trunc();
+        let more_micros = seconds % SECONDS_IN_DAY * 1e6;
+        let micros = (self.micros as f64 * factor + more_micros).round_ties_even();
         let fits = months.abs().max(days.abs()) < i32::MAX.into() && micros.abs() < i64::MAX as f64;
         fits.then_some(Interval { months: months as i32, days: days as i32, micros: micros as i64 })
             .ok_or_else(overflow)
@@ -130,7 +177,7 @@ impl Interval {
     /// microseconds are added as elapsed time.
     pub fn after(self, mut instant: i64, zone: &TimeZone) -> Result<i64> {
         if (self.months, self.days) != (0, 0) {
-            let start = time::to_civil(time::to_local(instant, zone));
+            let start = time::to_civil(time::to_checked_local(instant, zone)?);
             let month = Span::new().try_months(self.months).and_then(|by| start.checked_add(by));
             let days = i64::from(self.days).checked_mul(DAY);
             let local = month.ok().and_then(|month| time::from_civil(month).checked_add(days?));
@@ -157,6 +204,22 @@ impl fmt::Display for Interval {
         write!(f, "{space}{}", if self.micros < 0 { "-" } else { plus })?;
         time::write_clock(self.micros.unsigned_abs(), f)
     }
+}
+
+const fn of_micros(micros: i64) -> Interval {
+    Interval { months: 0, days: 0, micros }
+}
+
+/// The whole part and the fraction of a number such as `-1.5`. They are read apart, so that neither
+/// costs the other any precision.
+fn split_count(text: &str) -> Option<(f64, f64)> {
+    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let is_number = digits.contains(|c: char| c.is_ascii_digit())
+        && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+    let sign = if text.starts_with('-') { -1.0 } else { 1.0 };
+    let read = |text: String| Some(sign * text.parse::<f64>().ok().filter(|_| is_number)?);
+    read(format!("0{whole}")).zip(read(format!("0.{fraction}")))
 }
 
 fn overflow() -> Error {

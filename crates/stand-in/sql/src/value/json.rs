@@ -6,8 +6,9 @@ use std::collections::HashMap;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
+use super::text::is_space;
 use super::{Value, numeric};
-use crate::error::{Error, Result, SqlState};
+use crate::error::{self, Error, Result, SqlState};
 use crate::scheduling::count_work;
 
 /// Each value takes a few hundred bytes while a document is normalised.
@@ -23,9 +24,35 @@ pub(super) fn normalise(text: &str) -> Result<String> {
     if text.len() > MAX_JSONB_VALUES && count_values(text) > MAX_JSONB_VALUES {
         return Err(too_large());
     }
+    check_escapes(text)?;
+    // The JSON parser takes an object with such a key for a value of its own.
+    error::refuse([(text.contains("$serde_json::private::"), "this key in a jsonb")])?;
     let mut normal = String::new();
     write_normal_form(&serde_json::from_str(text).map_err(malformed)?, &mut normal)?;
     count_work(normal.len()).map(|()| normal)
+}
+
+/// Fails if a valid document has an escape that stands for no character of a text. As in
+/// PostgreSQL, a `json` may hold one, but cannot then be taken apart.
+pub(crate) fn check_escapes(json: &str) -> Result<()> {
+    let mut rest = json;
+    let mut units = Vec::new();
+    while let Some((_, escape)) = rest.split_once('\\') {
+        let code = |digits: &str| u16::from_str_radix(digits.get(..4)?, 16).ok();
+        let unit = escape.strip_prefix('u').and_then(code);
+        units.extend(unit);
+        rest = escape.get(if unit.is_some() { 5 } else { 1 }..).unwrap_or_default();
+        if rest.starts_with("\\u") {
+            continue;
+        }
+        for character in char::decode_utf16(units.drain(..)) {
+            if character.map_err(malformed)? == '\0' {
+                return Err(SqlState::UNTRANSLATABLE_CHARACTER
+                    .because("\\u0000 cannot be converted to text"));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// About how many values a document has: one for each comma or opening bracket outside a string.
@@ -93,10 +120,12 @@ pub(crate) fn child<'a>(json: &'a str, step: &Value) -> Option<&'a str> {
 
 /// Follows a path of text steps. In an array, a numeric step is an index.
 pub(crate) fn descendant<'a>(mut json: &'a str, path: &[Value]) -> Result<Option<&'a str>> {
+    let is_padded = path.is_empty() && json.trim_ascii() != json;
+    error::refuse([(is_padded, "an empty path into a json that has space around it")])?;
     for step in path {
         // Each step reads all of what is left.
         count_work(json.len())?;
-        let next = match step.text().parse() {
+        let next = match step.text().trim_start_matches(is_space).parse() {
             _ if step.is_null() => None,
             Ok(index) if json.trim_start().starts_with('[') => child(json, &Value::Int(index)),
             _ => child(json, step),
@@ -118,7 +147,7 @@ fn too_large() -> Error {
     ))
 }
 
-fn malformed(error: serde_json::Error) -> Error {
+fn malformed(error: impl std::fmt::Display) -> Error {
     SqlState::INVALID_TEXT_REPRESENTATION
         .because(format!("invalid input syntax for type json: {error}"))
 }

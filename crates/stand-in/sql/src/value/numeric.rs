@@ -9,7 +9,8 @@ use bytes::{BufMut, BytesMut};
 use snapdex_rows::bigdecimal::num_bigint::{BigInt, Sign};
 use snapdex_rows::bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
 
-use super::take;
+use super::text::parse_float;
+use super::{Type, take};
 use crate::error::{self, Error, Result, SqlState};
 
 /// The maximum number of digits on either side of the decimal point.
@@ -48,10 +49,9 @@ pub(crate) fn from_float(float: f64, digits: usize) -> Result<BigDecimal> {
     bounded(parse(&format!("{float:.*e}", digits - 1))?.normalized())
 }
 
-pub(crate) fn to_float(number: &BigDecimal) -> Result<f64> {
+pub(crate) fn to_float(number: &BigDecimal, kind: Type) -> Result<f64> {
     let (units, scale) = number.as_bigint_and_scale();
-    let float = format!("{units}e{}", -scale).parse::<f64>().ok();
-    float.filter(|float| float.is_finite()).ok_or_else(|| error::out_of_range("double precision"))
+    parse_float(&format!("{units}e{}", -scale), kind)
 }
 
 pub(crate) fn to_integer(number: &BigDecimal) -> Option<i64> {
@@ -66,6 +66,7 @@ pub(crate) fn add(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {
 pub(crate) fn multiply(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
     let (a, a_scale) = a.as_bigint_and_scale();
     let (b, b_scale) = b.as_bigint_and_scale();
+    check_scale(a_scale + b_scale)?;
     bounded(BigDecimal::new(a.as_ref() * b.as_ref(), a_scale + b_scale))
 }
 
@@ -88,6 +89,11 @@ pub(crate) fn remainder(a: &BigDecimal, b: &BigDecimal) -> Result<BigDecimal> {
     }
     let (a, b, scale) = aligned(a, b);
     Ok(BigDecimal::new(a % b, scale))
+}
+
+/// Fails if a result would have more decimals than can be kept. PostgreSQL keeps more.
+pub(crate) fn check_scale(scale: i64) -> Result<()> {
+    if scale > MAX_DIGITS { Err(overflow()) } else { Ok(()) }
 }
 
 /// Rounds to `scale` digits after the point, or before it if `scale` is negative.

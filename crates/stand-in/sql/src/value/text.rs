@@ -77,7 +77,7 @@ fn parse_integer(text: &str, kind: Type) -> Result<Value> {
     }
 }
 
-fn parse_float(text: &str, kind: Type) -> Result<f64> {
+pub(super) fn parse_float(text: &str, kind: Type) -> Result<f64> {
     let trimmed = text.trim_ascii();
     let parsed = match kind {
         Type::Float4 => trimmed.parse::<f32>().map(f64::from),
@@ -106,20 +106,26 @@ fn write_float(
     }
 }
 
+/// Unlike Rust, PostgreSQL takes a vertical tab for white space.
+pub(super) fn is_space(c: char) -> bool {
+    c.is_ascii_whitespace() || c == '\x0b'
+}
+
 fn parse_array(text: &str, element: Type, zone: &TimeZone) -> Result<Value> {
     let malformed = || {
         SqlState::INVALID_TEXT_REPRESENTATION
             .because(format!("malformed array literal: \"{text}\""))
     };
-    let inner = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let mut rest = inner.ok_or_else(malformed)?.trim_ascii_start();
+    let inner =
+        text.trim_matches(is_space).strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let mut rest = inner.ok_or_else(malformed)?.trim_start_matches(is_space);
     if rest.starts_with('{') {
         return Err(error::unsupported("an array of more than one dimension"));
     }
     let mut is_first = true;
     let mut item = |rest: &mut &str| {
         if !std::mem::take(&mut is_first) {
-            *rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
+            *rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
         }
         match take_element(rest).ok_or_else(malformed)? {
             Cow::Borrowed(bare) if bare.eq_ignore_ascii_case("null") => Ok(Value::Null),
@@ -133,7 +139,7 @@ fn parse_array(text: &str, element: Type, zone: &TimeZone) -> Result<Value> {
 fn take_element<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
     let end = rest.find([',', '"', '\\', '{', '}']).unwrap_or(rest.len());
     if end == rest.len() || rest[end..].starts_with(',') {
-        let bare = rest[..end].trim_ascii_end();
+        let bare = rest[..end].trim_end_matches(is_space);
         *rest = &rest[end..];
         return (!bare.is_empty()).then_some(Cow::Borrowed(bare));
     }
@@ -147,7 +153,7 @@ fn take_element<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
             '\\' => item.push(chars.next()?),
             '"' if is_quoted => break,
             '"' | '{' | '}' if !is_quoted => return None,
-            space if space.is_ascii_whitespace() && !is_quoted => {
+            space if is_space(space) && !is_quoted => {
                 item.push(space);
                 continue;
             }
@@ -156,12 +162,12 @@ fn take_element<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
         length = item.len();
     }
     item.truncate(length);
-    *rest = chars.as_str().trim_ascii_start();
+    *rest = chars.as_str().trim_start_matches(is_space);
     Some(Cow::Owned(item))
 }
 
 fn write_array(items: &[Value], kind: Type, zone: &TimeZone, out: &mut impl Write) -> fmt::Result {
-    let is_special = |c: char| c.is_ascii_whitespace() || "{}\",\\\x0b".contains(c);
+    let is_special = |c: char| is_space(c) || "{}\",\\".contains(c);
     out.write_char('{')?;
     for (at, item) in items.iter().enumerate() {
         if at > 0 {

@@ -6,6 +6,7 @@
 
 use std::fmt::{self, Write};
 use std::ops::Range;
+use std::str::FromStr;
 
 use jiff::civil::{Date, DateTime, Time, date};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -46,6 +47,11 @@ pub(crate) fn to_local(instant: i64, zone: &TimeZone) -> i64 {
     instant + i64::from(zone.to_offset(instant_or_last).seconds()) * SECOND
 }
 
+/// Like [`to_local`], for a calculation. Its calendar has only the supported years.
+pub(crate) fn to_checked_local(instant: i64, zone: &TimeZone) -> Result<i64> {
+    checked(Some(to_local(instant, zone)))
+}
+
 /// Converts a local time to an instant. If a daylight-saving change skips or repeats that local
 /// time, the later instant is chosen.
 pub(crate) fn to_instant(local: i64, zone: &TimeZone) -> Result<i64> {
@@ -60,12 +66,15 @@ pub(crate) fn to_instant(local: i64, zone: &TimeZone) -> Result<i64> {
 /// Finds a zone by its name, or by an offset which, as in POSIX, counts westwards: `UTC-05:30`.
 pub(crate) fn zone(name: &str) -> Result<TimeZone> {
     let posix = || {
-        let unnamed = name.split_once('>').map_or(name, |(_, offset)| offset);
+        let bracketed = name.strip_prefix('<').and_then(|rest| rest.split_once('>'));
+        let unnamed = bracketed.map_or(name, |(_, offset)| offset);
         let offset = unnamed.trim_start_matches(|c: char| c.is_ascii_alphabetic());
-        let seconds = if name.eq_ignore_ascii_case("z") { 0 } else { parse_offset(offset)? };
+        // Here `+0530` would be 530 hours.
+        let is_packed = !offset.contains(':') && offset.len() > "+05".len();
+        let seconds = parse_offset(offset).filter(|seconds| !is_packed && seconds % 60 == 0)?;
         Some(TimeZone::fixed(Offset::from_seconds(-seconds).ok()?))
     };
-    TimeZone::get(name).ok().or_else(posix).ok_or_else(|| {
+    TimeZone::get(name).ok().filter(|zone| !zone.is_unknown()).or_else(posix).ok_or_else(|| {
         SqlState::INVALID_PARAMETER_VALUE.because(format!("time zone \"{name}\" not recognized"))
     })
 }
@@ -73,8 +82,16 @@ pub(crate) fn zone(name: &str) -> Result<TimeZone> {
 /// Like [`zone`], but an abbreviation is a fixed offset, even if a zone has the same name.
 /// PostgreSQL reads zones in this way everywhere except in the setting `TimeZone`.
 pub(crate) fn abbreviation_or_zone(name: &str) -> Result<TimeZone> {
-    const HOURS: [(&str, i8); 7] =
-        [("WET", 0), ("CET", 1), ("MET", 1), ("EET", 2), ("EST", -5), ("MST", -7), ("HST", -10)];
+    const HOURS: [(&str, i8); 8] = [
+        ("Z", 0),
+        ("WET", 0),
+        ("CET", 1),
+        ("MET", 1),
+        ("EET", 2),
+        ("EST", -5),
+        ("MST", -7),
+        ("HST", -10),
+    ];
     match HOURS.iter().find(|(abbreviation, _)| abbreviation.eq_ignore_ascii_case(name)) {
         Some((_, hours)) => Ok(TimeZone::fixed(Offset::constant(*hours))),
         None => zone(name),
@@ -91,10 +108,13 @@ fn is_word_and_offset(text: &str) -> bool {
 /// Reads `+05`, `-0530` or `+05:30:10` as seconds.
 fn parse_offset(text: &str) -> Option<i32> {
     let digits = text.strip_prefix(['+', '-'])?;
-    let number = |text: &str| text.parse::<u8>().ok().map(i32::from);
+    let number = |text: &str| unsigned::<u8>(text).map(i32::from);
     let mut parts = digits.split(':');
     let (hours, minutes, seconds) = match parts.next()? {
-        packed if packed.len() == 4 => (number(packed.get(..2)?)?, number(packed.get(2..)?)?, 0),
+        packed if packed.len() > 2 => {
+            let (hours, minutes) = packed.split_at_checked(packed.len() - 2)?;
+            (number(hours)?, number(minutes)?, 0)
+        }
         hours => (
             number(hours)?,
             parts.next().map_or(Some(0), number)?,
@@ -104,6 +124,11 @@ fn parse_offset(text: &str) -> Option<i32> {
     let sign = if text.starts_with('-') { -1 } else { 1 };
     (hours < 16 && minutes < 60 && seconds < 60 && parts.next().is_none())
         .then_some(sign * (hours * 3600 + minutes * 60 + seconds))
+}
+
+/// A number that is written with digits alone.
+pub(super) fn unsigned<T: FromStr>(text: &str) -> Option<T> {
+    text.parse().ok().filter(|_| !text.starts_with('+'))
 }
 
 /// The fields of a timestamp's text, before their ranges are checked.
@@ -119,19 +144,29 @@ impl TimestampFields<'_> {
         let text = &mut rest;
         let date = match take_digits(text) {
             packed if packed.len() == 8 => [&packed[..4], &packed[4..6], &packed[6..]],
-            year if year.len() >= 4 => [year, after(text, &['-', '/'])?, after(text, &['-', '/'])?],
+            year if year.len() >= 4 => {
+                let separator = if text.starts_with('/') { '/' } else { '-' };
+                let mut part = || after(text, separator).filter(|digits| digits.len() <= 2);
+                [year, part()?, part()?]
+            }
             _ => return None,
         };
         let date = [date[0].parse().ok()?, date[1].parse().ok()?, date[2].parse().ok()?];
         let mut clock = [0; 3];
         let mut micros = 0;
-        let mut timed = text.trim_start_matches([' ', 'T', 't']);
+        let mut timed = text.trim_start_matches(' ');
+        timed = timed.strip_prefix(['T', 't']).unwrap_or(timed).trim_start_matches(' ');
         if timed.starts_with(|c: char| c.is_ascii_digit()) {
             clock[0] = take_digits(&mut timed).parse().ok()?;
-            clock[1] = after(&mut timed, &[':'])?.parse().ok()?;
-            clock[2] = after(&mut timed, &[':']).map_or(Ok(0), str::parse).ok()?;
-            micros = after(&mut timed, &['.']).map_or(Some(0), fraction_micros)?;
+            clock[1] = after(&mut timed, ':')?.parse().ok()?;
+            // PostgreSQL would take `12:30.5` for minutes and seconds.
+            if let Some(seconds) = after(&mut timed, ':') {
+                clock[2] = seconds.parse().ok()?;
+                micros = after(&mut timed, '.').map_or(Some(0), fraction_micros)?;
+            }
             rest = timed;
+        } else if !(["", "Z", "z"].contains(&rest) || rest.starts_with([' ', '+'])) {
+            return None;
         }
         Some(TimestampFields { date, clock, micros, zone: rest.trim_ascii() })
     }
@@ -155,8 +190,8 @@ fn take_digits<'a>(text: &mut &'a str) -> &'a str {
     digits
 }
 
-fn after<'a>(text: &mut &'a str, separators: &[char]) -> Option<&'a str> {
-    *text = text.strip_prefix(separators)?;
+fn after<'a>(text: &mut &'a str, separator: char) -> Option<&'a str> {
+    *text = text.strip_prefix(separator)?;
     Some(take_digits(text))
 }
 
@@ -190,6 +225,7 @@ pub(crate) fn parse(text: &str, kind: Type, session_zone: &TimeZone) -> Result<i
         Some(seconds) => checked(Some(local - i64::from(seconds) * SECOND)),
         None if fields.zone.is_empty() => to_instant(local, session_zone),
         None if fields.zone == "Z" => checked(Some(local)),
+        None if fields.zone.starts_with('<') => return Err(malformed()),
         None if is_word_and_offset(fields.zone) => {
             return Err(error::unsupported(format!("\"{}\" after a time", fields.zone)));
         }

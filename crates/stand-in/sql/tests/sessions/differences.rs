@@ -26,6 +26,7 @@ async fn no_clause_is_ignored() {
         "(SELECT -id AS id FROM t) ORDER BY id + 0",
         "((SELECT id FROM t LIMIT 1)) OFFSET 1",
         "SELECT id FROM t LIMIT 1 FETCH FIRST 2 ROWS ONLY",
+        "SELECT id FROM t LIMIT ALL FETCH FIRST 2 ROWS ONLY",
         "SELECT id FROM t WINDOW w AS (ORDER BY nothing)",
         "SELECT * AS everything FROM t",
         "SELECT * FROM (SELECT 1) s (a text)",
@@ -56,11 +57,33 @@ async fn expressions_that_would_differ_are_refused() {
         "SELECT interval '1.5' day",
         "SELECT interval '9007199254740993 us'",
         "SELECT interval '1.55' second (1)",
+        "SELECT interval '1:30 1.1 days'",
+        "SELECT '1 '::json #> '{}'",
+        r#"SELECT '{"$serde_json::private::Number": "1"}'::jsonb"#,
+        "SELECT 9007199254740992 IN (9007199254740993, id::float8) FROM t",
         "SELECT 'axb' ILIKE 'axb' ESCAPE 'X'",
         "CREATE TABLE u (id int PRIMARY KEY, a boolean DEFAULT now() > '2030-01-01')",
         "CREATE TABLE u (id int PRIMARY KEY, a text DEFAULT 'a''''b' || now())",
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_value_that_cannot_be_read_or_held_exactly_is_an_error() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    assert_eq!(session.run("SET TimeZone = 'Asia/Tokyo'").await, "");
+    for (value, state) in [
+        ("timestamp '2020-01-01 12:30.5'", "22007"),
+        ("timestamp '2020-01-01TT12:30'", "22007"),
+        ("now() AT TIME ZONE '+0030'", "22023"),
+        ("timestamptz '9999-12-31 23:00Z' - interval '1 day'", "22008"),
+        ("extract(year FROM timestamptz '9999-12-31 23:00Z')", "22008"),
+        ("1e-600 * 1e-600", "22003"),
+        ("round(1, 1001)", "22003"),
+    ] {
+        assert_eq!(session.run(&format!("SELECT {value}")).await, state, "{value}");
+    }
 }
 
 #[tokio::test]
