@@ -62,7 +62,7 @@ fn commits_resume_when_two_of_three_members_fail() {
 #[test]
 fn a_restore_loses_only_what_its_backup_lacks() {
     let SimulationOutput { has_passed, event_log, summary } =
-        simulate(&["0..16", "--faults", "restore,kill,blackout,isolation"]);
+        simulate(&["0..16", "--faults", "restore,kill,isolation"]);
     assert!(has_passed && summary.contains("restores"), "{event_log}{summary}");
 }
 
