@@ -190,7 +190,10 @@ impl Group {
             let have_met = !peer.unheard.has(member.me) && !member.unheard.has(peer.me);
             let conflict =
                 || compares && member.history(scope).conflicts_with(&peer.history(scope));
-            peer.me != member.me && have_met && !conflict()
+            peer.me != member.me
+                && have_met
+                && !conflict()
+                && !member.breaks_promise_to(scope, peer)
         })
     }
 
@@ -402,8 +405,10 @@ impl Group {
                     false => ExclusivePartnerPromise { id: 0, term: 0, last: LogId::default() },
                 };
                 let membership = member.membership();
+                let shown = (scope.is_restored && scope.has(ProtocolSafeguard::PromisedHistory))
+                    .then_some((member.term, member.log, member.commit));
                 self.members[peer].held =
-                    Some(HeldPartnerPromise { from: at, promise, membership });
+                    Some(HeldPartnerPromise { from: at, promise, membership, shown });
             }
             Action::DropPromise(at) => self.members[at].held = None,
             Action::Restore(at) => {

@@ -55,6 +55,8 @@ pub struct HeldPartnerPromise {
     pub promise: ExclusivePartnerPromise,
     /// The membership that it was given under, and the index of its entry.
     pub membership: (Entry, usize),
+    /// The giver's term, log and commit index, if the group is ever restored.
+    pub shown: Option<(u8, Log, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -138,6 +140,15 @@ impl Member {
             commit: self.commit as u64,
             commit_term: self.term.into(),
         }
+    }
+
+    /// Whether its log conflicts with the one that came with a promise of its own that `peer` holds.
+    pub fn breaks_promise_to(&self, scope: &ModelBounds, peer: &Member) -> bool {
+        let shown = peer.held.filter(|held| held.from == self.me).and_then(|held| held.shown);
+        shown.filter(|_| self.rejoin.min_term().is_none()).is_some_and(|(term, log, commit)| {
+            let earlier = Member { term, log, commit, ..self.clone() };
+            self.history(scope).conflicts_with(&earlier.history(scope))
+        })
     }
 
     pub fn append(&mut self, entry: Entry) {

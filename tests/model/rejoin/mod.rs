@@ -83,6 +83,8 @@ pub enum ProtocolSafeguard {
     InheritingPromise,
     /// The pairing promise's own term and log count towards `min_term` and `min_log`.
     PromisedBounds,
+    /// A later boot compares its log with the one that came with the pairing promise.
+    PromisedHistory,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.

@@ -135,6 +135,32 @@ fn a_restore(is_ahead: bool) -> ModelBounds {
     ModelBounds { terms: 4, losses: 0, compares: true, is_restored: true, opening, ..three() }
 }
 
+/// After a restore, 0 and 1 commit without 2, whose log then agrees with both histories.
+fn a_partner_before_the_fork() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Stand(1),
+        Stand(1),
+        AskVote(1, 0),
+        Win(1),
+        Restore(1),
+        AskReport(0, 1),
+        AskReport(0, 2),
+        AskReport(1, 0),
+        AskReport(1, 2),
+        AskReport(2, 0),
+        AskReport(2, 1),
+        Stand(0),
+        AskVote(0, 1),
+        Win(0),
+        Replicate(0, 1),
+        Commit(0),
+        Propose(0),
+        Replicate(0, 1),
+        Commit(0),
+    ];
+    ModelBounds { proposals: 2, promises: 1, opening: OPENING, ..a_restore(true) }
+}
+
 fn four_that_shrink() -> ModelBounds {
     ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
@@ -161,6 +187,7 @@ fn nor_do_two_members_that_pair_up() {
 fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
     holds(ModelBounds { terms: 3, ..a_restore(false) });
     holds(a_restore(true));
+    holds(a_partner_before_the_fork());
     holds(three_that_compare());
 }
 
@@ -181,6 +208,7 @@ fn every_guard_is_needed() {
         (three_that_pair(), KeepingPromise, KEPT),
         (a_pairing_promise_outlives_a_boot(), InheritingPromise, KEPT),
         (three_that_pair(), PromisedBounds, KEPT),
+        (a_partner_before_the_fork(), PromisedHistory, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),

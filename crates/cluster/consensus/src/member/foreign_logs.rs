@@ -57,8 +57,8 @@ impl Member {
     }
 
     pub(super) fn say_hello(&mut self, to: MemberId, wants_reply: bool) {
-        let holds_promise = self.pairing.held_from(to).is_some();
-        let greeting = Greeting { history: self.history(), holds_promise };
+        let promised = self.pairing.promised_history(to).cloned();
+        let greeting = Greeting { history: self.history(), promised };
         self.send(to, MessageBody::Hello { wants_reply, greeting: greeting.into() });
     }
 
@@ -69,8 +69,11 @@ impl Member {
             let is_foreign = conflict(&own, &greeting.history);
             self.sessions.greeted(peer, greeting.history.clone(), is_foreign);
             // A partner that holds the promise of our earlier boot was a majority with that boot.
-            let is_by_partner = greeting.holds_promise && self.rejoin.min_term().is_none();
-            if is_foreign && (is_by_partner || self.is_outvoted(&own)) {
+            // Its own log may end before the fork, so the log of that boot is compared too.
+            let promised = greeting.promised.as_ref().filter(|_| self.rejoin.min_term().is_none());
+            let is_by_partner =
+                promised.is_some_and(|it| is_foreign || it.is_well_formed() && conflict(&own, it));
+            if is_by_partner || is_foreign && self.is_outvoted(&own) {
                 self.is_foreign = true;
                 self.step_down();
             }

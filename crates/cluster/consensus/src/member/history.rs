@@ -23,7 +23,8 @@
 //! A commit index is saved late, so it cannot be the only evidence of what is committed. A leader
 //! therefore logs nothing more until the first entry of its term is committed. Any log that has a
 //! second entry of a term then proves that the first was committed in that term. So every disk that
-//! has an acknowledged proposal can defend it against a log from another history.
+//! has an acknowledged proposal can defend it against a history that forked before its term began.
+//! Against a copy that was made within the term, there is only the commit index.
 
 use serde::{Deserialize, Serialize};
 

@@ -35,7 +35,7 @@ pub trait LogReader: Send {
     fn read(&self, low: u64, high: u64, max_bytes: u64) -> Vec<Entry>;
 }
 
-/// Raft's HardState. The commit index is saved only when something else has to be written.
+/// Raft's HardState. The commit index is usually saved only when something else has to be written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredHardState {
     pub term: u64,

@@ -66,6 +66,9 @@ use crate::types::{Options, Progress, StartMode, Status};
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
 const HEARTBEAT_TICKS: u64 = 3;
+/// In a group whose data cannot be recomputed, a commit index is saved by itself once nothing else
+/// has been written for this long.
+const IDLE_COMMIT_TICKS: u64 = 4;
 /// The most messages that may be in flight to one follower.
 const WINDOW_MESSAGES: usize = 64;
 /// The most that one message or one delivery holds, unless it is a single entry.
@@ -123,6 +126,7 @@ pub struct Member {
     rejections: PendingRejections,
     applied: ApplyProgress,
     unsynced: VecDeque<UnsyncedWrite>,
+    last_write_tick: u64,
     effects: MemberEffects,
     ticks: u64,
     random: SmallRng,
@@ -203,6 +207,7 @@ impl Member {
             rejections: PendingRejections::default(),
             applied,
             unsynced: VecDeque::new(),
+            last_write_tick: 0,
             effects: MemberEffects::default(),
             ticks: 0,
             random: SmallRng::seed_from_u64(boot),
@@ -372,8 +377,12 @@ impl Member {
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
         let is_whole = matches!(hard.provenance, LogProvenance::WholeIn(_));
         let recovers = is_whole && hard.provenance != log.store.hard.provenance;
-        if changes_vote || recovers || settles || meta.is_some() || !entries.is_empty() {
+        // Only the commit index defends a term's last entries against a copy that forked before them.
+        let is_idle = self.ticks >= self.last_write_tick + IDLE_COMMIT_TICKS;
+        let defends = is_whole && is_idle && !newly_committed.is_empty();
+        if changes_vote || recovers || settles || defends || meta.is_some() || !entries.is_empty() {
             log.store.hard = hard;
+            self.last_write_tick = self.ticks;
             self.unsynced.push_back(UnsyncedWrite {
                 last: log.last_index(),
                 changes_vote: changes_vote || recovers,

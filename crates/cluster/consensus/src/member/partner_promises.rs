@@ -34,6 +34,7 @@
 use rand::RngExt;
 use snapdex_protocol::MemberId;
 
+use super::history::History;
 use super::rejoin::SILENCE_TICKS;
 use super::wire::{ExclusivePartnerPromise, LogId, MessageBody, PartnerPromiseMessage};
 use super::{HEARTBEAT_TICKS, Member};
@@ -55,7 +56,7 @@ pub struct PartnerPromises {
 struct RequestedPartnerPromise {
     partner: MemberId,
     id: u64,
-    held: Option<ExclusivePartnerPromise>,
+    held: Option<(ExclusivePartnerPromise, History)>,
 }
 
 /// The promise that this member, or an earlier boot of it, has given.
@@ -95,7 +96,12 @@ impl PartnerPromises {
     }
 
     pub fn held_from(&self, peer: MemberId) -> Option<ExclusivePartnerPromise> {
-        self.asked.as_ref().filter(|asked| asked.partner == peer)?.held
+        Some(self.asked.as_ref().filter(|asked| asked.partner == peer)?.held.as_ref()?.0)
+    }
+
+    /// The history that came with the promise that this member holds from `peer`.
+    pub fn promised_history(&self, peer: MemberId) -> Option<&History> {
+        Some(&self.asked.as_ref().filter(|asked| asked.partner == peer)?.held.as_ref()?.1)
     }
 
     pub fn forget_held(&mut self) {
@@ -196,7 +202,7 @@ impl Member {
             let message =
                 match state == PartnerPromiseState::Void || can_judge && wanted != Some(partner) {
                     true => PartnerPromiseMessage::Withdraw { id: promise.id },
-                    false => PartnerPromiseMessage::Promise(promise),
+                    false => PartnerPromiseMessage::Promise(promise, self.history().into()),
                 };
             self.send(partner, MessageBody::Pairing(message));
         }
@@ -221,12 +227,20 @@ impl Member {
                     promise,
                     state: PartnerPromiseState::Binding,
                 });
-                PartnerPromiseMessage::Promise(promise)
+                PartnerPromiseMessage::Promise(promise, self.history().into())
             }
-            PartnerPromiseMessage::Promise(promise) if !promise.is_well_formed() => return,
-            PartnerPromiseMessage::Promise(promise) => match &mut self.pairing.asked {
+            PartnerPromiseMessage::Promise(promise, history)
+                if !promise.is_well_formed() || !history.is_well_formed() =>
+            {
+                return;
+            }
+            PartnerPromiseMessage::Promise(promise, history) => match &mut self.pairing.asked {
                 Some(asked) if is_asked(asked, promise.id) => {
-                    asked.held.get_or_insert(promise);
+                    // The latest is kept, or it would grow too old to be compared. But a later boot
+                    // may have lost entries that the first had.
+                    if asked.held.is_none() || history.last >= promise.last {
+                        asked.held = Some((promise, *history));
+                    }
                     return;
                 }
                 _ => PartnerPromiseMessage::Release { id: promise.id },

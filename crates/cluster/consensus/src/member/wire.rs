@@ -90,8 +90,8 @@ pub enum MessageBody {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub history: History,
-    /// Whether the sender holds a pairing promise from the receiver.
-    pub holds_promise: bool,
+    /// If the sender holds a pairing promise from the receiver, the history that came with it.
+    pub promised: Option<History>,
 }
 
 /// How good a leader a member would be.
@@ -148,14 +148,15 @@ pub struct ExclusivePartnerPromise {
 }
 
 /// How a promise is given and taken back.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartnerPromiseMessage {
     /// `membership` is the entry that made the sender's membership.
     RequestPromise {
         id: u64,
         membership: LogId,
     },
-    Promise(ExclusivePartnerPromise),
+    /// With the sender's history, which tells the promise's `last` from an entry of another history.
+    Promise(ExclusivePartnerPromise, Box<History>),
     Withdraw {
         id: u64,
     },

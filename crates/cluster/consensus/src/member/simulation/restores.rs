@@ -4,7 +4,7 @@
 use snapdex_protocol::status::RejoinObstacle;
 
 use super::machine::Disk;
-use super::scenarios::{A, B, C, nobody_leads, restart, settled, split};
+use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
 
 /// A quiet group of three that joins as the stores do.
@@ -88,6 +88,66 @@ fn a_partner_that_holds_a_promise_speaks_for_the_majority() {
     world.run_until(|world| world.abandoned == 1);
     world.commit();
     world.recover();
+}
+
+/// B's own log agrees with both histories, so only C's promise can show which of them C had.
+#[test]
+fn a_partner_from_before_the_fork_lets_no_abandoned_disk_rejoin() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 3, false);
+    world.run_until(|world| (0..3).all(|at| world.is_voting(at)));
+    split(&mut world, &[&[A, C]]);
+    world.commit();
+
+    world.machines[A].crash(0);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => PacketFate::Lost,
+        None => PacketFate::Arrives,
+    });
+    [B, C].iter().for_each(|&at| world.member(at).unwrap().set_down(&[id(A)]));
+    world.run_until(|world| world.member(B).unwrap().progress().holds_promise);
+    world.put_back(C, &abandoned[C]);
+    world.network = Box::new(|_| PacketFate::Arrives);
+    world.run(5);
+    assert_eq!(world.abandoned, 1);
+    world.recover();
+}
+
+/// Runs a copy of the group, while the group itself commits one more entry in the same term. Then
+/// all restart after `idle_seconds`, and C has the copy's disk.
+fn meet_a_copy_after_one_more_commit(idle_seconds: u64) {
+    let mut world = stores();
+    let backup = world.back_up();
+    let original = Vec::from_iter(world.machines.iter_mut().map(std::mem::take));
+    world.restore(&backup);
+    work(&mut world, 1);
+    let copy = world.disk(C);
+
+    world.machines = original;
+    world.checker.restore(&backup.checker);
+    let acknowledged = world.checker.acknowledged;
+    let leader = (0..3).find(|&at| world.leads(at)).unwrap();
+    world.propose(leader);
+    world.run_until(|world| world.checker.acknowledged > acknowledged);
+    world.run(idle_seconds);
+    restart_all(&mut world);
+    world.put_back(C, &copy);
+    world.run(5);
+    assert!(!world.leads(C) && world.obstacle(A) != Some(RejoinObstacle::Foreign));
+    world.restart_with(C, Disk::default());
+    world.recover();
+}
+
+#[test]
+fn the_last_commit_of_an_idle_group_is_defended_against_a_copy() {
+    meet_a_copy_after_one_more_commit(1);
+}
+
+/// This shows an open bug: no disk says yet that the entry is committed, so the copy overwrites it.
+#[test]
+#[should_panic(expected = "terms differ")]
+fn a_commit_just_before_a_power_cut_is_defended_against_a_copy() {
+    meet_a_copy_after_one_more_commit(0);
 }
 
 #[test]
