@@ -42,6 +42,8 @@ struct RandomFaultInjector {
     restore_points: Option<Vec<GroupBackup>>,
     /// From a restore until every disk has a proposal of the new history: the last proposal before it.
     restored_after: Option<u64>,
+    /// The members that have not recovered since the last restore, so that their disks are still copies.
+    copies: BTreeSet<usize>,
 }
 
 impl RandomFaultInjector {
@@ -73,6 +75,7 @@ impl RandomFaultInjector {
             suspected: None,
             restore_points: None,
             restored_after: None,
+            copies: BTreeSet::new(),
         }
     }
 
@@ -96,6 +99,7 @@ impl RandomFaultInjector {
         if self.damaged.iter().all(|&at| self.world.is_recovered(at)) {
             self.damaged.clear();
         }
+        self.copies.retain(|&at| !self.world.is_recovered(at));
         // A crash in the middle of a restore can leave it looking like a loss.
         if self.restored_after.is_some() {
             self.world.accept_loss();
@@ -119,6 +123,7 @@ impl RandomFaultInjector {
                 (0..self.size).for_each(|at| self.backups[at].push(world.disk(at)));
                 world.restore(point);
                 self.restored_after = last;
+                self.copies = (0..self.size).collect();
             }
             _ => points.push(world.back_up()),
         }
@@ -305,10 +310,15 @@ fn run_with_restores(seed: u64, size: usize) -> u64 {
     (0..size).for_each(|at| chaos.world.restart_with(at, Disk::default()));
     chaos.world.recover();
     (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
+    // If most disks are copies or have been replaced, the stores must wait for an operator.
+    let needs_operator =
+        chaos.restored_after.is_some() || 2 * chaos.copies.union(&chaos.damaged).count() > size;
     let mut world = chaos.world;
     world.end_faults();
     world.run_until(|world| {
-        chaos.restored_after.inspect(|_| world.accept_loss());
+        if needs_operator {
+            world.accept_loss();
+        }
         world.has_arrived()
     });
     world.recover();
