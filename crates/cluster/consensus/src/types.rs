@@ -99,8 +99,8 @@ pub struct Status {
     pub obstacle: Option<RejoinObstacle>,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
-    /// Whether its log does not reach the caller's checkpoint. It then neither leads nor takes
-    /// entries until it has a leader's checkpoint.
+    /// Whether its log ends before the caller's checkpoint, or begins after it. The caller can then
+    /// apply nothing until it has a peer's checkpoint.
     pub needs_checkpoint: bool,
 }
 

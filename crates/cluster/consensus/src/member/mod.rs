@@ -227,7 +227,8 @@ impl Member {
             voting: is_active && self.is_voter(self.me()),
             obstacle: self.obstacle(),
             went_back: self.provenance.went_back,
-            needs_checkpoint: self.applied.must_be_replaced(),
+            needs_checkpoint: self.applied.must_be_replaced()
+                || self.applied.delivered() < self.raft.store().base().index,
         }
     }
 

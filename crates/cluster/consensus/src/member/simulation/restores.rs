@@ -265,3 +265,13 @@ fn copies_of_every_disk_are_a_restore() {
     [B, C].iter().for_each(|&at| world.restart_with(at, world.disk(at).copied()));
     all_wait(&mut world, &[B, C], RejoinObstacle::MajorityLost);
 }
+
+#[test]
+fn a_member_says_when_its_checkpoint_is_from_before_its_log_begins() {
+    let mut world = settled(3);
+    checkpoint_all(&mut world);
+    let member = world.member(C).unwrap();
+    assert!(!member.status().needs_checkpoint);
+    member.restart_after(member.progress().base - 1);
+    assert!(member.status().needs_checkpoint);
+}
