@@ -11,7 +11,11 @@
 //! When it moves entries to another file, the engine writes several batches to one fsync. A power cut
 //! could then tear a batch that is not the last, which its recovery does not notice. So each of those
 //! writes is synced.
+//!
+//! The engine's recovery takes a bad batch at the end of a file for a torn write, and cuts it off. A
+//! batch that is known to have been synced cannot be torn, so that cut is refused as damage.
 
+use std::ffi::OsString;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -21,8 +25,10 @@ use std::sync::{Arc, OnceLock};
 
 use nix::errno::Errno;
 use nix::libc::EIO;
+use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
+use super::reach::RewriteReach;
 use super::zero_fill::ZeroFillWriter;
 
 /// The extension of the files to which batches are appended.
@@ -33,7 +39,7 @@ pub const REWRITE_EXTENSION: &str = "rewrite";
 type RaftEngine = raft_engine::Engine<ErrorTrackingFileSystem>;
 
 /// An open engine. Everything was synced when it was written, so errors on closing are ignored.
-pub struct Engine(Option<RaftEngine>);
+pub struct Engine(Option<RaftEngine>, ErrorTrackingFileSystem);
 
 /// The ordinary file system, which remembers the first call that failed.
 #[derive(Clone, Default)]
@@ -42,6 +48,9 @@ pub struct ErrorTrackingFileSystem {
     /// While it opens, the engine reads to the end of each file. Later, reaching the end is an
     /// error.
     is_open: Arc<AtomicBool>,
+    /// As it was saved before this start.
+    saved_rewrite_reach: Option<RewriteReach>,
+    unsaved_rewrite_reach: Arc<Mutex<Option<RewriteReach>>>,
 }
 
 /// A call to the file system that failed.
@@ -60,8 +69,10 @@ enum Call {
 
 pub struct LogFile {
     plain: Arc<<DefaultFileSystem as FileSystem>::Handle>,
-    permission: Permission,
+    name: OsString,
     syncs_each_write: bool,
+    /// Recovery must not cut the file shorter than this.
+    synced_bytes: u64,
     files: ErrorTrackingFileSystem,
 }
 
@@ -84,7 +95,12 @@ impl Engine {
         files.is_open.store(false, SeqCst);
         let engine = RaftEngine::open_with_file_system(config, Arc::new(files.clone()))?;
         files.is_open.store(true, SeqCst);
-        Ok(Engine(Some(engine)))
+        Ok(Engine(Some(engine), files.clone()))
+    }
+
+    /// How far moved entries have been synced, if any have been since the last call.
+    pub fn take_rewrite_reach(&self) -> Option<RewriteReach> {
+        self.1.unsaved_rewrite_reach.lock().take()
     }
 }
 
@@ -103,6 +119,10 @@ impl Drop for Engine {
 }
 
 impl ErrorTrackingFileSystem {
+    pub fn new(saved_rewrite_reach: Option<RewriteReach>) -> Self {
+        ErrorTrackingFileSystem { saved_rewrite_reach, ..Default::default() }
+    }
+
     /// The first call that failed, if one has.
     pub fn first_error(&self) -> Option<FileError> {
         let &(call, code) = self.first_error.get()?;
@@ -120,12 +140,13 @@ impl ErrorTrackingFileSystem {
     fn wrap(
         &self,
         path: &Path,
-        permission: Permission,
         opened: io::Result<<DefaultFileSystem as FileSystem>::Handle>,
+        synced_bytes: u64,
     ) -> io::Result<LogFile> {
         Ok(LogFile {
             plain: Arc::new(self.track(Call::Other, opened)?),
-            permission,
+            name: path.file_name().unwrap_or_default().into(),
+            synced_bytes,
             syncs_each_write: is_of_kind(path, REWRITE_EXTENSION),
             files: self.clone(),
         })
@@ -148,11 +169,19 @@ impl FileSystem for ErrorTrackingFileSystem {
     type Writer = LogFileWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), Permission::ReadWrite, DefaultFileSystem.create(&path))
+        self.wrap(path.as_ref(), DefaultFileSystem.create(&path), 0)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), permission, DefaultFileSystem.open(&path, permission))
+        let synced_bytes = match (permission, &self.saved_rewrite_reach) {
+            // These are the older files, each of which was synced before the next was created.
+            (Permission::ReadOnly, _) => u64::MAX,
+            (Permission::ReadWrite, Some(reach)) if path.as_ref().ends_with(&reach.file_name) => {
+                reach.synced_bytes
+            }
+            (Permission::ReadWrite, _) => 0,
+        };
+        self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission), synced_bytes)
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -179,6 +208,9 @@ impl Write for LogFileWriter {
         let written = self.file.files.track(Call::Other, self.plain.write(bytes))?;
         if self.file.syncs_each_write {
             self.file.sync()?;
+            let synced_bytes = self.plain.stream_position()?;
+            let reach = RewriteReach { file_name: self.file.name.clone(), synced_bytes };
+            *self.file.files.unsaved_rewrite_reach.lock() = Some(reach);
         }
         Ok(written)
     }
@@ -222,10 +254,8 @@ impl Seek for LogFileReader {
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        // Only the newest files are opened for writing, but the engine takes a flaw at the end of
-        // any file for a torn write. The system's refusal would hide that this is damage.
-        if self.permission == Permission::ReadOnly {
-            let flaw = "the last batch of a file that was complete is damaged";
+        if (offset as u64) < self.synced_bytes {
+            let flaw = format!("{} has a bad batch at byte {offset}", self.name.display());
             return Err(io::Error::new(io::ErrorKind::InvalidData, flaw));
         }
         self.files.track(Call::Other, self.plain.truncate(offset))

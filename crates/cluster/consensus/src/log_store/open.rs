@@ -28,7 +28,7 @@ use snapdex_protocol::is_damage;
 use super::engine::{
     APPEND_EXTENSION, Engine, ErrorTrackingFileSystem, FileError, REWRITE_EXTENSION, is_of_kind,
 };
-use super::reach::{self, Reach};
+use super::reach::{self, Reach, RewriteReach};
 use super::{BATCH_BYTES, EntryIndexAccessor, LogStore};
 use crate::types::{Error, GroupId};
 
@@ -54,10 +54,10 @@ impl LogStore {
             true => damaged(format!("its newest file cannot be read: {error}")),
             false => failed(error),
         })?;
+        let files = ErrorTrackingFileSystem::new(RewriteReach::read(dir).map_err(failed)?);
         undo.fill(&newest).map_err(failed)?;
 
         // The engine has assertions about its files, which a damaged folder may break.
-        let files = ErrorTrackingFileSystem::default();
         let recover = || LogStore::recover(dir, file_bytes, &newest, &files);
         let opened = catch_unwind(AssertUnwindSafe(recover))
             .unwrap_or_else(|_| Err(flaw("its files contradict one another")));
@@ -116,14 +116,18 @@ impl LogStore {
         Ok(disk)
     }
 
-    /// Saves the number of the last synced batch, if it differs from `noted`. It fails if the
-    /// newest log file has been deleted, because writes to a deleted file would keep succeeding.
+    /// Saves the number of the last synced batch, if it differs from `noted`, and how far moved
+    /// entries reach. It fails if the newest log file has been deleted, because writes to a deleted
+    /// file would keep succeeding.
     pub(super) fn record_last_batch(&self, noted: &mut u64) -> io::Result<()> {
         let _purging = self.purging.lock();
         let dir = Path::new(self.engine.path());
         let last_batch = self.batches.load(SeqCst);
         if std::mem::replace(noted, last_batch) != last_batch {
             self.reach.save(dir, last_batch)?;
+        }
+        if let Some(reach) = self.engine.take_rewrite_reach() {
+            reach.save(dir)?;
         }
         let (_, newest) = self.engine.file_span(LogQueue::Append);
         dir.join(format!("{newest:016}.{APPEND_EXTENSION}")).metadata().map(drop)

@@ -8,8 +8,13 @@
 //! - The file `reach` is written every few seconds. It survives when the log's end is cut off.
 //!
 //! A seal begins with a random salt, so that no client can put one in a row.
+//!
+//! Old entries that the engine moves to other files get no numbers, and their first copies are
+//! deleted. So how far they reach is recorded apart, in bytes: see [`RewriteReach`].
 
+use std::ffi::{OsStr, OsString};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use memchr::memmem;
@@ -19,6 +24,7 @@ use snapdex_protocol::{is_damage, read_checksummed, write_checksummed};
 use super::engine::Engine;
 
 const FILE: &str = "reach";
+const REWRITE_FILE: &str = "rewrite-reach";
 /// The numbers and the seals are stored under an id that no group has.
 const NUMBERING: u64 = u64::MAX;
 pub(super) const NUMBER_KEY: &[u8] = b"batch";
@@ -34,10 +40,7 @@ impl Reach {
     /// Finds the last batch that is known to have been synced, given the bytes of the newest file.
     /// What the seals show is saved, because the engine's recovery may cut them off.
     pub fn find(dir: &Path, newest_file: &[u8]) -> io::Result<(Reach, u64)> {
-        let saved = match read_checksummed(&dir.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => vec![],
-            saved => saved?,
-        };
+        let saved = read_record(&dir.join(FILE))?;
         let noted = number_in(&saved).unwrap_or(0);
         let salt = saved.get(size_of::<u64>()..).and_then(|salt| salt.try_into().ok());
         let reach = Reach { salt: salt.unwrap_or_else(rand::random) };
@@ -60,6 +63,36 @@ impl Reach {
         let mut seal = LogBatch::default();
         seal.put(NUMBERING, SEAL_KEY.into(), [&self.salt[..], &synced.to_le_bytes()].concat())?;
         engine.write(&mut seal, false).map(drop)
+    }
+}
+
+/// How much of the newest file of moved entries has been synced.
+#[derive(Clone)]
+pub struct RewriteReach {
+    pub file_name: OsString,
+    pub synced_bytes: u64,
+}
+
+impl RewriteReach {
+    pub fn read(dir: &Path) -> io::Result<Option<RewriteReach>> {
+        let saved = read_record(&dir.join(REWRITE_FILE))?;
+        Ok(saved.split_first_chunk().map(|(synced_bytes, name)| RewriteReach {
+            file_name: OsStr::from_bytes(name).into(),
+            synced_bytes: u64::from_le_bytes(*synced_bytes),
+        }))
+    }
+
+    pub fn save(&self, dir: &Path) -> io::Result<()> {
+        let record = [&self.synced_bytes.to_le_bytes(), self.file_name.as_bytes()].concat();
+        write_checksummed(&dir.join(REWRITE_FILE), &record)
+    }
+}
+
+/// A record that is missing or damaged shows nothing, so it reads as empty.
+fn read_record(path: &Path) -> io::Result<Vec<u8>> {
+    match read_checksummed(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(vec![]),
+        saved => saved,
     }
 }
 

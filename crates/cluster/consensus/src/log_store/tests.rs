@@ -319,6 +319,47 @@ fn no_flipped_bit_in_the_latest_batches_silently_drops_an_entry() {
     }
 }
 
+/// The log has older files, and a newest file of moved entries that exist nowhere else.
+#[test]
+fn a_flipped_bit_in_any_file_is_harmless_or_is_found_as_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = LogStore::open_sized(dir.path(), 256).unwrap();
+    let append = |group| {
+        let mut log = GroupLog::new(StoredLog::default(), disk.log_reader(group));
+        let entries =
+            vec![Entry { index: 1, term: 1, data: vec![7; 99].into(), ..Entry::default() }];
+        log.append(&entries);
+        log.hard.term = 1;
+        let meta = log.take_meta();
+        let change = LogChange::Write(log.write(false, entries, meta));
+        disk.write(vec![(group, change, ())], drop).unwrap();
+    };
+    (0..2).map(GroupId).for_each(append);
+    disk.engine.purge_manager().must_rewrite_append_queue(None, None);
+    (2..4).map(GroupId).for_each(append);
+    disk.record_last_batch(&mut 0).unwrap();
+    drop(disk);
+
+    let read = |file: fs::DirEntry| (file.file_name(), fs::read(file.path()).unwrap());
+    let files: Vec<_> = fs::read_dir(dir.path()).unwrap().flatten().map(read).collect();
+    for (name, sound) in &files {
+        for at in (0..sound.len()).step_by(37) {
+            let copy = tempfile::tempdir().unwrap();
+            files
+                .iter()
+                .for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes).unwrap());
+            let mut flipped = sound.clone();
+            flipped[at] ^= 1;
+            fs::write(copy.path().join(name), flipped).unwrap();
+            let is_right = match LogStore::open(copy.path()) {
+                Ok(disk) => (0..4).all(|group| disk.load(GroupId(group)).unwrap().last == 1),
+                Err(error) => matches!(error, crate::Error::Damaged { .. }),
+            };
+            assert!(is_right, "byte {at} of {name:?}");
+        }
+    }
+}
+
 #[test]
 fn a_flaw_at_the_end_of_an_older_file_is_damage_and_not_a_failed_disk() {
     let dir = tempfile::tempdir().unwrap();
