@@ -40,3 +40,22 @@ already asked whether its segments were intact before it used a result. What is 
 ## What it costs
 
 A resident segment costs one copy when it is opened. A block that is not cached costs a signal, a read, a checksum, a copy and a change of protection.
+
+One node with four cores had 3 million Larkspur listings in 338 MiB of segments, and no writes. It was restarted for each run, and took 3,000 searches to warm up and 3,000 that were
+measured, from four clients. They were words, categories and sellers, most with five facets. The machine was heavily loaded, so only CPU time was measured, and differences below a third are noise.
+The files stayed in the page cache, so these figures include no reads from a disk.
+
+| `--segment-memory` | the node's CPU per search, µs | its memory, MiB | of which the kernel can reclaim |
+|---|---|---|---|
+| before, with mappings | 1,020; 720; 950 | 417 | 346 |
+| the default: all resident | 950; 640; 870 | 432 | 20 |
+| 354: some paged, and all fit | 590; 730; 690 | 420 | 20 |
+| 169: half of the index | 4,520; 4,320; 3,730 | 260 | 20 |
+| 84: a quarter | 10,350; 9,940; 9,330 | 170 | 20 |
+
+So an index that fits costs no CPU that we could measure. **With room for half of it, a search costs about five times the CPU, and with a quarter about eleven times.** With mappings, half
+[cost 2.6 times](larger-than-memory.md#half-of-the-memory), in another experiment. And by default a node now has room for a third of the machine's memory, where the page cache could use all that was free.
+The page cache also keeps its own copy of a file that was read, until it needs the room.
+
+Resident segments keep text that nobody reads, while the paged ones evict columns. With half of the limit for resident segments in place of three quarters, one run of each took 2,980 and 6,800 µs in place of 4,870 and 10,830.
+With none it took 2,720 and 5,060. We kept three quarters, so that more indexes need no faults at all. To make resident segments paged once memory runs short would get both, and has not been tried.
