@@ -28,7 +28,12 @@ pub fn set_aside_if_asked(dir: &Path) -> io::Result<()> {
     }
     for name in FILES {
         if dir.join(name).try_exists()? {
-            fs::rename(dir.join(name), next.join(name))?;
+            // A start that was cut short may have moved one of this name already.
+            let mut kept = next.join(name);
+            while kept.try_exists()? {
+                kept.add_extension("again");
+            }
+            fs::rename(dir.join(name), kept)?;
         }
     }
     sync_folders(&[&next, dir])?;
@@ -44,4 +49,21 @@ pub fn set_aside_if_asked(dir: &Path) -> io::Result<()> {
 
 fn sync_folders(folders: &[&Path]) -> io::Result<()> {
     folders.iter().try_for_each(|folder| File::open(folder)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_is_there_again_after_a_crash_is_set_aside_too() {
+        let dir = tempfile::tempdir().unwrap();
+        set_aside_at_next_start(dir.path()).unwrap();
+        for folder in ["log/log", "abandoned/next/log/log"] {
+            fs::create_dir_all(dir.path().join(folder)).unwrap();
+        }
+        set_aside_if_asked(dir.path()).unwrap();
+        assert!(!dir.path().join("log").exists());
+        assert_eq!(fs::read_dir(dir.path().join("abandoned/1")).unwrap().count(), 2);
+    }
 }
