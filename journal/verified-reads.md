@@ -41,7 +41,19 @@ already asked whether its segments were intact before it used a result. What is 
 
 A resident segment costs one copy when it is opened. A block that is not cached costs a signal, a read, a checksum, a copy and a change of protection.
 
-One node with four cores had 3 million Larkspur listings in 338 MiB of segments, and no writes. It was restarted for each run, and took 3,000 searches to warm up and 3,000 that were
+`bench/run slice` with 3 million rows, whose index fits, ran three times in turn with each commit. The later commit also has some sixty other fixes, so not all of a difference is due to this one.
+These are medians and ranges.
+
+| | `160fd60` | `7aa686ed` |
+|---|---|---|
+| searches per second per core, with writes | 2,972 (2,439 to 3,358) | 2,507 (2,328 to 2,685) |
+| the same without writes | 4,268 (2,515 to 4,443) | 4,006 (2,610 to 4,803) |
+| the nodes' CPU per search without writes, ms | 0.197 | 0.226 |
+| heap per version after the build, bytes | 41 (32 to 42) | 139 (132 to 160) |
+
+The medians are 6 to 16% worse, but the ranges of the rates overlap. The heap grew because the segments moved into it from the page cache.
+
+For an index that does not fit, one node with four cores had 3 million Larkspur listings in 338 MiB of segments, and no writes. It was restarted for each run, and took 3,000 searches to warm up and 3,000 that were
 measured, from four clients. They were words, categories and sellers, most with five facets. The machine was heavily loaded, so only CPU time was measured, and differences below a third are noise.
 The files stayed in the page cache, so these figures include no reads from a disk.
 
@@ -53,7 +65,7 @@ The files stayed in the page cache, so these figures include no reads from a dis
 | 169: half of the index | 4,520; 4,320; 3,730 | 260 | 20 |
 | 84: a quarter | 10,350; 9,940; 9,330 | 170 | 20 |
 
-So an index that fits costs no CPU that we could measure. **With room for half of it, a search costs about five times the CPU, and with a quarter about eleven times.** With mappings, half
+Here an index that fits cost no CPU that we could measure. **With room for half of it, a search costs about five times the CPU, and with a quarter about eleven times.** With mappings, half
 [cost 2.6 times](larger-than-memory.md#half-of-the-memory), in another experiment. And by default a node now has room for a third of the machine's memory, where the page cache could use all that was free.
 The page cache also keeps its own copy of a file that was read, until it needs the room.
 
