@@ -168,7 +168,7 @@ impl BackendSession {
         {
             refuse!(IO_ERROR, "cannot keep this transaction's changes to indexed tables: {error}");
         }
-        let fence = shared().fence(incarnation).ok_or_else(lost)?;
+        let fence = shared().fence(incarnation, xid).ok_or_else(lost)?;
         wal::write(&WalRecord::IfCommitted(xid, commit));
         Ok(Some(fence))
     }
@@ -177,7 +177,7 @@ impl BackendSession {
     pub fn resume(&mut self, xid: Xid) -> Result<IncarnationCommitFence> {
         let connection = self.connection()?;
         connection.call::<()>(Call::Resume(xid))?;
-        shared().fence(connection.incarnation()).ok_or_else(lost)
+        shared().fence(connection.incarnation(), xid).ok_or_else(lost)
     }
 
     /// Ends the relay's feed, and waits for the next relay.

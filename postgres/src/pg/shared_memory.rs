@@ -12,14 +12,11 @@ use snapdex_mvcc::Incarnation;
 
 use crate::xid::Xid;
 
-#[derive(Default)]
 pub struct RelaySharedCounters {
     /// The number of the relay's incarnation while it serves, and otherwise 0.
     incarnation: AtomicU64,
     /// How many relays have been started since one last served.
     starts: AtomicU32,
-    /// How many [`IncarnationCommitFence`]s are held.
-    fences: AtomicU32,
     /// How many transactions that change the catalogue have come to their commit, and have ended.
     edits_begun: AtomicU64,
     edits_ended: AtomicU64,
@@ -30,7 +27,15 @@ pub struct RelaySharedCounters {
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
-pub struct IncarnationCommitFence(&'static RelaySharedCounters);
+pub struct IncarnationCommitFence(&'static AtomicU64);
+
+/// A process that holds an [`IncarnationCommitFence`].
+pub struct FenceHolder {
+    /// The transaction that it is committing or preparing.
+    pub xid: Xid,
+    /// Its pid, if it is waiting for a lock.
+    pub blocked_pid: Option<i32>,
+}
 
 /// Tells the relay that the catalogue may change at any moment, until this is dropped.
 pub struct CatalogueEditGuard(&'static RelaySharedCounters);
@@ -59,15 +64,13 @@ impl RelaySharedCounters {
         self.starts.store(0, SeqCst);
     }
 
-    /// A fence, if `incarnation` is still being served. A new relay first clears the incarnation
-    /// and then counts fences, so either it sees this one or we see that it has come.
-    pub fn fence(&'static self, incarnation: Incarnation) -> Option<IncarnationCommitFence> {
-        self.fences.fetch_add(1, SeqCst);
-        Some(IncarnationCommitFence(self)).filter(|_| self.incarnation() == Some(incarnation))
-    }
-
-    pub fn is_fenced(&self) -> bool {
-        self.fences.load(SeqCst) > 0
+    /// A fence for `xid`, if `incarnation` is still being served. A new relay first clears the
+    /// incarnation and then looks for fences, so either it sees this one or we see that it has come.
+    pub fn fence(&self, incarnation: Incarnation, xid: Xid) -> Option<IncarnationCommitFence> {
+        // SAFETY: it is set when the process starts.
+        let own = &fences()[unsafe { (*pg_sys::MyProc).pgprocno } as usize];
+        assert_eq!(own.swap(xid.0, SeqCst), 0, "a process commits one transaction at a time");
+        Some(IncarnationCommitFence(own)).filter(|_| self.incarnation() == Some(incarnation))
     }
 
     pub fn edit(&'static self) -> CatalogueEditGuard {
@@ -105,7 +108,7 @@ impl RelaySharedCounters {
 
 impl Drop for IncarnationCommitFence {
     fn drop(&mut self) {
-        self.0.fences.fetch_sub(1, SeqCst);
+        self.0.store(0, SeqCst);
     }
 }
 
@@ -119,6 +122,37 @@ impl Drop for CatalogueEditGuard {
 pub fn get() -> Option<&'static RelaySharedCounters> {
     // SAFETY: once set it points into shared memory, which is mapped for the life of the process.
     unsafe { SHARED.load(Acquire).as_ref() }
+}
+
+/// The processes that hold fences just now.
+pub fn fence_holders() -> Vec<FenceHolder> {
+    let describe = |(number, fence): (usize, &AtomicU64)| {
+        let xid = Some(Xid(fence.load(SeqCst))).filter(|xid| xid.0 != 0)?;
+        // SAFETY: PostgreSQL has an entry for each of these numbers, and each field is read in one
+        // piece.
+        let blocked_pid = unsafe {
+            let process = (*pg_sys::ProcGlobal).allProcs.add(number);
+            let is_blocked = !(&raw const (*process).waitLock).read_volatile().is_null();
+            is_blocked.then(|| (&raw const (*process).pid).read_volatile())
+        };
+        Some(FenceHolder { xid, blocked_pid })
+    };
+    fences().iter().enumerate().filter_map(describe).collect()
+}
+
+/// For each process that can run a transaction, the id that it holds a fence for, or 0. They follow
+/// the counters in memory.
+fn fences() -> &'static [AtomicU64] {
+    let shared = SHARED.load(Acquire);
+    assert!(!shared.is_null(), "the library was preloaded");
+    // SAFETY: that many were allocated there, and the counters have the same alignment.
+    unsafe { std::slice::from_raw_parts(shared.add(1).cast(), pg_sys::MaxBackends as usize) }
+}
+
+fn size_bytes() -> usize {
+    // SAFETY: it is set before shared memory is requested.
+    let processes = unsafe { pg_sys::MaxBackends } as usize;
+    size_of::<RelaySharedCounters>() + processes * size_of::<AtomicU64>()
 }
 
 /// Requests the shared memory. Call it only while the library is being preloaded.
@@ -138,7 +172,7 @@ unsafe extern "C-unwind" fn request() {
         if let Some((Some(next), _)) = NEXT_HOOKS.get() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next());
         }
-        pg_sys::RequestAddinShmemSpace(size_of::<RelaySharedCounters>());
+        pg_sys::RequestAddinShmemSpace(size_bytes());
     }
 }
 
@@ -151,13 +185,9 @@ unsafe extern "C-unwind" fn start() {
             pg_sys::ffi::pg_guard_ffi_boundary(|| next());
         }
         let mut existed = false;
-        let shared = pg_sys::ShmemInitStruct(
-            c"snapdex".as_ptr(),
-            size_of::<RelaySharedCounters>(),
-            &mut existed,
-        );
+        let shared = pg_sys::ShmemInitStruct(c"snapdex".as_ptr(), size_bytes(), &mut existed);
         if !existed {
-            shared.cast::<RelaySharedCounters>().write(RelaySharedCounters::default());
+            shared.cast::<u8>().write_bytes(0, size_bytes());
         }
         SHARED.store(shared.cast(), Release);
     }

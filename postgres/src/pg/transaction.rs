@@ -43,7 +43,8 @@ pub fn next_xid() -> Xid {
     Xid(unsafe { pg_sys::ReadNextFullTransactionId() }.value)
 }
 
-/// Whether `xid`, which has ended, committed. Some backend's `xmin` must be at or before it.
+/// Whether `xid` has logged its commit. It must be running, or some backend's `xmin` must be at or
+/// before it.
 pub fn has_committed(xid: Xid) -> bool {
     // SAFETY: PostgreSQL remembers that for as long as any snapshot could ask.
     unsafe { pg_sys::TransactionIdDidCommit((xid.0 as u32).into()) }

@@ -171,6 +171,15 @@ pub fn handle_signals() {
     }
 }
 
+/// Cancels what a backend is doing. Call it outside any transaction.
+pub fn cancel_backend(pid: i32) {
+    // SAFETY: the function takes a pid and returns a boolean. It only warns if there is no such
+    // backend.
+    in_transaction(|| unsafe {
+        pgrx::direct_function_call::<bool>(pg_sys::pg_cancel_backend, &[Some(pid.into())])
+    });
+}
+
 /// Runs `work` in a transaction. If it fails, the process ends.
 pub fn in_transaction<T>(work: impl FnOnce() -> T) -> T {
     BackgroundWorker::transaction(AssertUnwindSafe(work))

@@ -15,6 +15,9 @@
 //! A snapshot's position is always that of a commit, or of the incarnation's start, and never that
 //! of a later horizon. Snapshots that include the same commits thus get the same position whenever
 //! they are mapped, and a replica can compare one with a build's backfill.
+//!
+//! A commit that waits for a standby can still be invisible when the next incarnation begins. It is
+//! then *inherited*: it precedes every snapshot's position, and those that leave it out list it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -38,8 +41,8 @@ pub struct CommitOrder {
     highest_forgotten: Xid,
     /// Lower ids that were seen running since, and so are known not to be among those.
     survivors: BTreeSet<Xid>,
-    /// Commits of earlier incarnations that may not have been visible when this one began.
-    inherited: BTreeSet<Xid>,
+    /// Commits of earlier incarnations that were not visible when this one began.
+    inherited: BTreeMap<Xid, (Writer, Position)>,
     has_committed: fn(Xid) -> bool,
 }
 
@@ -51,12 +54,11 @@ struct CommitEntry {
 }
 
 impl CommitOrder {
-    /// Begins after commits whose ids go up to `highest`. Only the `inherited` ones among them can
-    /// still be running.
+    /// Begins after the `inherited` commits, and visible ones whose ids go up to `highest`.
     pub fn new(
         incarnation_start: IncarnationStart,
         highest: Xid,
-        inherited: BTreeSet<Xid>,
+        inherited: BTreeMap<Xid, (Writer, Position)>,
         has_committed: fn(Xid) -> bool,
     ) -> CommitOrder {
         CommitOrder {
@@ -85,23 +87,14 @@ impl CommitOrder {
         pg_snapshot: &PgSnapshot,
         latest: &PgSnapshot,
     ) -> Result<Snapshot> {
-        // Every snapshot of the feed has the commits of earlier incarnations.
-        if latest.xmax <= self.highest_forgotten
-            || latest.running.iter().any(|xid| self.inherited.contains(xid))
-        {
-            return Err(ErrorKind::Unavailable.because(
-                "a commit from before the Snapdex relay started is not visible yet; it may be \
-                 waiting for a synchronous standby",
-            ));
-        }
         // A commit that the snapshot leaves out must still be known, or we could not exclude it.
         let may_be_forgotten = |&xid: &Xid| {
-            self.inherited.contains(&xid)
-                || (xid <= self.highest_forgotten
-                    && latest.includes(xid)
-                    && !self.positions.contains_key(&xid)
-                    && !self.survivors.contains(&xid)
-                    && (self.has_committed)(xid))
+            xid <= self.highest_forgotten
+                && latest.includes(xid)
+                && !self.positions.contains_key(&xid)
+                && !self.inherited.contains_key(&xid)
+                && !self.survivors.contains(&xid)
+                && (self.has_committed)(xid)
         };
         if pg_snapshot.xmax <= self.highest_forgotten
             || pg_snapshot.running.iter().any(may_be_forgotten)
@@ -126,6 +119,7 @@ impl CommitOrder {
                 .iter()
                 .filter(matters)
                 .map(|&xid| self.writer(xid))
+                .chain(self.left_out(pg_snapshot).map(|(writer, _)| writer))
                 .collect(),
         });
         Ok(Snapshot { position, running, own: None, nonce: self.incarnation_start.nonce })
@@ -141,7 +135,8 @@ impl CommitOrder {
     ) -> Result<Snapshot> {
         let mut backfill = self.to_feed_snapshot(pg_snapshot, latest)?;
         if let Some(running) = &mut backfill.running {
-            running.writers = pg_snapshot.running.iter().map(|&xid| self.writer(xid)).collect();
+            let own = pg_snapshot.running.iter().map(|&xid| self.writer(xid));
+            running.writers = own.chain(self.left_out(pg_snapshot).map(|(it, _)| it)).collect();
         }
         Ok(backfill)
     }
@@ -151,12 +146,14 @@ impl CommitOrder {
         let running = pg_snapshot.running.iter().filter_map(|xid| self.positions.get(xid));
         running
             .map(|&at| self.before(self.commits.partition_point(|commit| commit.position < at)))
+            .chain(self.left_out(pg_snapshot).map(|(_, at)| Position(at.0 - 1)))
             .fold(self.before_any_from(pg_snapshot.xmax), Position::min)
     }
 
     /// The position of the last commit before any whose id is `xid` or higher.
     pub fn before_any_from(&self, xid: Xid) -> Position {
-        self.before(self.commits.partition_point(|commit| commit.highest < xid))
+        let own = self.before(self.commits.partition_point(|commit| commit.highest < xid));
+        self.inherited.range(xid..).map(|(_, (_, at))| Position(at.0 - 1)).fold(own, Position::min)
     }
 
     /// Forgets what every snapshot includes, given that none has an `xmin` before this.
@@ -170,11 +167,18 @@ impl CommitOrder {
             self.positions.remove(&first.xid);
             self.survivors.remove(&first.xid);
             self.start = first.position;
-            self.highest_forgotten = first.highest;
+            self.highest_forgotten = self.highest_forgotten.max(first.highest);
         }
+        let visible = self.inherited.extract_if(..xmin, |_, _| true).map(|(xid, _)| xid);
+        self.highest_forgotten = visible.fold(self.highest_forgotten, Xid::max);
         self.survivors.retain(|xid| *xid >= xmin);
         self.survivors.extend(latest.running.iter().filter(|xid| **xid <= self.highest_forgotten));
         self.commits.shrink_to(4 * self.commits.len().max(1024));
+    }
+
+    /// The inherited commits that `pg_snapshot` does not include.
+    fn left_out(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = (Writer, Position)> {
+        self.inherited.iter().filter(|(xid, _)| !pg_snapshot.includes(**xid)).map(|(_, it)| *it)
     }
 
     fn writer(&self, xid: Xid) -> Writer {
@@ -198,12 +202,13 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// Transactions begin, log their commits, become visible and take snapshots in any order.
+        /// Transactions begin, log their commits, become visible and take snapshots in any order,
+        /// and the relay restarts.
         #[test]
         fn a_placed_snapshot_includes_the_commits_that_postgresql_shows_it(
-            steps in prop::collection::vec((0..7_u8, any::<prop::sample::Index>()), 0..120),
+            steps in prop::collection::vec((0..8_u8, any::<prop::sample::Index>()), 0..120),
         ) {
-            let mut commit_order = CommitOrder::new(IncarnationStart::default(), Xid(0), BTreeSet::new(), |_| true);
+            let mut commit_order = CommitOrder::new(IncarnationStart::default(), Xid(0), BTreeMap::new(), |_| true);
             let mut next = 1;
             let mut xmax = Xid(1);
             let mut head = Position(0);
@@ -217,13 +222,25 @@ mod tests {
                     (2 | 3, Some(xid)) if !log.contains_key(&xid) => {
                         head.0 += 1 + u64::from(step - 2);
                         commit_order.push(head, xid);
-                        log.insert(xid, head);
+                        log.insert(xid, (commit_order.writer(xid), head));
                     }
                     (2..=4, Some(xid)) => {
                         running.remove(&xid);
                         xmax = xmax.max(Xid(xid.0 + 1));
                     }
                     (5, _) if !open.is_empty() => _ = open.remove(pick.index(open.len())),
+                    (7, _) => {
+                        head.0 += 1;
+                        let mut start = commit_order.incarnation_start;
+                        start.incarnation = start.incarnation.next(0);
+                        start.nonce.since = head;
+                        let (unseen, visible): (BTreeMap<_, _>, BTreeMap<_, _>) =
+                            log.clone().into_iter().partition(|(xid, _)| running.contains(xid));
+                        let highest = visible.into_keys().max().unwrap_or_default();
+                        commit_order = CommitOrder::new(start, highest, unseen, |_| true);
+                        open.clear();
+                        backfills.clear();
+                    }
                     _ => {}
                 }
                 let listed: Vec<_> = running.range(..xmax).copied().collect();
@@ -238,8 +255,7 @@ mod tests {
                 for pg_snapshot in open.iter().chain([&latest]) {
                     let feed_snapshot = commit_order.to_feed_snapshot(pg_snapshot, &latest).unwrap();
                     prop_assert!(commit_order.before_any_from(pg_snapshot.xmin) <= feed_snapshot.settled());
-                    for (&xid, &position) in &log {
-                        let writer = Writer { incarnation: Default::default(), id: xid.0 };
+                    for (&xid, &(writer, position)) in &log {
                         prop_assert_eq!(feed_snapshot.includes(writer, position), pg_snapshot.includes(xid));
                         prop_assert!(pg_snapshot.includes(xid) || position > feed_snapshot.settled());
                     }
@@ -251,7 +267,7 @@ mod tests {
     #[test]
     fn a_snapshot_that_may_leave_out_a_forgotten_commit_is_refused() {
         let mut commit_order =
-            CommitOrder::new(IncarnationStart::default(), Xid(10), BTreeSet::new(), |xid| {
+            CommitOrder::new(IncarnationStart::default(), Xid(10), BTreeMap::new(), |xid| {
                 xid != Xid(9)
             });
         let at = |xmax, running: &[u64]| PgSnapshot {

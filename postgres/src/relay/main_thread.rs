@@ -74,14 +74,16 @@ pub struct MainThread {
 
 impl MainThread {
     /// Reads the catalogue, and starts the link if this server may have one.
-    pub fn new(relay: Arc<Relay>, log: DurableFeedLog) -> MainThread {
+    pub fn new(relay: Arc<Relay>, mut log: DurableFeedLog) -> MainThread {
+        let latest = worker::in_transaction(|| pg::Snapshot::executing().to_pg_snapshot());
+        log.wal_state.record_visible(&latest);
         let commit_order = CommitOrder::new(
             log.wal_state.incarnation_start,
-            log.wal_state.highest,
+            log.wal_state.highest_visible,
             log.wal_state.unseen_commits.clone(),
             transaction::has_committed,
         );
-        let (generations, holds, backends, held_by, latest) = Default::default();
+        let (generations, holds, backends, held_by) = Default::default();
         let mut main_thread = MainThread {
             relay,
             log,
@@ -321,7 +323,7 @@ impl MainThread {
     fn maintain(&mut self) {
         // These have ended, and the WAL has shown no commit. Dropping them tells the shards.
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
-        self.log.wal_state.unseen_commits.retain(|&xid| !self.latest.includes(xid));
+        self.log.wal_state.record_visible(&self.latest);
         spool::sweep(|xid| self.latest.includes(xid));
         self.request_catalogue_read();
         self.holds.sweep();

@@ -56,6 +56,7 @@ const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A relay that fails is started again after a second.
 const STARTS_PER_WAL_RELEASE: u32 = 5;
+const FENCE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the relay's threads share.
@@ -165,10 +166,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     }
     worker::begin_relay(&settings::database());
     shared.set_incarnation(None);
-    while shared.is_fenced() {
-        std::thread::sleep(RETRY_DELAY);
-        worker::handle_signals();
-    }
+    await_fences(shared);
     let me = cluster.stores[0].clone();
     let address = settings::listen().unwrap_or(me.address.clone());
     // Looking a name up starts a thread, which this one must not do.
@@ -238,6 +236,29 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     shared.reset_starts();
     pgrx::log!("the Snapdex relay serves as incarnation {}", relay.incarnation_start.incarnation);
     main_thread.run(&queue)
+}
+
+/// Waits until no writer of an earlier incarnation can log a commit any more. One that has done so
+/// may wait for a standby for any time, so it is waited for only while an index is being changed:
+/// the relay would drop a generation whose builder it could not see.
+fn await_fences(shared: &RelaySharedCounters) {
+    let began = Instant::now();
+    loop {
+        let (logged, unlogged): (Vec<_>, Vec<_>) = shared_memory::fence_holders()
+            .into_iter()
+            .partition(|holder| transaction::has_committed(holder.xid));
+        let is_editing = shared.edits_ended() != shared.edits_begun();
+        if unlogged.is_empty() && (logged.is_empty() || !is_editing) {
+            return;
+        }
+        // PostgreSQL takes some locks after our last hook, and any role can keep one from itself.
+        if began.elapsed() >= FENCE_LOCK_TIMEOUT {
+            let blocked = unlogged.iter().filter_map(|holder| holder.blocked_pid);
+            blocked.for_each(worker::cancel_backend);
+        }
+        std::thread::sleep(RETRY_DELAY);
+        worker::handle_signals();
+    }
 }
 
 /// If there is no listener yet, this waits until the address can be bound.

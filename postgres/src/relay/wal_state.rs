@@ -14,14 +14,14 @@ use serde::{Deserialize, Serialize};
 use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim};
 use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
-    IncarnationStart, Position,
+    IncarnationStart, Position, Writer,
 };
 
 use crate::catalogue::FeedId;
 use crate::pg::DatabaseId;
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline};
 use crate::wal_record::WalRecord;
-use crate::xid::Xid;
+use crate::xid::{PgSnapshot, Xid};
 
 /// The state that the WAL has produced so far, apart from the feed's records.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,11 +33,10 @@ pub struct WalReplayState {
     pub is_cleanup_off: bool,
     /// The last commit that changed an index.
     pub last_change: Position,
-    /// The highest id of any such commit.
-    pub highest: Xid,
-    /// The prepared transactions whose commits are in the feed, and may not be visible yet. A
-    /// subscription commits them without a fence, so the next incarnation does not wait for that.
-    pub unseen_commits: BTreeSet<Xid>,
+    /// The highest id of any such commit that is known to be visible.
+    pub highest_visible: Xid,
+    /// The other commits. One can wait for a standby for longer than its incarnation lasts.
+    pub unseen_commits: BTreeMap<Xid, (Writer, Position)>,
     /// The generations that have received every change since they were created. No other may serve,
     /// whatever the catalogue says, because its rows can come back from a copy of the database.
     pub capturing: BTreeMap<Generation, DatabaseId>,
@@ -117,6 +116,12 @@ impl WalReplayState {
         self.pending_commits.get(&xid).map(|pending_commits| &pending_commits.commit)
     }
 
+    /// Records that the commits which `latest` includes are visible.
+    pub fn record_visible(&mut self, latest: &PgSnapshot) {
+        let visible = self.unseen_commits.extract_if(.., |&xid, _| latest.includes(xid));
+        self.highest_visible = visible.map(|(xid, _)| xid).fold(self.highest_visible, Xid::max);
+    }
+
     /// Applies the next record. An error means that this feed is over.
     pub fn apply(&mut self, record: DecodedRecord) -> Result<Option<FeedRecord>, String> {
         let event = match record {
@@ -179,7 +184,7 @@ impl WalReplayState {
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {
-        let Some(PendingCommit { commit, is_prepared }) = self.pending_commits.remove(&xid) else {
+        let Some(PendingCommit { commit, .. }) = self.pending_commits.remove(&xid) else {
             return Ok(None);
         };
         if commit.writer.incarnation != self.incarnation_start.incarnation {
@@ -188,8 +193,8 @@ impl WalReplayState {
                 xid.0
             ));
         }
-        self.unseen_commits.extend(is_prepared.then_some(xid));
-        (self.last_change, self.highest) = (self.next(), self.highest.max(xid));
+        self.last_change = self.next();
+        self.unseen_commits.insert(xid, (commit.writer, self.last_change));
         Ok(Some(FeedEvent::Commit(commit)))
     }
 
@@ -200,8 +205,6 @@ impl WalReplayState {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_mvcc::Writer;
-
     use super::*;
 
     fn if_committed(incarnation: u64, id: u64) -> DecodedRecord {

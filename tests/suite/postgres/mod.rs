@@ -3,6 +3,7 @@
 mod concurrent_index_build;
 mod dev;
 mod health;
+mod relay_start;
 mod standbys_and_copies;
 mod subscriber;
 mod vacuum;

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use snapdex_tests::{Sql, wait_for};
 
-use super::{assert_fails, create_index, restart_relay, restart_with, wait_until, with_items};
+use super::{create_index, restart_relay, restart_with, wait_until, with_items};
 
 #[test]
 fn a_subscriber_indexes_what_it_is_sent() -> Result<()> {
@@ -131,18 +131,14 @@ fn a_commit_that_waits_for_a_standby_is_not_shown_by_the_next_relay() -> Result<
     restart_relay(&mut sql)?;
     let mut early = cluster.sql()?;
     early.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
-    assert_fails(
-        early.run("SAVEPOINT a; SELECT snapdex.search('items', '{}')"),
-        "57014",
-        "standby",
-    );
+    assert_eq!(early.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
     sql.run("INSERT INTO items VALUES (2, 'pear', 20)")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 1);
 
     sql.run("ALTER SYSTEM RESET synchronous_standby_names")?;
     sql.run("SELECT pg_reload_conf()")?;
     wait_until(&mut sql, "SELECT count(*) = 2 FROM items")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 2);
-    early.run("ROLLBACK TO a")?;
-    assert_fails(early.search("items", "{}"), "72000", "too old");
+    assert_eq!(early.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
     Ok(())
 }

@@ -1,0 +1,61 @@
+//! A relay that starts beside commits of its predecessor that cannot finish.
+
+use std::thread;
+
+use anyhow::Result;
+
+use super::{assert_fails, create_index, restart_relay, restart_with, wait_until, with_items};
+
+#[test]
+fn it_serves_without_a_commit_that_waits_for_a_standby() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
+    restart_with(&cluster, "synchronous_standby_names = 'away'")?;
+    let mut writer = cluster.sql()?;
+    writer.run("SET synchronous_commit = on")?;
+    let commit = thread::spawn(move || writer.run("DELETE FROM items WHERE id <= 3"));
+    let mut sql = cluster.sql()?;
+    wait_until(&mut sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")?;
+
+    // The second relay learns of that commit from the first one's checkpoint.
+    for (id, total) in [(10, 10), (9, 9)] {
+        restart_relay(&mut sql)?;
+        assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], total);
+        sql.run(&format!("DELETE FROM items WHERE id = {id}"))?;
+        assert!(cluster.command(&["cleanup"])?.status.success());
+        assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], total - 1);
+    }
+
+    sql.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    sql.run("SELECT pg_reload_conf()")?;
+    commit.join().expect("the writer panicked")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 5);
+    cluster.verify("items")
+}
+
+/// PostgreSQL empties such a temporary table after the extension's last hook, and waits for its lock.
+#[test]
+fn it_cancels_a_commit_that_waits_for_a_lock() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let mut writer = cluster.sql()?;
+    writer.run("CREATE TEMP TABLE scratch (id bigint) ON COMMIT DELETE ROWS")?;
+    let scratch = writer.value("SELECT 'scratch'::regclass::oid")?;
+    // `currval` locks any relation until the transaction ends, before it finds that it is no sequence.
+    let mut blocker = cluster.sql()?;
+    blocker.run(&format!(
+        "BEGIN; DO $$ BEGIN PERFORM currval({scratch}); EXCEPTION WHEN OTHERS THEN END $$"
+    ))?;
+    let commit =
+        thread::spawn(move || writer.run("DELETE FROM items; INSERT INTO scratch VALUES (1)"));
+    wait_until(
+        &mut sql,
+        "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'relation'",
+    )?;
+
+    restart_relay(&mut sql)?;
+    assert_fails(commit.join().expect("the writer panicked"), "57014", "");
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
