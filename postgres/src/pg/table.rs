@@ -111,10 +111,26 @@ impl TableId {
         (lock as u32..=LockMode::Exclusive as u32).any(holds)
     }
 
-    /// Locks it until the transaction ends, unless that would mean waiting.
+    /// Locks it until the transaction ends, unless that would mean waiting, or PostgreSQL's lock
+    /// table is full.
     pub fn try_lock(self, lock: LockMode) -> bool {
-        // SAFETY: any OID can be locked.
-        unsafe { pg_sys::ConditionalLockRelationOid(self.oid(), lock as _) }
+        // SAFETY: any OID can be locked. As after any new lock, the caches must be brought up to
+        // date.
+        unsafe {
+            let is_for_session = false;
+            let does_not_wait = true;
+            let raises_if_full = false;
+            let outcome = pg_sys::LockAcquireExtended(
+                &self.tag(),
+                lock as _,
+                is_for_session,
+                does_not_wait,
+                raises_if_full,
+                null_mut(),
+            );
+            pg_sys::AcceptInvalidationMessages();
+            outcome != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+        }
     }
 
     /// Waits until every other transaction that has written it so far has ended.
