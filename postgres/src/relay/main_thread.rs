@@ -325,6 +325,9 @@ impl MainThread {
         self.relay.committing.lock().retain(|&xid, _| !self.latest.includes(xid));
         self.log.wal_state.record_visible(&self.latest);
         spool::sweep(|xid| self.latest.includes(xid));
+        if self.relay.link.get().is_some_and(Link::is_out_of_generations) {
+            pgrx::error!("the Snapdex relay starts again, because it has used up its generations");
+        }
         self.request_catalogue_read();
         self.holds.sweep();
         self.hold_vacuum();

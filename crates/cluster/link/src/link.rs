@@ -172,6 +172,12 @@ impl Link {
         ))
     }
 
+    /// Whether this incarnation has handed out its last generation, so that only the next can build.
+    pub fn is_out_of_generations(&self) -> bool {
+        let last = self.0.last_generation.try_lock();
+        last.is_ok_and(|last| !self.0.may_drop(Generation::new(*last + 1, 0)))
+    }
+
     /// Removes a generation from the cluster, in the background. Call it only when no committed
     /// state names the generation or ever can: not after a commit whose outcome is unknown.
     pub fn drop_generation(&self, generation: Generation) {

@@ -1,0 +1,16 @@
+# A million truncations stopped `TRUNCATE` for everybody
+
+Harm: hang
+State: fixed
+
+**How it showed.** Each build or truncation takes a generation, even if it is rolled back. When an incarnation's 20 bits
+of them had run out, all of those failed until an operator restarted the relay (`a_million_truncations`).
+
+**Cause.** Only a new incarnation has new generations.
+
+**Fix.** The relay restarts by itself when it has handed out its last generation.
+
+**Test.** None in the project, since a million builds take hours. The reproduction moves the counter in the relay's
+memory.
+
+**Cost.** Once in a million builds, pins end and open writers abort.
