@@ -9,7 +9,9 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{GroupReport, PinStatus, StoreReport, TableVersionCounts};
-use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
+use snapdex_protocol::to_database::{
+    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+};
 
 use super::Relay;
 use super::main_thread::MainThread;
@@ -46,17 +48,12 @@ impl Database for Relay {
             .await?)
     }
 
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError> {
-        let index = index.to_owned();
+    async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {
         let pin = self.grant(move |main_thread| {
             let grant = main_thread.fresh()?;
-            grant.generation(&index)?;
-            let token = main_thread.holds.pin(
-                main_thread.latest.clone(),
-                grant.snapshot,
-                index,
-                keep_alive,
-            )?;
+            grant.generation(&request.index)?;
+            let token =
+                main_thread.holds.pin(main_thread.latest.clone(), grant.snapshot, request)?;
             main_thread.hold_vacuum();
             main_thread.relay.shared.record_pin(main_thread.latest.xmin);
             Ok(token.to_string())

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::{Generation, Snapshot};
 use snapdex_protocol::status::{OpenSnapshot, PinStatus};
-use snapdex_protocol::to_database::IndexCatalogueEntry;
+use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot};
 use snapdex_schema::{ErrorKind, Result};
 
 use crate::pg::transaction::RoleId;
@@ -91,10 +91,9 @@ impl HeldSnapshots {
         &mut self,
         pg_snapshot: PgSnapshot,
         feed_snapshot: Snapshot,
-        index: String,
-        keep_alive: Duration,
+        PinSnapshot { index, client, keep_alive }: PinSnapshot,
     ) -> Result<Token> {
-        let token = self.deadlines.reserve(keep_alive)?;
+        let token = self.deadlines.reserve(client, keep_alive)?;
         self.deadlines.start(token, keep_alive);
         self.last_pin += 1;
         self.add(

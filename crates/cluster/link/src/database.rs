@@ -42,8 +42,8 @@ pub trait Database: Send + Sync + 'static {
         keep_alive: Option<Duration>,
     ) -> Result<SearchSnapshot, DatabaseError>;
 
-    /// Durably pins a fresh snapshot, if `index` exists, and returns its token.
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError>;
+    /// Durably pins a fresh snapshot, if the index exists, and returns its token.
+    async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError>;
 
     /// Durably releases pins, if they are open.
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError>;
@@ -96,9 +96,7 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request_with(&database, async |db, ResolveToken { token, keep_alive }| {
             db.resolve(&token, keep_alive).await
         })
-        .request_with(&database, async |db, PinSnapshot { index, keep_alive }| {
-            db.pin(&index, keep_alive).await
-        })
+        .request_with(&database, async |db, request: PinSnapshot| db.pin(request).await)
         .request_with(&database, async |db, UnpinSnapshots { tokens }| db.unpin(&tokens).await)
         .request_with(&database, async |db, ListPins| db.list_pins().await)
         .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)

@@ -4,6 +4,7 @@
 //! asked, but never shorter.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,28 +14,43 @@ use snapdex_schema::{ErrorKind, Result};
 use crate::Token;
 
 const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
+/// The pins of all clients together.
+const MAX_ALL_PINS: usize = 2 * MAX_PINS;
 
 /// When each open pin expires.
 #[derive(Default)]
-pub struct PinDeadlines(Mutex<HashMap<Token, Instant>>);
+pub struct PinDeadlines(Mutex<HashMap<Token, OpenPin>>);
+
+struct OpenPin {
+    deadline: Instant,
+    /// It is not known for a pin of an earlier incarnation.
+    client: Option<IpAddr>,
+}
 
 impl PinDeadlines {
-    /// Generates a token for a new pin, and reserves its place until [`PinDeadlines::start`].
-    pub fn reserve(&self, keep_alive: Duration) -> Result<Token> {
+    /// Generates a token for a new pin, and reserves its place until [`PinDeadlines::start`]. A
+    /// client is refused once it holds as many as are still free, so it cannot use up another's.
+    pub fn reserve(&self, client: Option<IpAddr>, keep_alive: Duration) -> Result<Token> {
         check(keep_alive)?;
         let token = Token::random()?;
         let mut deadlines = self.0.lock();
-        if deadlines.len() >= MAX_PINS {
-            let reason = format!("{MAX_PINS} snapshots are pinned already; release some");
+        let held = deadlines.values().filter(|pin| pin.client == client).count();
+        if held >= MAX_ALL_PINS.saturating_sub(deadlines.len()) {
+            let reason = format!(
+                "{} snapshots are pinned already, {held} of them from this address; release some",
+                deadlines.len()
+            );
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        deadlines.insert(token, Instant::now() + MAX_KEEP_ALIVE);
+        deadlines.insert(token, OpenPin { deadline: Instant::now() + MAX_KEEP_ALIVE, client });
         Ok(token)
     }
 
     /// Starts a pin's clock.
     pub fn start(&self, token: Token, keep_alive: Duration) {
-        self.0.lock().insert(token, Instant::now() + keep_alive);
+        let deadline = Instant::now() + keep_alive;
+        self.0.lock().entry(token).or_insert(OpenPin { deadline, client: None }).deadline =
+            deadline;
     }
 
     /// Says whether the pin is open and, if so, keeps it for at least `keep_alive` longer.
@@ -42,13 +58,16 @@ impl PinDeadlines {
         check(keep_alive)?;
         let mut deadlines = self.0.lock();
         let now = Instant::now();
-        let open = deadlines.get_mut(&token).filter(|deadline| **deadline > now);
+        let open = deadlines
+            .get_mut(&token)
+            .map(|pin| &mut pin.deadline)
+            .filter(|deadline| **deadline > now);
         Ok(open.map(|deadline| *deadline = (*deadline).max(now + keep_alive)).is_some())
     }
 
     /// How long the pin has left, if it is open.
     pub fn remaining(&self, token: Token) -> Option<Duration> {
-        self.0.lock().get(&token)?.checked_duration_since(Instant::now())
+        self.0.lock().get(&token)?.deadline.checked_duration_since(Instant::now())
     }
 
     /// Forgets a pin.
@@ -60,7 +79,7 @@ impl PinDeadlines {
     pub fn take_expired(&self) -> Vec<Token> {
         let mut deadlines = self.0.lock();
         let now = Instant::now();
-        deadlines.extract_if(|_, deadline| *deadline <= now).map(|(token, _)| token).collect()
+        deadlines.extract_if(|_, pin| pin.deadline <= now).map(|(token, _)| token).collect()
     }
 }
 
@@ -69,4 +88,20 @@ fn check(keep_alive: Duration) -> Result<()> {
         return Err(ErrorKind::Invalid.because("[keep_alive] may be at most 24h"));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_client_cannot_use_up_anothers_pins() {
+        let deadlines = PinDeadlines::default();
+        let pin = |last: u8| {
+            let token = deadlines.reserve(Some([127, 0, 0, last].into()), MAX_KEEP_ALIVE);
+            token.map(|token| deadlines.start(token, MAX_KEEP_ALIVE)).is_ok()
+        };
+        assert_eq!((0..).take_while(|_| pin(1)).count(), MAX_PINS);
+        assert!(pin(2));
+    }
 }

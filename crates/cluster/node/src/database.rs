@@ -122,8 +122,8 @@ impl DatabaseClient {
     }
 
     /// Pins a fresh snapshot, and returns its token.
-    pub async fn pin(&self, index: String, keep_alive: Duration) -> Result<String> {
-        self.stores.call_for_client(&PinSnapshot { index, keep_alive }).await
+    pub async fn pin(&self, request: PinSnapshot) -> Result<String> {
+        self.stores.call_for_client(&request).await
     }
 
     /// Releases pins, and returns whether each was open. That is checked first, because a release

@@ -3,6 +3,7 @@
 //! Only the database knows which snapshots are open. A token is opaque to a node. It is a secret
 //! that the database looks up, so it cannot be forged, or used after it has been closed.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,7 @@ pub struct GetFreshSnapshot;
 
 /// The length of every token.
 pub const TOKEN_BYTES: usize = 32;
-/// How many pins may be open.
+/// The most pins that one client may hold, or release at once.
 pub const MAX_PINS: usize = 10_000;
 
 /// The error for a token that is not open. It is the same whatever the reason.
@@ -61,6 +62,8 @@ pub struct ResolveToken {
 pub struct PinSnapshot {
     /// The index that the token names.
     pub index: String,
+    /// The address of the client that asks, if it is known. Each has its own share of the pins.
+    pub client: Option<IpAddr>,
     /// How long the pin lasts, unless it is extended or released.
     pub keep_alive: Duration,
 }

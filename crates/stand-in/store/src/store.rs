@@ -15,7 +15,9 @@ use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
 };
-use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
+use snapdex_protocol::to_database::{
+    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+};
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
 use snapdex_runtime::memory::MemoryBudget;
@@ -273,10 +275,10 @@ impl snapdex_link::Database for Store {
         Ok(self.leader()?.resolve(token, keep_alive.unwrap_or_default()).await?.1)
     }
 
-    async fn pin(&self, index: &str, keep_alive: Duration) -> Result<String, DatabaseError> {
+    async fn pin(&self, request: PinSnapshot) -> Result<String, DatabaseError> {
         let leader = self.leader()?;
-        leader.fresh().await?.generation(index)?;
-        Ok(leader.pins().pin(index, keep_alive).await?.to_string())
+        leader.fresh().await?.generation(&request.index)?;
+        Ok(leader.pins().pin(request).await?.to_string())
     }
 
     async fn unpin(&self, tokens: &[String]) -> Result<(), DatabaseError> {

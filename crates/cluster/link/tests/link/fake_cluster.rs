@@ -9,7 +9,9 @@ use snapdex_mvcc::{ChangeBatch, Command, Generation, Incarnation, Position, Seri
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::status::{PinStatus, StoreReport};
-use snapdex_protocol::to_database::{DatabaseError, HorizonLease, LeaseReply, SearchSnapshot};
+use snapdex_protocol::to_database::{
+    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+};
 use snapdex_protocol::to_node::{
     AppendBatch, AppendReply, AppliedSerial, CommitNotice, MapAuthority, MapOffer, NotLeader,
     WatchMap,
@@ -183,7 +185,7 @@ impl Database for IdleDatabase {
         Err(DatabaseError::NotLeading)
     }
 
-    async fn pin(&self, _: &str, _: Duration) -> Result<String, DatabaseError> {
+    async fn pin(&self, _: PinSnapshot) -> Result<String, DatabaseError> {
         Err(DatabaseError::NotLeading)
     }
 

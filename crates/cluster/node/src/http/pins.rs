@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use snapdex_protocol::to_database::MAX_PINS;
+use snapdex_protocol::to_database::{MAX_PINS, PinSnapshot};
 use snapdex_schema::ErrorKind;
 
 use super::request::{HandlerResult, HttpRequest, all_shards};
@@ -26,7 +26,8 @@ pub async fn pin(State(node): State<Arc<Node>>, mut call: HttpRequest) -> Handle
 
     let index = call.index.clone().unwrap_or_default();
     let shards = node.coordinator.present_routing(&index, deadline).await?.definition.shards;
-    let token = deadline.database(node.coordinator.database.pin(index, keep_alive)).await?;
+    let request = PinSnapshot { index, client: call.client, keep_alive };
+    let token = deadline.database(node.coordinator.database.pin(request)).await?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64);
     let reply = json!({"pit_id": token, "_shards": all_shards(shards), "creation_time": now_ms});
     call.reply(reply.to_string())

@@ -1,5 +1,6 @@
 //! A parsed HTTP request, and helpers for building responses and errors.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::RequestExt;
@@ -28,6 +29,8 @@ pub struct HttpRequest {
     /// The URL's parameters that no handler has taken yet.
     pub parameters: Vec<(String, String)>,
     pub body: String,
+    /// The address that it came from, if the router has served it.
+    pub client: Option<IpAddr>,
     pretty: bool,
 }
 
@@ -52,12 +55,13 @@ impl HttpRequest {
     pub async fn read(index: Option<String>, request: Request) -> Result<Self, HttpError> {
         let Query(parameters) =
             Query::try_from_uri(request.uri()).map_err(|e| invalid(e.body_text()))?;
+        let client = request.extensions().get().copied();
         let body = timeout(TRANSFER_TIMEOUT, read(request.into_body())).await.map_err(|_| {
             invalid(format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
         })??;
         let body = String::from_utf8(body)
             .map_err(|error| invalid(format!("the body is not UTF-8: {error}")))?;
-        let mut call = HttpRequest { index, parameters, body, pretty: false };
+        let mut call = HttpRequest { index, parameters, body, client, pretty: false };
         call.pretty = call.take("pretty").is_some_and(|value| value != "false");
         Ok(call)
     }

@@ -45,10 +45,14 @@ pub async fn serve(
     mut stream: TcpStream,
     state: ConnectionState,
 ) {
+    let client = stream.peer_addr().ok().map(|address| address.ip().to_canonical());
     let (reader, writer) = stream.split();
     let socket = SharedSocket(writer.as_ref());
     let router = TowerToHyperService::new(router);
-    let service = service_fn(async |request| {
+    let service = service_fn(async |mut request: Request<Incoming>| {
+        if let Some(client) = client.filter(|_| plainly_searched(&request).is_none()) {
+            request.extensions_mut().insert(client);
+        }
         state.enter(ConnectionPhase::Serving);
         let response = tokio::select! {
             biased;

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use snapdex_link::{PinDeadlines, Token};
 use snapdex_mvcc::Position;
 use snapdex_protocol::status::PinStatus;
-use snapdex_protocol::to_database::DatabaseError;
+use snapdex_protocol::to_database::{DatabaseError, PinSnapshot};
 
 use super::proposal_queue::{LeadershipLost, ProposalQueue};
 use crate::replica::{LogOperation, PinnedSnapshot, ReplicatedState};
@@ -39,9 +39,9 @@ pub fn restart_clocks(state: &ReplicatedState) -> PinDeadlines {
 
 impl PinManager<'_> {
     /// Pins a snapshot at the last commit.
-    pub async fn pin(&self, index: &str, keep_alive: Duration) -> Result<Token, DatabaseError> {
-        let token = self.deadlines.reserve(keep_alive)?;
-        let index = index.into();
+    pub async fn pin(&self, request: PinSnapshot) -> Result<Token, DatabaseError> {
+        let PinSnapshot { index, client, keep_alive } = request;
+        let token = self.deadlines.reserve(client, keep_alive)?;
         let created = SystemTime::now();
         self.queue.push(LogOperation::Pin { token, index, keep_alive, created }).await?;
         self.deadlines.start(token, keep_alive);
