@@ -9,7 +9,7 @@ use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, Oid};
 
 use super::tuple::{Tuple, bytes};
-use super::{LockMode, Snapshot, Table, TableId, is_in_extension, transaction};
+use super::{LockMode, Snapshot, Table, TableId, extension, is_in_extension, transaction};
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
@@ -34,7 +34,15 @@ impl IndexesTable {
 
     /// Makes sure that this transaction can read it without waiting, or returns false.
     pub fn try_lock() -> bool {
-        IndexesTable::find().is_none_or(try_lock_with_toast)
+        // A transaction that creates the extension is visible before it has invalidated our caches.
+        // The table would seem to be missing, and the indexes that it has built would be dropped.
+        let find_afresh = || {
+            extension()?;
+            // SAFETY: any function may. The entries are read again when they are next needed.
+            unsafe { pg_sys::ResetCatalogCaches() };
+            IndexesTable::find()
+        };
+        IndexesTable::find().or_else(find_afresh).is_none_or(try_lock_with_toast)
     }
 
     /// Whether `table` is this one. It is cheap enough to ask for every statement.
