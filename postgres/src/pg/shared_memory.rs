@@ -35,6 +35,8 @@ pub struct FenceHolder {
     pub xid: Xid,
     /// Its pid, if it is waiting for a lock.
     pub blocked_pid: Option<i32>,
+    /// If so, its commit or its `PREPARE` is on disk.
+    pub waits_for_standby: bool,
 }
 
 /// Tells the relay that the catalogue may change at any moment, until this is dropped.
@@ -130,12 +132,13 @@ pub fn fence_holders() -> Vec<FenceHolder> {
         let xid = Some(Xid(fence.load(SeqCst))).filter(|xid| xid.0 != 0)?;
         // SAFETY: PostgreSQL has an entry for each of these numbers, and each field is read in one
         // piece.
-        let blocked_pid = unsafe {
+        unsafe {
             let process = (*pg_sys::ProcGlobal).allProcs.add(number);
             let is_blocked = !(&raw const (*process).waitLock).read_volatile().is_null();
-            is_blocked.then(|| (&raw const (*process).pid).read_volatile())
-        };
-        Some(FenceHolder { xid, blocked_pid })
+            let blocked_pid = is_blocked.then(|| (&raw const (*process).pid).read_volatile());
+            let waits_for_standby = (&raw const (*process).syncRepState).read_volatile() != 0;
+            Some(FenceHolder { xid, blocked_pid, waits_for_standby })
+        }
     };
     fences().iter().enumerate().filter_map(describe).collect()
 }

@@ -238,15 +238,15 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     main_thread.run(&queue)
 }
 
-/// Waits until no writer of an earlier incarnation can log a commit any more. One that has done so
-/// may wait for a standby for any time, so it is waited for only while an index is being changed:
-/// the relay would drop a generation whose builder it could not see.
+/// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more.
+/// One that has done so may wait for a standby for any time, so it is waited for only while an index
+/// is being changed: the relay would drop a generation whose builder it could not see.
 fn await_fences(shared: &RelaySharedCounters) {
     let began = Instant::now();
     loop {
         let (logged, unlogged): (Vec<_>, Vec<_>) = shared_memory::fence_holders()
             .into_iter()
-            .partition(|holder| transaction::has_committed(holder.xid));
+            .partition(|holder| holder.waits_for_standby || transaction::has_committed(holder.xid));
         let is_editing = shared.edits_ended() != shared.edits_begun();
         if unlogged.is_empty() && (logged.is_empty() || !is_editing) {
             return;

@@ -59,3 +59,28 @@ fn it_cancels_a_commit_that_waits_for_a_lock() -> Result<()> {
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     Ok(())
 }
+
+#[test]
+fn it_serves_beside_a_prepare_that_waits_for_a_standby() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
+    restart_with(&cluster, "synchronous_standby_names = 'away'")?;
+    let mut writer = cluster.sql()?;
+    writer.run("SET synchronous_commit = on")?;
+    let prepare = thread::spawn(move || {
+        writer.run("BEGIN; DELETE FROM items WHERE id <= 3; PREPARE TRANSACTION 'p'")
+    });
+    let mut sql = cluster.sql()?;
+    wait_until(&mut sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")?;
+
+    restart_relay(&mut sql)?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+
+    sql.run("ALTER SYSTEM RESET synchronous_standby_names")?;
+    sql.run("SELECT pg_reload_conf()")?;
+    prepare.join().expect("the writer panicked")?;
+    sql.run("COMMIT PREPARED 'p'")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    Ok(())
+}
