@@ -11,10 +11,13 @@ State: partly fixed
 **Cause.** A new relay waited for every fence to be released, which happens only when its commit has become visible. It
 also has to read `snapdex.indexes` before it knows what to capture.
 
-**Fix.** Each fence names its transaction. The relay goes on once that has logged its commit, and leaves the commit out
-of snapshots until it is visible. It cancels a holder that waits for a lock. It still waits for a standby while some
-commit changes an index, and for the lock on `snapdex.indexes`. To mend the second, the relay's checkpoint would have to
-hold the indexes' descriptors.
+**Fix.** Each fence names its transaction. The relay goes on once that has logged its commit or its `PREPARE`, and leaves
+the commit out of snapshots until it is visible. It cancels a holder that waits for a lock, and
+[passes a queued lock](postgres-queued-lock-on-the-catalogue.md).
+
+It still waits while a commit that changes an index waits for a standby, and while a command holds `snapdex.indexes` or a
+system catalogue exclusively. It cannot know what to capture until then. Writers and searches get an error after
+`snapdex.timeout`.
 
 **Test.** The tests in `postgres::relay_start`.
 

@@ -34,12 +34,13 @@ END $$;
 GRANT USAGE ON SCHEMA snapdex TO PUBLIC;
 
 -- One row for each index. A dump carries them, so that a restored database can rebuild its indexes.
+-- VACUUM does not shorten it, because a reader may have locked only its TOAST table.
 CREATE TABLE snapdex.indexes (
     relation regclass NOT NULL,
     body text NOT NULL,
     descriptor bytea NOT NULL,
     name text NOT NULL
-) USING heap;
+) USING heap WITH (vacuum_truncate = off);
 GRANT SELECT ON snapdex.indexes TO PUBLIC;
 SELECT pg_catalog.pg_extension_config_dump('snapdex.indexes', '');
 

@@ -87,7 +87,7 @@ pub fn body(table: TableId) -> String {
 /// Replaces the table's row, or deletes it.
 pub fn write(table: TableId, row: Option<(&str, &IndexDescriptor)>) {
     transaction::expect_no_lazy_vacuum();
-    let written = IndexesTable::with(|indexes| {
+    let written = IndexesTable::with_write_lock(|indexes| {
         indexes.delete(table);
         if let Some((body, descriptor)) = row {
             let bytes = postcard::to_stdvec(descriptor).expect("plain data always encodes");

@@ -4,6 +4,11 @@
 //! A descriptor is stored with the id of the transaction that wrote it, and is valid only if that
 //! is its row's `xmin`. So a row that was restored from a dump, or copied by SQL, describes no
 //! index.
+//!
+//! A reader does not queue behind a command that is only waiting to lock the table. Any role can
+//! make one wait there for good, because `CREATE RULE` and others lock before they check privileges.
+//! Such a reader locks the TOAST table instead. Every command that replaces or drops a table's
+//! storage must lock that too, and does so only after it has checked privileges.
 
 use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, Oid};
@@ -22,14 +27,25 @@ impl IndexesTable {
     /// `VACUUM FULL`.
     pub fn with<T>(work: impl FnOnce(&IndexesTable) -> T) -> Option<T> {
         let id = IndexesTable::find()?;
-        let table = IndexesTable(Table::open(id, LockMode::Read)?);
+        let locked = try_lock_storage(id).unwrap_or_else(|| {
+            // SAFETY: any OID can be locked.
+            unsafe { pg_sys::LockRelationOid(id.oid(), LockMode::Read as _) };
+            id
+        });
+        let table = IndexesTable(Table::open(id, LockMode::Held)?);
         let is_usable =
             table.0.is_heap() && table.0.forms().iter().map(|column| column.atttypid).eq(COLUMNS);
         let outcome = is_usable.then(|| work(&table));
         drop(table);
         // SAFETY: we took that lock just now.
-        unsafe { pg_sys::UnlockRelationOid(id.oid(), LockMode::Read as _) };
+        unsafe { pg_sys::UnlockRelationOid(locked.oid(), LockMode::Read as _) };
         outcome
+    }
+
+    /// The same for `work` that writes it. That lock lasts until the transaction ends.
+    pub fn with_write_lock<T>(work: impl FnOnce(&IndexesTable) -> T) -> Option<T> {
+        Table::open(IndexesTable::find()?, LockMode::Write)?;
+        IndexesTable::with(work)
     }
 
     /// Makes sure that this transaction can read it without waiting, or returns false.
@@ -85,9 +101,8 @@ impl IndexesTable {
         rows
     }
 
-    /// Deletes a table's rows. A restored dump can have left several.
+    /// Deletes a table's rows, under the write lock. A restored dump can have left several.
     pub fn delete(&self, table: TableId) {
-        let _locked = Table::open(self.0.id(), LockMode::Write);
         let snapshot = Snapshot::latest();
         let mut scan = self.0.scan(&snapshot);
         while let Some(tuple) = scan.next() {
@@ -99,7 +114,7 @@ impl IndexesTable {
         transaction::next_command();
     }
 
-    /// Adds a row. Call [`IndexesTable::delete`] first, which takes the lock.
+    /// Adds a row, under the write lock.
     pub fn insert(&self, table: TableId, name: &str, body: &str, descriptor: &[u8]) {
         // SAFETY: we are in a transaction that may write.
         let xmin = u32::from(unsafe { pg_sys::GetCurrentTransactionId() });
@@ -127,11 +142,27 @@ fn try_lock_with_toast(id: TableId) -> bool {
     let open = |id: TableId| {
         id.try_lock(LockMode::Read).then(|| Table::open(id, LockMode::Held)).flatten()
     };
-    let Some(table) = open(id) else { return false };
-    table.toast().is_none_or(|toast| {
-        open(toast)
-            .is_some_and(|it| it.indexes().iter().all(|index| index.try_lock(LockMode::Read)))
-    })
+    let has_indexes = |it: Table| it.indexes().iter().all(|index| index.try_lock(LockMode::Read));
+    try_lock_storage(id).is_some() && id.toast().is_none_or(|it| open(it).is_some_and(has_indexes))
+}
+
+/// Locks a table or its TOAST table for reading, and returns which. It gives up instead of waiting.
+fn try_lock_storage(id: TableId) -> Option<TableId> {
+    if id.try_lock(LockMode::Read) {
+        return Some(id);
+    }
+    let toast = id.toast()?;
+    // If we have the TOAST table already, whoever has got the lock since may be waiting for us.
+    let may_pass = toast.is_locked(LockMode::Read) || !id.is_locked_exclusively_by_another();
+    if !(may_pass && toast.try_lock(LockMode::Read)) {
+        return None;
+    }
+    if id.toast() != Some(toast) {
+        // SAFETY: we took that lock just now.
+        unsafe { pg_sys::UnlockRelationOid(toast.oid(), LockMode::Read as _) };
+        return None;
+    }
+    Some(toast)
 }
 
 fn table_of(tuple: &Tuple) -> Option<TableId> {

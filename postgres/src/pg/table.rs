@@ -133,6 +133,27 @@ impl TableId {
         }
     }
 
+    /// Whether another transaction has a lock that keeps readers out, and is not just waiting for it.
+    pub(super) fn is_locked_exclusively_by_another(self) -> bool {
+        let mut holders = 0;
+        // SAFETY: the list is allocated for us, and only its length is used.
+        unsafe { pg_sys::GetLockConflicts(&self.tag(), LockMode::Read as _, &mut holders) };
+        holders > 0
+    }
+
+    /// The table that has its long values. This needs no lock on either.
+    pub(super) fn toast(self) -> Option<TableId> {
+        // SAFETY: the cache returns null or a row of `pg_class`, which is read before it is released.
+        let toast = unsafe {
+            let cache = pg_sys::SysCacheIdentifier::RELOID as _;
+            let row = pg_sys::SearchSysCache1(cache, self.oid().into()).as_mut()?;
+            let toast = (*pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_class>()).reltoastrelid;
+            pg_sys::ReleaseSysCache(row);
+            toast
+        };
+        (toast != Oid::INVALID).then(|| TableId(toast.to_u32()))
+    }
+
     /// Waits until every other transaction that has written it so far has ended.
     pub fn wait_for_writers(self) {
         // SAFETY: it waits in the lock manager, which sees deadlocks and cancellations.
@@ -312,12 +333,6 @@ impl Table {
         let scan =
             unsafe { pg_sys::heap_beginscan(self.0, snapshot.0, 0, null_mut(), null_mut(), flags) };
         HeapScan { table: self, scan }
-    }
-
-    /// The table that has its long values, if there is one.
-    pub(super) fn toast(&self) -> Option<TableId> {
-        let toast = self.class().reltoastrelid;
-        (toast != Oid::INVALID).then(|| TableId(toast.to_u32()))
     }
 
     /// Its SQL indexes.
