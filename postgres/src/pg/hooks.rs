@@ -12,7 +12,8 @@ use pgrx::{is_a, pg_guard};
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, planner, string,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, planner,
+    snapshot, string,
 };
 use crate::error::refuse;
 
@@ -61,6 +62,7 @@ struct InstalledHooks {
     next_utility: pg_sys::ProcessUtility_hook_type,
     next_access: pg_sys::object_access_hook_type,
     next_finish: pg_sys::ExecutorFinish_hook_type,
+    next_end: pg_sys::ExecutorEnd_hook_type,
     next_permissions: pg_sys::ExecutorCheckPerms_hook_type,
 }
 
@@ -98,14 +100,22 @@ pub fn install_hooks(hooks: Hooks) {
         let next_utility = pg_sys::ProcessUtility_hook;
         let next_access = pg_sys::object_access_hook;
         let next_finish = pg_sys::ExecutorFinish_hook;
+        let next_end = pg_sys::ExecutorEnd_hook;
         let next_permissions = pg_sys::ExecutorCheckPerms_hook;
-        let installed =
-            InstalledHooks { hooks, next_utility, next_access, next_finish, next_permissions };
+        let installed = InstalledHooks {
+            hooks,
+            next_utility,
+            next_access,
+            next_finish,
+            next_end,
+            next_permissions,
+        };
         if INSTALLED.set(installed).is_ok() {
             pg_sys::ExecutorCheckPerms_hook = Some(on_permissions);
             pg_sys::ProcessUtility_hook = Some(on_utility);
             pg_sys::object_access_hook = Some(on_access);
             pg_sys::ExecutorFinish_hook = Some(on_finish);
+            pg_sys::ExecutorEnd_hook = Some(on_end);
             pg_sys::RegisterXactCallback(Some(on_transaction), null_mut());
             pg_sys::RegisterSubXactCallback(Some(on_subtransaction), null_mut());
         }
@@ -215,7 +225,10 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
         XACT_EVENT_PRE_COMMIT => TransactionEvent::BeforeCommit,
         XACT_EVENT_PRE_PREPARE => TransactionEvent::BeforePrepare,
         XACT_EVENT_PARALLEL_PRE_COMMIT => return,
-        _ => TransactionEvent::Ended,
+        _ => {
+            snapshot::forget_guard();
+            TransactionEvent::Ended
+        }
     });
 }
 
@@ -339,6 +352,7 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     // SAFETY: it is a node.
     let kind = unsafe { (*command).type_ };
     (installed().hooks.between_commands)();
+    snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();
     let command =
         RunningUtilityCommand { subtransaction, only_moves_rows, kind, copied_by_index: None };
@@ -353,6 +367,17 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
 unsafe extern "C-unwind" fn end_command(depth: usize) {
     COMMANDS.with_borrow_mut(|all| all.truncate(depth));
     (installed().hooks.between_commands)();
+    // SAFETY: it takes null.
+    unsafe { end_statement(null_mut()) };
+}
+
+/// A utility command has no registered snapshot, so the statements within one do not count.
+#[pg_guard]
+unsafe extern "C-unwind" fn end_statement(own: pg_sys::Snapshot) {
+    if COMMANDS.try_with(|all| all.borrow().is_empty()) == Ok(true) {
+        // SAFETY: our callers pass null, or the snapshot of a query that is about to be freed.
+        unsafe { snapshot::statement_ends(own) };
+    }
 }
 
 /// This has no `pg_guard`, so that the errors of other commands pass through it unchanged. That is
@@ -400,6 +425,15 @@ unsafe extern "C-unwind" fn on_finish(query: *mut pg_sys::QueryDesc) {
     }
 }
 
+/// Like [`on_utility`], this has no `pg_guard`.
+unsafe extern "C-unwind" fn on_end(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: the next hook gets our own argument.
+    unsafe {
+        installed().next_end.unwrap_or(standard_ExecutorEnd)(query);
+        end_statement((*query).snapshot);
+    }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn record_write() {
     if transaction::is_in_subtransaction() {
@@ -409,6 +443,7 @@ unsafe extern "C-unwind" fn record_write() {
 
 unsafe extern "C-unwind" {
     fn standard_ExecutorFinish(query: *mut pg_sys::QueryDesc);
+    fn standard_ExecutorEnd(query: *mut pg_sys::QueryDesc);
     fn standard_ProcessUtility(
         planned: *mut pg_sys::PlannedStmt,
         text: *const c_char,

@@ -5,7 +5,7 @@
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 
 use pgrx::{pg_guard, pg_sys};
 use snapdex_mvcc::Incarnation;
@@ -28,6 +28,14 @@ pub struct RelaySharedCounters {
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
 pub struct IncarnationCommitFence(&'static AtomicU64);
+
+/// What one process tells the relay. There is one for each process that can run a transaction.
+pub(super) struct ProcessSlot {
+    /// The id that it holds a fence for, or 0.
+    fence: AtomicU64,
+    /// Whether its last statement left it no snapshot but the one that guards its tokens.
+    pub has_only_tokens: AtomicBool,
+}
 
 /// A process that holds an [`IncarnationCommitFence`].
 pub struct FenceHolder {
@@ -69,8 +77,7 @@ impl RelaySharedCounters {
     /// A fence for `xid`, if `incarnation` is still being served. A new relay first clears the
     /// incarnation and then looks for fences, so either it sees this one or we see that it has come.
     pub fn fence(&self, incarnation: Incarnation, xid: Xid) -> Option<IncarnationCommitFence> {
-        // SAFETY: it is set when the process starts.
-        let own = &fences()[unsafe { (*pg_sys::MyProc).pgprocno } as usize];
+        let own = &own_slot().fence;
         assert_eq!(own.swap(xid.0, SeqCst), 0, "a process commits one transaction at a time");
         Some(IncarnationCommitFence(own)).filter(|_| self.incarnation() == Some(incarnation))
     }
@@ -128,8 +135,8 @@ pub fn get() -> Option<&'static RelaySharedCounters> {
 
 /// The processes that hold fences just now.
 pub fn fence_holders() -> Vec<FenceHolder> {
-    let describe = |(number, fence): (usize, &AtomicU64)| {
-        let xid = Some(Xid(fence.load(SeqCst))).filter(|xid| xid.0 != 0)?;
+    let describe = |(number, slot): (usize, &ProcessSlot)| {
+        let xid = Some(Xid(slot.fence.load(SeqCst))).filter(|xid| xid.0 != 0)?;
         // SAFETY: PostgreSQL has an entry for each of these numbers, and each field is read in one
         // piece.
         unsafe {
@@ -140,12 +147,16 @@ pub fn fence_holders() -> Vec<FenceHolder> {
             Some(FenceHolder { xid, blocked_pid, waits_for_standby })
         }
     };
-    fences().iter().enumerate().filter_map(describe).collect()
+    slots().iter().enumerate().filter_map(describe).collect()
 }
 
-/// For each process that can run a transaction, the id that it holds a fence for, or 0. They follow
-/// the counters in memory.
-fn fences() -> &'static [AtomicU64] {
+pub(super) fn own_slot() -> &'static ProcessSlot {
+    // SAFETY: it is set when the process starts.
+    &slots()[unsafe { (*pg_sys::MyProc).pgprocno } as usize]
+}
+
+/// They follow the counters in memory, in the order of PostgreSQL's own array of processes.
+pub(super) fn slots() -> &'static [ProcessSlot] {
     let shared = SHARED.load(Acquire);
     assert!(!shared.is_null(), "the library was preloaded");
     // SAFETY: that many were allocated there, and the counters have the same alignment.
@@ -155,7 +166,7 @@ fn fences() -> &'static [AtomicU64] {
 fn size_bytes() -> usize {
     // SAFETY: it is set before shared memory is requested.
     let processes = unsafe { pg_sys::MaxBackends } as usize;
-    size_of::<RelaySharedCounters>() + processes * size_of::<AtomicU64>()
+    size_of::<RelaySharedCounters>() + processes * size_of::<ProcessSlot>()
 }
 
 /// Requests the shared memory. Call it only while the library is being preloaded.

@@ -1,10 +1,14 @@
 //! PostgreSQL's snapshots: this process's own, and what can be seen of other processes'.
 
+use std::cell::Cell;
 use std::ptr::null_mut;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::fence;
 
 use pgrx::pg_sys::{self, TransactionId};
 use serde::{Deserialize, Serialize};
 
+use super::shared_memory::{self, own_slot};
 use super::transaction::next_xid;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -43,9 +47,14 @@ pub struct BackendTransaction {
 /// Another process that is connected to this database.
 pub struct BackendProcess {
     pub backend: BackendTransaction,
-    /// The least `xmin` of its snapshots, if it has any.
+    /// The least `xmin` of its snapshots, if it has any that it may still search at.
     pub xmin: Option<Xid>,
     pub waits_for_lock: bool,
+}
+
+thread_local! {
+    /// The snapshot of this transaction's newest [`SnapshotGuard`], or null.
+    static GUARDED: Cell<pg_sys::Snapshot> = const { Cell::new(null_mut()) };
 }
 
 impl BackendTransaction {
@@ -60,6 +69,9 @@ impl BackendTransaction {
 impl SnapshotGuard {
     pub fn release(self) {
         assert!(self.owner == BackendTransaction::current(), "a guard outlived its transaction");
+        if GUARDED.get() == self.snapshot {
+            forget_guard();
+        }
         // SAFETY: it was registered with this transaction's owner.
         unsafe {
             pg_sys::UnregisterSnapshotFromOwner(self.snapshot, pg_sys::TopTransactionResourceOwner)
@@ -134,6 +146,7 @@ impl Snapshot {
         // SAFETY: we are in a transaction, whose owner outlives its statements and savepoints.
         let snapshot =
             unsafe { pg_sys::RegisterSnapshotOnOwner(self.0, pg_sys::TopTransactionResourceOwner) };
+        GUARDED.set(snapshot);
         SnapshotGuard { snapshot, owner: BackendTransaction::current() }
     }
 }
@@ -144,6 +157,57 @@ impl Drop for Snapshot {
             // SAFETY: we registered it, with the same resource owner.
             unsafe { pg_sys::UnregisterSnapshot(self.0) }
         }
+    }
+}
+
+/// Records that a statement begins, whose snapshots may outlast it in a cursor.
+pub(super) fn statement_begins() {
+    if !GUARDED.get().is_null() {
+        publish_only_tokens(false);
+    }
+}
+
+/// Tells the relay whether the guard is all that keeps this backend's `xmin`. Nothing searches at
+/// the guard, and each token has its own span, so cleanup need keep nothing more for it then.
+///
+/// # Safety
+/// `own` is null, or the statement's snapshot, whose last registration is about to be released.
+pub(super) unsafe fn statement_ends(own: pg_sys::Snapshot) {
+    let guarded = GUARDED.get();
+    if guarded.is_null() {
+        return;
+    }
+    // SAFETY: both are registered, and so are in PostgreSQL's pairing heap of snapshots. It takes a
+    // new snapshot for its catalogues whenever it has none.
+    let is_alone = unsafe {
+        pg_sys::InvalidateCatalogSnapshot();
+        let are_whole_heap = |root: pg_sys::Snapshot, child: pg_sys::Snapshot| {
+            (*root).ph_node.prev_or_parent.is_null()
+                && (*root).ph_node.first_child == &raw mut (*child).ph_node
+                && (*child).ph_node.first_child.is_null()
+                && (*child).ph_node.next_sibling.is_null()
+        };
+        if own.is_null() || own == guarded {
+            (*guarded).regd_count == 1 + u32::from(own == guarded)
+                && pg_sys::ThereAreNoPriorRegisteredSnapshots()
+        } else {
+            (*guarded).regd_count == 1
+                && (*own).regd_count == 1
+                && (are_whole_heap(guarded, own) || are_whole_heap(own, guarded))
+        }
+    };
+    publish_only_tokens(is_alone);
+}
+
+/// Records that the guard has been released, or that its transaction has ended.
+pub(super) fn forget_guard() {
+    statement_begins();
+    GUARDED.set(null_mut());
+}
+
+fn publish_only_tokens(has_only_tokens: bool) {
+    if shared_memory::get().is_some() {
+        own_slot().has_only_tokens.store(has_only_tokens, SeqCst);
     }
 }
 
@@ -216,12 +280,20 @@ pub fn processes() -> Vec<BackendProcess> {
             let xmin = (&raw const (*it).xmin).read_volatile();
             let is_ours = (&raw const (*it).databaseId).read_volatile() == pg_sys::MyDatabaseId;
             let is_vacuum = u32::from((*it).statusFlags) & pg_sys::PROC_IN_VACUUM != 0;
+            // A statement takes its snapshot before any hook can clear the flag, so that counts
+            // only while the backend waits for its client. It is therefore read second.
+            let is_idle = (&raw const (*it).wait_event_info).read_volatile()
+                == pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ;
+            fence(SeqCst);
+            let slot = shared_memory::slots().get(at);
+            let has_only_tokens = is_idle && slot.is_some_and(|it| it.has_only_tokens.load(SeqCst));
             (is_ours && pid != 0 && it != pg_sys::MyProc && !is_vacuum).then(|| BackendProcess {
                 backend: BackendTransaction {
                     pid,
                     transaction: (&raw const (*it).lxid).read_volatile(),
                 },
-                xmin: (xmin != TransactionId::INVALID).then(|| next.nearest(xmin.into())),
+                xmin: (xmin != TransactionId::INVALID && !has_only_tokens)
+                    .then(|| next.nearest(xmin.into())),
                 waits_for_lock: !(&raw const (*it).waitLock).read_volatile().is_null(),
             })
         };

@@ -54,6 +54,7 @@ fn installed() -> &'static InstalledHooks {
 
 /// This has no `pg_guard`, so that the executor's errors pass through it unchanged.
 unsafe extern "C-unwind" fn on_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    super::snapshot::statement_begins();
     // SAFETY: the next hook gets our own arguments, and gives the query its state.
     unsafe {
         installed().next.unwrap_or(standard_ExecutorStart)(query, flags);

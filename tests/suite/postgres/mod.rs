@@ -1,5 +1,6 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
+mod cleanup;
 mod concurrent_index_build;
 mod dev;
 mod health;

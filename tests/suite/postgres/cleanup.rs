@@ -1,0 +1,55 @@
+//! What an open transaction keeps from cleanup in the index.
+
+use anyhow::{Result, ensure};
+use snapdex_tests::{Cluster, wait_for};
+
+use super::{create_index, with_items};
+
+/// Runs cleanups until a node has no more dead versions than this.
+fn clean_up_to(cluster: &Cluster, most: u64) -> Result<()> {
+    wait_for("cleanup to remove what no snapshot sees", || {
+        ensure!(cluster.command(&["cleanup"])?.status.success());
+        let dead = cluster.http(0).metric("snapdex_dead_versions")?;
+        ensure!(dead <= most, "{dead} versions are dead");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_token_under_read_committed_keeps_only_what_it_sees() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    let mut holder = cluster.sql()?;
+    holder.run("BEGIN")?;
+    let token = holder.value("SELECT snapdex.snapshot()")?;
+    for statement in ["SELECT count(*) FROM items", "SET work_mem = '8MB'"] {
+        for _ in 0..5 {
+            sql.run("UPDATE items SET price = price + 1000")?;
+        }
+        clean_up_to(&cluster, 100)?;
+        holder.run(statement)?;
+    }
+    clean_up_to(&cluster, 100)?;
+    let cheap =
+        serde_json::json!({"pit": {"id": token}, "query": {"range": {"price": {"lte": 100}}}});
+    assert_eq!(cluster.http(0).search("items", &cheap.to_string())?["hits"]["total"]["value"], 100);
+    Ok(())
+}
+
+#[test]
+fn a_cursor_beside_a_token_keeps_what_it_will_search_at() -> Result<()> {
+    let (cluster, mut sql) = with_items(100)?;
+    create_index(&mut sql)?;
+    let mut holder = cluster.sql()?;
+    holder.run("BEGIN; SELECT snapdex.snapshot()")?;
+    sql.run("INSERT INTO items VALUES (101, 'late', 0)")?;
+    holder.run(
+        "DECLARE c CURSOR FOR SELECT snapdex.search('items', '{}') #>> '{hits,total,value}'",
+    )?;
+    holder.run("SELECT 1")?;
+    sql.run("DELETE FROM items")?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    assert_eq!(holder.value("FETCH c")?, "101");
+    holder.run("CLOSE c")?;
+    clean_up_to(&cluster, 100)
+}
