@@ -79,6 +79,9 @@ pub enum Call {
         table: TableId,
         definition: IndexDefinition,
         projection: Projection,
+        owner: RoleId,
+        /// The indexed tables that `owner` has.
+        owned: Vec<TableId>,
         is_superuser: bool,
     },
     /// Completes the backfill, as this snapshot saw it: `Snapshot`.

@@ -41,12 +41,17 @@ pub struct IndexBuild<'a> {
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
         let IndexBuild { table, body, definition, projection, retired, has_same_mapping } = self;
+        let owner = table.id().owner().expect("the table is locked");
+        let indexed = catalogue::read(&Snapshot::latest()).into_iter().map(|row| row.table);
+        let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
         session.transaction.is_creating = true;
         let (generation, feed_id): (Generation, FeedId) =
             session.begin_writing()?.call(Call::Create {
                 table: table.id(),
                 definition: definition.clone(),
                 projection: projection.clone(),
+                owner,
+                owned,
                 is_superuser: transaction::is_superuser(),
             })?;
         session.transaction.is_creating = false;

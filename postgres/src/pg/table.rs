@@ -6,6 +6,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::transaction::RoleId;
 use super::tuple::{ColumnKind, MappedColumn, Tid, Tuple};
 use super::{CommandId, Snapshot, c_string, elements, string, triggers};
 
@@ -141,17 +142,27 @@ impl TableId {
         holders > 0
     }
 
-    /// The table that has its long values. This needs no lock on either.
+    /// The table that has its long values.
     pub(super) fn toast(self) -> Option<TableId> {
-        // SAFETY: the cache returns null or a row of `pg_class`, which is read before it is released.
-        let toast = unsafe {
+        let toast = self.class()?.reltoastrelid;
+        (toast != Oid::INVALID).then(|| TableId(toast.to_u32()))
+    }
+
+    /// Its owner, unless it has been dropped.
+    pub fn owner(self) -> Option<RoleId> {
+        Some(RoleId(self.class()?.relowner.to_u32()))
+    }
+
+    /// Its row in `pg_class`, which needs no lock on it.
+    fn class(self) -> Option<pg_sys::FormData_pg_class> {
+        // SAFETY: the cache returns null or such a row, which is copied before it is released.
+        unsafe {
             let cache = pg_sys::SysCacheIdentifier::RELOID as _;
             let row = pg_sys::SearchSysCache1(cache, self.oid().into()).as_mut()?;
-            let toast = (*pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_class>()).reltoastrelid;
+            let class = pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_class>().read();
             pg_sys::ReleaseSysCache(row);
-            toast
-        };
-        (toast != Oid::INVALID).then(|| TableId(toast.to_u32()))
+            Some(class)
+        }
     }
 
     /// Waits until every other transaction that has written it so far has ended.

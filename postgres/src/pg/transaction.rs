@@ -22,7 +22,7 @@ pub struct Subtransaction(pub u32);
 
 /// A role's OID.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RoleId(u32);
+pub struct RoleId(pub(super) u32);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Isolation {

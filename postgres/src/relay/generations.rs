@@ -14,6 +14,7 @@ use snapdex_schema::{ErrorKind, Result};
 
 use crate::catalogue::{CatalogueRow, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
+use crate::pg::transaction::RoleId;
 use crate::pg::{Snapshot, TableId};
 use crate::projection::Projection;
 use crate::wire::CaptureTarget;
@@ -33,6 +34,7 @@ pub struct GenerationRegistry {
 pub struct PendingBuild {
     pub builder: Xid,
     pub table: TableId,
+    pub owner: RoleId,
     pub name: String,
     pub capture: CaptureTarget,
     pub backfill: BackfillSnapshot,
@@ -141,6 +143,13 @@ impl GenerationRegistry {
 
     pub fn serves(&self, table: TableId) -> bool {
         self.served.iter().any(|it| it.table == table)
+    }
+
+    /// The names of the indexes of these tables, and of those that are being built for `owner`.
+    pub fn names_of(&self, owner: RoleId, tables: &[TableId]) -> Vec<String> {
+        let served = self.served.iter().filter(|it| tables.contains(&it.table));
+        let builds = self.builds.iter().filter(|build| build.owner == owner);
+        served.map(|it| &it.definition.name).chain(builds.map(|it| &it.name)).cloned().collect()
     }
 
     /// Starts capturing for a build, unless another table's index has its name.

@@ -77,6 +77,8 @@ pub struct Relay {
     committing: Mutex<BTreeMap<Xid, Transaction>>,
     /// Held while a prepared transaction is sent again.
     resuming: tokio::sync::Mutex<()>,
+    /// Held while a generation is created, so that it counts against its owner's next.
+    creating: tokio::sync::Mutex<()>,
     jobs: mpsc::Sender<MainThreadJob>,
 }
 
@@ -219,6 +221,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         link: OnceLock::new(),
         committing: Mutex::default(),
         resuming: Default::default(),
+        creating: Default::default(),
         jobs,
     });
     let main_thread = MainThread::new(relay.clone(), log);

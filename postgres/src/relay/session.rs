@@ -164,8 +164,10 @@ impl RelaySession {
                 close(&self.relay, tokens, builds).await;
                 frame(number, Ok(()))
             }
-            Call::Create { table, definition, projection, is_superuser } => {
-                frame(number, self.create(table, definition, projection, is_superuser).await)
+            Call::Create { table, definition, projection, owner, owned, is_superuser } => {
+                let created =
+                    self.create(table, definition, projection, owner, owned, is_superuser);
+                frame(number, created.await)
             }
             Call::CompleteBackfill(scanned) => frame(number, self.complete_backfill(scanned).await),
         }
@@ -338,11 +340,18 @@ impl RelaySession {
         table: TableId,
         definition: IndexDefinition,
         projection: Projection,
+        owner: RoleId,
+        owned: Vec<TableId>,
         is_superuser: bool,
     ) -> Result<(Generation, FeedId)> {
-        let link = self.relay.ask(move |main_thread| main_thread.adopt(is_superuser)).await?;
+        let relay = self.relay.clone();
+        let _alone = relay.creating.lock().await;
+        let look = move |main_thread: &mut MainThread| {
+            (main_thread.adopt(is_superuser), main_thread.generations.names_of(owner, &owned))
+        };
+        let (link, owned) = relay.ask(look).await;
         let name = definition.name.clone();
-        let index = link.create_generation(definition).await?;
+        let index = link?.create_generation(definition, (!is_superuser).then_some(&owned)).await?;
         let generation = index.generation();
         self.backfill = Ok(Some((index.clone(), BackfillSender::new(index.clone()))));
         let builder = *self.builder.insert(self.xid);
@@ -355,6 +364,7 @@ impl RelaySession {
             let begun = main_thread.generations.begin(PendingBuild {
                 builder,
                 table,
+                owner,
                 name,
                 capture,
                 backfill,

@@ -44,6 +44,7 @@ mod loss_detection;
 mod node_client;
 mod pin_deadlines;
 mod rebuild_schedule;
+mod replica_quota;
 mod retention;
 mod stream;
 mod token;

@@ -22,6 +22,7 @@ use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
 use crate::rebuild_schedule::RebuildSchedule;
+use crate::replica_quota::ReplicaQuota;
 use crate::retention::FeedRetention;
 use crate::stream::ReplicationProgress;
 use crate::{Database, FeedTrim, ForeignHistory, Index, Transaction};
@@ -31,9 +32,6 @@ const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A generation's number is its incarnation's followed by this many bits of counter.
 const GENERATION_BITS: u32 = 20;
-/// Each replica costs a node about 350 KiB even when it is empty. This leaves room to rebuild an
-/// index that has the most shards allowed.
-const MAX_REPLICAS_PER_NODE: usize = 4096;
 
 /// The database's end of the cluster, for one incarnation. It runs until [`Link::stop`].
 #[derive(Clone)]
@@ -131,15 +129,22 @@ impl Link {
     /// Places an empty generation on the nodes. The caller then starts capturing changes, sends the
     /// backfill, and calls [`Index::complete_backfill`]. If this call fails or is cancelled,
     /// maintenance removes what it left.
-    pub async fn create_generation(&self, definition: IndexDefinition) -> Result<Index> {
+    ///
+    /// If the index has an owner that must leave room for others, `owned` names that owner's other
+    /// indexes.
+    pub async fn create_generation(
+        &self,
+        definition: IndexDefinition,
+        owned: Option<&[String]>,
+    ) -> Result<Index> {
         self.claim_nodes();
         let mut last = self.0.last_generation.lock().await;
         let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
-        let size = |definition: &IndexDefinition| (definition.shards, definition.replicas);
-        let mut sizes: Vec<_> =
-            self.0.indexes.lock().values().map(|index| size(index.definition())).collect();
-        sizes.push(size(&definition));
-        expect_room(&sizes, nodes)?;
+        let mut quota = ReplicaQuota::new(nodes);
+        for existing in self.0.indexes.lock().values().map(Index::definition) {
+            quota.count(&existing.name, existing.shards, existing.replicas);
+        }
+        quota.admit(&definition.name, definition.shards, definition.replicas, owned)?;
         loop {
             let generation = Generation::new(*last + 1, random_nonce()?);
             if !self.0.may_drop(generation) {
@@ -414,33 +419,4 @@ pub fn failed_build_error(index: &str) -> Error {
         "the build of index [{index}] has failed, because one of its shards stopped taking changes; \
          roll back, and run `snapdex status` to see which nodes are down"
     ))
-}
-
-/// Fails if indexes with these numbers of shards and of extra copies are too much for the nodes.
-fn expect_room(sizes: &[(u16, u16)], nodes: usize) -> Result<()> {
-    let copies = |extra: u16| (usize::from(extra) + 1).min(nodes);
-    let replicas: usize =
-        sizes.iter().map(|&(shards, extra)| usize::from(shards) * copies(extra)).sum();
-    if replicas > nodes * MAX_REPLICAS_PER_NODE {
-        return Err(ErrorKind::Overloaded.because(format!(
-            "the cluster would have {replicas} replicas of shards, and its {nodes} nodes may hold \
-             {MAX_REPLICAS_PER_NODE} each; use fewer shards, drop indexes or add nodes"
-        )));
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_nodes_limit_the_replicas_of_all_indexes_together() {
-        assert!(expect_room(&[(1024, 2); 4], 3).is_ok());
-        assert!(expect_room(&[(1024, 2); 5], 3).is_err());
-        assert!(expect_room(&[(1024, 2); 5], 4).is_ok());
-        assert!(expect_room(&[(1024, 0); 12], 3).is_ok());
-        // A node has at most one copy of a shard.
-        assert!(expect_room(&[(1024, 9); 4], 1).is_ok());
-    }
 }

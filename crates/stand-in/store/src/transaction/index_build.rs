@@ -68,7 +68,7 @@ impl IndexBuild {
         notices: &NoticeSender,
     ) -> Result<IndexBuild> {
         let projection = Projection::new(table.schema(), &definition)?;
-        let index = leader.link.create_generation(definition).await?;
+        let index = leader.link.create_generation(definition, None).await?;
         let capture = Arc::new(ChangeCapture { table: table.id(), index, projection });
         leader.captures.start(capture.clone(), ChangeCaptureOwner::Builder);
         let guard = GenerationKeepAliveGuard { leader: leader.clone(), capture };
