@@ -161,9 +161,17 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
         None => SearchTarget::Committed(table.id(), table.name()),
         Some(edit) => {
             let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
-            let instead = built
-                .answers(&view.pg_snapshot, snapshot.cid())
-                .ok_or_else(|| too_early(&built.name))?;
+            if snapshot.cid() <= built.cid {
+                return Err(too_early(&built.name));
+            }
+            let Some(instead) = built.answers(&view.pg_snapshot, snapshot.cid()) else {
+                refuse!(
+                    SERIALIZATION_FAILURE,
+                    "could not search index [{}], because its table was written between this \
+                     transaction's snapshot and its build; try again, or commit before searching",
+                    built.name
+                );
+            };
             view.instead = instead.cloned();
             SearchTarget::Own(built.generation)
         }

@@ -207,6 +207,11 @@ impl StoreTransaction {
         };
         match transaction.snapshot().position() {
             position if position >= since => Ok((generation, position.max(backfill_position))),
+            _ if self.own_build(generation).is_some() => Err(SqlState::SERIALIZATION_FAILURE
+                .because(format!(
+                    "could not search index [{name}], because its table was written between this \
+                 transaction's snapshot and its build; try again, or commit before searching"
+                ))),
             _ => Err(ErrorKind::NoIndex
                 .because(format!("index [{name}] was created after this snapshot was taken"))
                 .into()),
