@@ -35,9 +35,11 @@ pub struct IndexDescriptor {
     pub generation: Generation,
     /// Snapshots that include this transaction have the index.
     pub builder: Xid,
-    /// The backfill's snapshot, if the generation replaced one with the same mapping. Snapshots
-    /// that cover it can use the index too.
-    pub answers_since: Option<PgSnapshot>,
+    /// The backfill's snapshot, if the generation replaced a live one, and its builder had not
+    /// written the table. It then has the rows of every snapshot that covers this.
+    pub rebuilt_at: Option<PgSnapshot>,
+    /// Whether it gives those snapshots the same answers as the one that it replaced.
+    pub has_same_mapping: bool,
     pub definition: Arc<IndexDefinition>,
     pub projection: Projection,
     /// The generation is exact only while the table has this identity.
@@ -54,7 +56,12 @@ impl IndexDescriptor {
     /// tell, since the feed lacks what was done to the table before it had an index.
     pub fn answers(&self, pg_snapshot: &PgSnapshot) -> bool {
         pg_snapshot.includes(self.builder)
-            || self.answers_since.as_ref().is_some_and(|it| pg_snapshot.covers(it))
+            || (self.has_same_mapping && self.has_rows_before_commit(pg_snapshot))
+    }
+
+    /// Whether it has the rows of a snapshot that does not include its builder.
+    pub fn has_rows_before_commit(&self, pg_snapshot: &PgSnapshot) -> bool {
+        self.rebuilt_at.as_ref().is_some_and(|it| pg_snapshot.covers(it))
     }
 }
 

@@ -58,7 +58,7 @@ pub enum Call {
     Prepare(RolledBackCommands),
     /// Makes sure that the shards still have a prepared transaction's changes: `()`.
     Resume(Xid),
-    /// The response's JSON: `String`.
+    /// The generation that answered, and the response's JSON: `(Generation, String)`.
     Search { target: SearchTarget, view: StatementSnapshot, body: String },
     /// Opens a token: `Token`.
     Export {
@@ -100,9 +100,19 @@ pub struct CaptureTarget {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum SearchTarget {
     /// The committed index of the table with this id and name.
-    Committed(TableId, String),
+    Committed(TableId, String, NewMapping),
     /// A generation that the caller has built.
     Own(Generation),
+}
+
+/// Whether a search may use a generation with another mapping, whose rebuild has committed after
+/// its snapshot was taken. Searches at one snapshot must always give the same answer.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewMapping {
+    Allowed,
+    /// This generation has answered at that snapshot already.
+    OnlyOf(Generation),
+    Refused,
 }
 
 /// What a statement sees.

@@ -34,13 +34,13 @@ pub struct IndexBuild<'a> {
     pub projection: Projection,
     /// The generation that it replaces.
     pub retired: Option<Generation>,
-    /// Whether the retired generation gives the same answers as the new one, for every snapshot.
-    pub has_same_mapping: bool,
+    /// The retired generation's definition, if this transaction has not written the table.
+    pub predecessor: Option<&'a IndexDefinition>,
 }
 
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
-        let IndexBuild { table, body, definition, projection, retired, has_same_mapping } = self;
+        let IndexBuild { table, body, definition, projection, retired, predecessor } = self;
         let owner = table.id().owner().expect("the table is locked");
         let indexed = catalogue::read(&Snapshot::latest()).into_iter().map(|row| row.table);
         let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
@@ -65,7 +65,7 @@ impl IndexBuild<'_> {
         send_backfill(connection, table, &snapshot, &projection, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
         let backfill: mvcc::Snapshot = connection.call(Call::CompleteBackfill(scanned.clone()))?;
-        let answers_since = has_same_mapping.then(|| scanned.clone());
+        let rebuilt_at = predecessor.map(|_| scanned.clone());
         let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(backfill);
         let name = definition.name.clone();
         let built =
@@ -79,7 +79,8 @@ impl IndexBuild<'_> {
             table: table.id(),
             generation,
             builder: transaction::xid(),
-            answers_since,
+            rebuilt_at,
+            has_same_mapping: predecessor.is_some_and(|it| it.mapping == definition.mapping),
             definition: definition.into(),
             projection,
             identity: identity.expect("the table is locked"),

@@ -27,7 +27,7 @@ pub fn create(name: &str, body: &str) {
         expect_unique_name(table);
         describe(table, body);
     });
-    build(&table, body, None, |_| false);
+    build(&table, body, None, None);
 }
 
 /// Builds a new generation beside the old one. Only the old one's body is needed, so it may be
@@ -42,13 +42,9 @@ pub fn rebuild(name: &str, body: Option<&str>) {
         describe(table, &body());
     });
     let old = entry();
-    let has_same_mapping = |new: &IndexDefinition| {
-        old.descriptor.as_ref().is_some_and(|old| old.definition.mapping == new.mapping)
-    };
     let retired = live_generation(&old);
-    build(&table, &body(), retired, |new| {
-        is_untouched && retired.is_some() && has_same_mapping(new)
-    });
+    let predecessor = old.descriptor.as_ref().filter(|_| is_untouched && retired.is_some());
+    build(&table, &body(), retired, predecessor.map(|it| &*it.definition));
 }
 
 /// This needs neither the relay nor the cluster, so it is always a way to make a table writable.
@@ -197,7 +193,7 @@ fn is_replaced(table: &Table) -> bool {
 /// Rebuilds the index of a table that is locked exclusively. A stale index stays stale.
 fn renew(table: &Table, entry: &CatalogueRow) {
     if let Some(retired) = live_generation(entry) {
-        build(table, &catalogue::body(entry.table), Some(retired), |_| false);
+        build(table, &catalogue::body(entry.table), Some(retired), None);
     }
     settle(table.id());
 }
@@ -217,17 +213,10 @@ fn build(
     table: &Table,
     body: &str,
     retired: Option<Generation>,
-    has_same_mapping: impl FnOnce(&IndexDefinition) -> bool,
+    predecessor: Option<&IndexDefinition>,
 ) {
     let (definition, projection) = describe(table, body);
-    let build = IndexBuild {
-        table,
-        body,
-        has_same_mapping: has_same_mapping(&definition),
-        definition,
-        projection,
-        retired,
-    };
+    let build = IndexBuild { table, body, predecessor, definition, projection, retired };
     with_session(|session| build.run(session)).or_raise();
     // The nodes find an index by its name alone, and a table may have been renamed since its last
     // build. This check comes last because the relay refuses only a name that is still being built.

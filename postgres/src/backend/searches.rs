@@ -8,12 +8,12 @@ use snapdex_query::limits::MAX_BODY_BYTES;
 use snapdex_schema::{ErrorKind, Result};
 
 use super::connection::{has_relay, shared, short_timeout};
-use super::session::BackendSession;
+use super::session::{BackendSession, TransactionState};
 use super::{expect_named, indexes, with_session};
 use crate::error::{OrRaise, no_index, raise, refuse, stale, too_early};
 use crate::pg::transaction::{self, Isolation};
 use crate::pg::{self, BackendTransaction, ImportError, LockMode, Snapshot, Table, TableId};
-use crate::wire::{Call, Request, SearchTarget, StatementSnapshot};
+use crate::wire::{Call, NewMapping, Request, SearchTarget, StatementSnapshot};
 use crate::xid::PgSnapshot;
 
 /// The response's JSON.
@@ -158,7 +158,10 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
     }
     session.transaction.captured_counts.expect_all(table);
     let target = match session.transaction.index_changes.of(table.id()) {
-        None => SearchTarget::Committed(table.id(), table.name()),
+        None => {
+            let new_mapping = new_mapping(&session.transaction, table.id(), &view.pg_snapshot);
+            SearchTarget::Committed(table.id(), table.name(), new_mapping)
+        }
         Some(edit) => {
             let built = edit.built.as_ref().ok_or_else(|| no_index(&table.name()))?;
             if snapshot.cid() <= built.cid {
@@ -176,7 +179,26 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
             SearchTarget::Own(built.generation)
         }
     };
-    session.connection()?.call(Call::Search { target, view, body: body.into() })
+    let pg_snapshot = view.pg_snapshot.clone();
+    let (generation, response) =
+        session.connection()?.call(Call::Search { target, view, body: body.into() })?;
+    let answered = &mut session.transaction.answered;
+    if answered.get(&table.id()).is_none_or(|(newest, _)| pg_snapshot.covers(newest)) {
+        answered.insert(table.id(), (pg_snapshot, generation));
+    }
+    Ok(response)
+}
+
+/// A new mapping may answer only at a snapshot that belongs to one statement, and only if no other
+/// has answered there.
+fn new_mapping(state: &TransactionState, table: TableId, pg_snapshot: &PgSnapshot) -> NewMapping {
+    let is_shared = transaction::isolation() != Isolation::ReadCommitted && transaction::is_block();
+    match state.answered.get(&table) {
+        _ if is_shared || state.has_holds => NewMapping::Refused,
+        Some((newest, generation)) if newest == pg_snapshot => NewMapping::OnlyOf(*generation),
+        Some((newest, _)) if newest.covers(pg_snapshot) => NewMapping::Refused,
+        _ => NewMapping::Allowed,
+    }
 }
 
 /// What a snapshot sees of one table, or of all tables if `table` is `None`.

@@ -25,7 +25,7 @@ use crate::pg::{
 use crate::spool::PreparedTransactionSpool;
 use crate::wal_record::WalRecord;
 use crate::wire::{Call, CaptureTarget, Change, Request};
-use crate::xid::Xid;
+use crate::xid::{PgSnapshot, Xid};
 
 const CATALOGUE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,8 @@ pub struct TransactionState {
     pub index_changes: IndexChanges,
     /// Its open tokens, each with the first command that it does not see.
     pub tokens: Vec<(Command, Token)>,
+    /// The newest snapshot at which it has searched each table, and the generation that answered.
+    pub answered: BTreeMap<TableId, (PgSnapshot, Generation)>,
     /// Whether it has asked the relay to hold any snapshot.
     pub has_holds: bool,
     /// Whether it has asked for a generation, and has not learnt its number.

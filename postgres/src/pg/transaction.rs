@@ -60,6 +60,12 @@ pub fn is_in_subtransaction() -> bool {
     unsafe { pg_sys::IsSubTransaction() }
 }
 
+/// Whether it can have more statements than one.
+pub fn is_block() -> bool {
+    // SAFETY: it reads this process's own state.
+    unsafe { pg_sys::IsTransactionBlock() }
+}
+
 pub fn isolation() -> Isolation {
     // SAFETY: it is this process's own variable.
     match unsafe { pg_sys::XactIsoLevel } as u32 {

@@ -17,7 +17,7 @@ use crate::error::{no_index, stale, too_early};
 use crate::pg::transaction::RoleId;
 use crate::pg::{Snapshot, TableId};
 use crate::projection::Projection;
-use crate::wire::CaptureTarget;
+use crate::wire::{CaptureTarget, NewMapping};
 use crate::xid::{PgSnapshot, Xid};
 
 #[derive(Default)]
@@ -228,9 +228,14 @@ impl GenerationRegistry {
         table: TableId,
         name: &str,
         pg_snapshot: &PgSnapshot,
+        new_mapping: NewMapping,
     ) -> Result<Generation> {
+        let may_stand_in = |it: &IndexDescriptor| {
+            [NewMapping::Allowed, NewMapping::OnlyOf(it.generation)].contains(&new_mapping)
+                && it.has_rows_before_commit(pg_snapshot)
+        };
         match self.served.iter().find(|it| it.table == table) {
-            Some(it) if it.answers(pg_snapshot) => Ok(it.generation),
+            Some(it) if it.answers(pg_snapshot) || may_stand_in(it) => Ok(it.generation),
             Some(_) => Err(too_early(name)),
             None if self.stale.iter().any(|(it, _)| *it == table) => Err(stale(name)),
             None => Err(no_index(name)),

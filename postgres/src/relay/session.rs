@@ -146,7 +146,7 @@ impl RelaySession {
             Call::Resume(xid) => frame(number, writer::resume(&self.relay, xid).await),
             Call::Search { target, view, body } => {
                 let answer = self.search(number, target, view, body.into()).await;
-                answer.unwrap_or_else(|error| frame::<String>(number, Err(error)))
+                answer.unwrap_or_else(|error| frame::<()>(number, Err(error)))
             }
             Call::Export { view, role, own_indexes, own_drops } => {
                 let holder =
@@ -228,8 +228,12 @@ impl RelaySession {
             let found = self.relay.grant(move |main_thread| {
                 let snapshot = locate(main_thread)?;
                 match target {
-                    SearchTarget::Committed(table, name) => {
-                        Ok((main_thread.generations.serving(table, &name, &pg_snapshot)?, snapshot))
+                    SearchTarget::Committed(table, name, new_mapping) => {
+                        let generations = &main_thread.generations;
+                        Ok((
+                            generations.serving(table, &name, &pg_snapshot, new_mapping)?,
+                            snapshot,
+                        ))
                     }
                     SearchTarget::Own(generation) => Ok((generation, snapshot)),
                 }
@@ -249,7 +253,8 @@ impl RelaySession {
             let link = self.link()?.clone();
             let body = body.clone();
             let searching = async move {
-                Ok::<_, Error>(frame(number, Ok(link.search(generation, snapshot, &body).await?)))
+                let response = link.search(generation, snapshot, &body).await?;
+                Ok::<_, Error>(frame(number, Ok((generation, response))))
             };
             // The set cancels the search if the backend gives the call up.
             let mut tasks = JoinSet::new();

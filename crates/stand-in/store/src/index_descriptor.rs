@@ -28,6 +28,8 @@ pub struct IndexDescriptor {
     /// The first position that it can answer at, if it replaced an index with the same mapping.
     pub answers_since: Option<Position>,
     pub definition: Arc<IndexDefinition>,
+    /// The position of its backfill, if it replaced a committed index.
+    pub rebuilt_at: Option<Position>,
 }
 
 /// Where an index's key, routing value and fields are in its table's rows.
@@ -73,7 +75,12 @@ pub fn stale_marking(database: &Database, generation: Generation) -> CommitRecor
             && let Some(IndexDescriptor { definition, .. }) = IndexDescriptor::of(&table)
         {
             let answers_since = Some(entry.since);
-            let stale = IndexDescriptor { generation: NO_GENERATION, answers_since, definition };
+            let stale = IndexDescriptor {
+                generation: NO_GENERATION,
+                answers_since,
+                definition,
+                rebuilt_at: None,
+            };
             transaction.attach(&table, Some(stale.to_bytes()));
         }
     }

@@ -114,7 +114,12 @@ impl IndexBuild {
 
     pub fn descriptor(&self) -> IndexDescriptor {
         let definition = self.guard.capture.index.definition().clone();
-        IndexDescriptor { generation: self.generation(), answers_since: None, definition }
+        IndexDescriptor {
+            generation: self.generation(),
+            answers_since: None,
+            definition,
+            rebuilt_at: None,
+        }
     }
 }
 

@@ -8,13 +8,15 @@ mod oracle_scan;
 mod snapdex_functions;
 mod tokens;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use snapdex_mvcc::Generation;
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::to_database::DatabaseError;
-use snapdex_rows::{Result, Savepoint, Snapshot, Transaction};
+use snapdex_rows::{Position, Result, Savepoint, Snapshot, TableId, Transaction};
 use snapdex_sql::{NoticeSender, SnapdexFunctionCall, SnapshotPurpose};
 
 use self::change_forwarder::ChangeForwarder;
@@ -30,6 +32,8 @@ pub struct StoreTransaction {
     exports: TransactionTokens,
     forwarder: ChangeForwarder,
     builds: Vec<IndexBuild>,
+    /// The snapshot of each table's last search, and the generation that answered it.
+    answered: HashMap<TableId, (Position, Generation)>,
     memory: WriteMemoryReservation,
     budgets: Arc<MemoryBudgets>,
     leader: Arc<Leader>,
@@ -45,6 +49,7 @@ impl StoreTransaction {
             exports,
             forwarder,
             builds: Vec::new(),
+            answered: HashMap::new(),
             memory: budgets.changes.empty_reservation(),
             budgets,
             leader,
@@ -131,6 +136,7 @@ impl snapdex_sql::TransactionHooks for StoreTransaction {
             budgets,
             leader,
             is_unconfirmed,
+            ..
         } = *self;
         drop(exports);
         builds.iter().for_each(|build| leader.captures.begin_commit(build.generation()));

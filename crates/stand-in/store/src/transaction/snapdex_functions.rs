@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_rows::{Error, Position, Result, SqlState, Table, Transaction};
+use snapdex_rows::{Error, Isolation, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::{NoticeSender, TransactionHooks};
@@ -57,14 +57,15 @@ impl StoreTransaction {
             None => IndexDefinition::clone(&old.definition),
         };
         // A search at one snapshot must always give the same answer. So a generation with a
-        // different mapping may answer only for snapshots from its commit on.
-        let answers_alike = definition.mapping == old.definition.mapping
-            && self.own_build(old.generation).is_none();
+        // different mapping may not answer for every snapshot from before its commit.
+        let answers_alike = definition.mapping == old.definition.mapping;
+        let was_committed = self.own_build(old.generation).is_none();
         let command = transaction.command();
         let build = IndexBuild::run(&self.leader, &table, definition, command, notices).await?;
-        let answers_since =
-            answers_alike.then(|| mvcc::Position(build.backfill_snapshot.position().0));
-        let descriptor = IndexDescriptor { answers_since, ..build.descriptor() };
+        let rebuilt_at =
+            was_committed.then(|| mvcc::Position(build.backfill_snapshot.position().0));
+        let answers_since = rebuilt_at.filter(|_| answers_alike);
+        let descriptor = IndexDescriptor { answers_since, rebuilt_at, ..build.descriptor() };
         transaction.attach(&table, Some(descriptor.to_bytes()));
         self.builds.push(build);
         Ok(())
@@ -118,7 +119,10 @@ impl StoreTransaction {
             self.own_build(generation).map_or(Ok(()), IndexBuild::expect_capturing)?;
             let snapshot = self.leader.sign(position, self.forwarder.own(transaction));
             let error = match self.leader.link.search(generation, snapshot, body).await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    self.answered.insert(table.id(), (position, generation));
+                    return Ok(answer);
+                }
                 Err(error) => error,
             };
             // Shards reject the snapshots of a former leader. In that case the client must be told
@@ -207,6 +211,7 @@ impl StoreTransaction {
         };
         match transaction.snapshot().position() {
             position if position >= since => Ok((generation, position.max(backfill_position))),
+            position if self.may_use_new_mapping(transaction, table) => Ok((generation, position)),
             _ if self.own_build(generation).is_some() => Err(SqlState::SERIALIZATION_FAILURE
                 .because(format!(
                     "could not search index [{name}], because its table was written between this \
@@ -216,6 +221,22 @@ impl StoreTransaction {
                 .because(format!("index [{name}] was created after this snapshot was taken"))
                 .into()),
         }
+    }
+
+    /// Whether a statement that a rebuild with another mapping has overtaken can use the new
+    /// generation. That has its snapshot's rows, if the snapshot is no older than the backfill. But
+    /// nobody may have been answered by the old generation at that snapshot.
+    fn may_use_new_mapping(&self, transaction: &Transaction, table: &Table) -> bool {
+        let Some(IndexDescriptor { generation, rebuilt_at, .. }) = IndexDescriptor::of(table)
+        else {
+            return false;
+        };
+        let position = transaction.snapshot().position();
+        let has_other_answer = |&(at, by): &(Position, _)| at >= position && by != generation;
+        transaction.isolation() == Isolation::ReadCommitted
+            && rebuilt_at.is_some_and(|backfill| position.0 >= backfill.0)
+            && self.exports.size_bytes() == 0
+            && !self.answered.get(&table.id()).is_some_and(has_other_answer)
     }
 
     fn own_build(&self, generation: mvcc::Generation) -> Option<&IndexBuild> {
