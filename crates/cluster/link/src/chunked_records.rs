@@ -4,15 +4,53 @@
 //! million records, and touching one is a cache miss, so both operations must work on whole chunks.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedRecord, Position};
+use snapdex_mvcc::{FeedEvent, FeedRecord, Position};
 
 const RECORDS_PER_CHUNK: usize = if cfg!(test) { 4 } else { 512 };
+/// A commit weighs one more for each this many marks and rolled-back ranges that it has.
+const ITEMS_PER_WEIGHT: usize = 16;
 
 /// A chunk is never empty.
-pub type RecordChunk = Arc<Vec<Arc<FeedRecord>>>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RecordChunk {
+    records: Arc<Vec<Arc<FeedRecord>>>,
+    /// The weight of the records, once it has been asked for.
+    #[serde(skip)]
+    weight: OnceLock<usize>,
+}
+
+impl RecordChunk {
+    fn new(records: Vec<Arc<FeedRecord>>) -> RecordChunk {
+        RecordChunk { records: Arc::new(records), weight: OnceLock::new() }
+    }
+
+    fn edit(&mut self) -> &mut Vec<Arc<FeedRecord>> {
+        self.weight.take();
+        Arc::make_mut(&mut self.records)
+    }
+
+    /// The weight of the records from this place on. They are read again only if some are large.
+    fn weight_from(&self, place: usize) -> usize {
+        match *self.weight.get_or_init(|| weight(self)) {
+            whole if place == 0 => whole,
+            whole if whole == self.len() => whole - place,
+            _ => weight(&self[place..]),
+        }
+    }
+}
+
+impl Deref for RecordChunk {
+    type Target = [Arc<FeedRecord>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.records
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChunkedRecords(VecDeque<RecordChunk>);
@@ -20,8 +58,8 @@ pub struct ChunkedRecords(VecDeque<RecordChunk>);
 impl ChunkedRecords {
     pub fn push(&mut self, record: FeedRecord) {
         match self.0.back_mut().filter(|last| last.len() < RECORDS_PER_CHUNK) {
-            Some(last) => Arc::make_mut(last).push(Arc::new(record)),
-            None => self.0.push_back(Arc::new(vec![Arc::new(record)])),
+            Some(last) => last.edit().push(Arc::new(record)),
+            None => self.0.push_back(RecordChunk::new(vec![Arc::new(record)])),
         }
     }
 
@@ -33,12 +71,19 @@ impl ChunkedRecords {
         })
     }
 
+    /// How many small records would take as much memory as those after `position`.
+    pub fn weight_after(&self, position: Position) -> usize {
+        let mut chunks = self.0.range(self.chunks_through(position)..);
+        let first = chunks.next().map_or(0, |it| it.weight_from(count_through(it, position)));
+        first + chunks.map(|chunk| chunk.weight_from(0)).sum::<usize>()
+    }
+
     /// Removes the last record that `matches`, looking from the chunk that holds `near` backwards.
     pub fn remove_last(&mut self, near: Position, matches: impl Fn(&FeedRecord) -> bool) {
         let end = self.0.len().min(self.chunks_through(near) + 1);
         for place in (0..end).rev() {
             if let Some(found) = self.0[place].iter().rposition(|record| matches(record)) {
-                Arc::make_mut(&mut self.0[place]).remove(found);
+                self.0[place].edit().remove(found);
                 if self.0[place].is_empty() {
                     self.0.remove(place);
                 }
@@ -64,7 +109,7 @@ impl ChunkedRecords {
             let places = chunk.iter().enumerate();
             let kept = places.filter(|(place, record)| !inside.contains(place) || keep(record));
             let kept: Vec<_> = kept.map(|(_, record)| record.clone()).collect();
-            self.0.extend((!kept.is_empty()).then(|| Arc::new(kept)));
+            self.0.extend((!kept.is_empty()).then(|| RecordChunk::new(kept)));
         }
         self.0.append(&mut later);
         replaced
@@ -78,4 +123,12 @@ impl ChunkedRecords {
 
 fn count_through(chunk: &[Arc<FeedRecord>], position: Position) -> usize {
     chunk.partition_point(|record| record.position <= position)
+}
+
+fn weight(records: &[Arc<FeedRecord>]) -> usize {
+    let items = |record: &FeedRecord| match &record.event {
+        FeedEvent::Commit(commit) => commit.marks.iter().count() + commit.rolled_back.range_count(),
+        FeedEvent::Incarnation(_) | FeedEvent::Horizon(_) => 0,
+    };
+    records.iter().map(|record| 1 + items(record) / ITEMS_PER_WEIGHT).sum()
 }

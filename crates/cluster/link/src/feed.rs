@@ -167,6 +167,11 @@ impl CommitFeed {
         self.image.lock().records.after(position).map(<[_]>::len).sum()
     }
 
+    /// The same, but a large commit counts as several records, in proportion to its memory.
+    pub(crate) fn weight_after(&self, position: Position) -> usize {
+        self.image.lock().records.weight_after(position)
+    }
+
     /// Whether `cursor` is known not to be in this feed. Only a leader's answer is final, since
     /// another process may merely be behind.
     pub(crate) fn lacks(&self, cursor: FeedCursor) -> bool {

@@ -23,7 +23,8 @@ use snapdex_protocol::status::NodeReport;
 
 use crate::{CommitFeed, FeedTrim};
 
-/// The feed is not kept for a minority of replicas that is more records behind than this.
+/// The feed is not kept for a minority of replicas that is more records behind than this. A
+/// large commit counts as several, or a few of them could take all of the database's memory.
 const MAX_RECORDS_FOR_STRAGGLERS: usize = 1 << 20;
 /// For a replica whose node responds, the limit is this many times higher.
 const RECOVERING_REPLICA_FACTOR: usize = 4;
@@ -59,7 +60,7 @@ impl FeedRetention {
 
     /// The records that no generation in `map` needs.
     pub fn unneeded(&self, map: &ClusterMap, feed: &CommitFeed) -> FeedTrim {
-        let is_far_back = |position| feed.records_after(position) > self.straggler_records;
+        let is_far_back = |position| feed.weight_after(position) > self.straggler_records;
         let newcomer_records = RECOVERING_REPLICA_FACTOR * self.straggler_records;
         // How far the feed could be trimmed for the sake of all replicas, and of every majority.
         let mut all = feed.head();
@@ -87,7 +88,7 @@ impl FeedRetention {
                 }
                 for node in map.member_nodes(ReplicaGroup::Shard(shard)) {
                     let is_awaited = match self.answered.contains(&node) {
-                        true => feed.records_after(durable(node)) <= newcomer_records,
+                        true => feed.weight_after(durable(node)) <= newcomer_records,
                         false => nodes.contains(&node) && !is_far_back(durable(node)),
                     };
                     if is_awaited {
@@ -111,7 +112,9 @@ impl FeedRetention {
 mod tests {
     use std::sync::Arc;
 
-    use snapdex_mvcc::{FeedCursor, FeedEvent, FeedRecord, Generation, IncarnationStart};
+    use snapdex_mvcc::{
+        Command, Commit, FeedCursor, FeedEvent, FeedRecord, Generation, IncarnationStart, Writer,
+    };
     use snapdex_protocol::map::{BootId, IndexRouting, MoveStage, ReplicaMove};
     use snapdex_protocol::status::{GroupReport, ReplicaReport};
     use snapdex_schema::{IndexDefinition, KeyType, Mapping};
@@ -227,6 +230,25 @@ mod tests {
             assert_eq!(after(&all), Position(kept_after), "the same while the others answer");
         }
         assert_eq!(retention.unneeded(&ClusterMap::default(), &feed).through, feed.head());
+    }
+
+    #[test]
+    fn a_few_large_commits_are_not_kept_for_a_replica_that_is_down() {
+        let mut retention = FeedRetention { straggler_records: 1000, ..FeedRetention::default() };
+        let feed = feed(100);
+        let mut commit = Commit {
+            writer: Writer { incarnation: Default::default(), id: 1 },
+            rolled_back: Default::default(),
+            marks: Default::default(),
+        };
+        (0..8000).for_each(|n| commit.rolled_back.add(Command(2 * n)..Command(2 * n + 1)));
+        unneeded(&mut retention, &feed, &[(3, Some(100))]);
+        for (head, kept_after) in [(101, 100), (102, 102)] {
+            let event = FeedEvent::Commit(commit.clone());
+            feed.append([FeedRecord { position: Position(head), event }], Position(head));
+            let heard = [(1, Some(head)), (2, Some(head))];
+            assert_eq!(unneeded(&mut retention, &feed, &heard), Position(kept_after));
+        }
     }
 
     /// The same map, while the shard is being copied to node 4.
