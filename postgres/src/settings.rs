@@ -16,6 +16,7 @@ static NODES: StringSetting = StringSetting::new(None);
 static STORE: StringSetting = StringSetting::new(None);
 static LISTEN: StringSetting = StringSetting::new(None);
 static TIMEOUT_MS: GucSetting<i32> = GucSetting::<i32>::new(15_000);
+static RELAY_MEMORY_MIB: GucSetting<i32> = GucSetting::<i32>::new(0);
 
 /// Why this server cannot take part in a cluster.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +52,16 @@ pub fn define() {
         GucContext::Userset,
         GucFlags::UNIT_MS,
     );
+    GucRegistry::define_int_guc(
+        c"snapdex.relay_memory",
+        c"How much the relay's memory may grow before it restarts.",
+        c"0 means a quarter of the machine's memory.",
+        &RELAY_MEMORY_MIB,
+        0,
+        i32::MAX,
+        GucContext::Sighup,
+        GucFlags::UNIT_MB,
+    );
     crate::pg::reserve_settings(c"snapdex");
 }
 
@@ -64,6 +75,11 @@ pub fn listen() -> Option<String> {
 
 pub fn timeout() -> Duration {
     Duration::from_millis(TIMEOUT_MS.get().unsigned_abs().into())
+}
+
+/// `snapdex.relay_memory`, unless it is left to the size of the machine.
+pub fn relay_memory_bytes() -> Option<u64> {
+    Some(u64::from(RELAY_MEMORY_MIB.get().unsigned_abs()) << 20).filter(|&bytes| bytes > 0)
 }
 
 /// The cluster, whose one store is this server; or what is wrong with the settings.

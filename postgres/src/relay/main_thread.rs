@@ -31,6 +31,7 @@ use super::feed_log::DurableFeedLog;
 use super::generations::GenerationRegistry;
 use super::held_snapshots::{HeldSnapshot, HeldSnapshots, SnapshotOwner};
 use super::incarnation_floor::restart_when_outranked;
+use super::memory::MemoryWatchdog;
 use super::wal_state::{ClusterOwnership, WalReplayState};
 use crate::catalogue::IndexDescriptor;
 use crate::pg::{
@@ -114,6 +115,7 @@ impl MainThread {
     }
 
     pub fn run(mut self, jobs: &Receiver<MainThreadJob>) -> ! {
+        let memory = MemoryWatchdog::start();
         let mut pause = IDLE_POLL_INTERVAL;
         let mut next_signals = Instant::now();
         let mut next_maintenance = Instant::now();
@@ -129,6 +131,7 @@ impl MainThread {
             let now = Instant::now();
             if now >= next_signals {
                 worker::handle_signals();
+                memory.check();
                 self.log.checkpoint_if_due(&self.relay.runtime);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }

@@ -20,6 +20,7 @@ mod held_snapshots;
 mod horizons;
 mod incarnation_floor;
 mod main_thread;
+mod memory;
 mod session;
 mod wal_state;
 mod writer;
@@ -38,6 +39,7 @@ use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::{CheckDisk, VouchForSurvivors};
 use snapdex_protocol::{Cluster, ClusterIdentity, Network, Router, bind, essential};
+use snapdex_runtime::memory::MemoryBudget;
 use snapdex_runtime::priority::Priority;
 use snapdex_schema::ErrorKind;
 use tokio::net::{TcpListener, UnixListener};
@@ -70,6 +72,7 @@ pub struct Relay {
     network: Network,
     feed: Arc<CommitFeed>,
     leases: HorizonLeases,
+    unsent_replies: MemoryBudget,
     /// Why the nodes cannot reach it yet, if they cannot.
     port_problem: Mutex<Option<String>>,
     link: OnceLock<Link>,
@@ -216,6 +219,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
             log.wal_state.horizon.position(),
             Instant::now(),
         ),
+        unsent_replies: MemoryBudget::new(memory::MAX_UNSENT_BYTES),
         network,
         port_problem: Mutex::new(port_problem),
         link: OnceLock::new(),

@@ -3,7 +3,6 @@
 //! Its requests are taken in order, so a search or a commit follows all the changes before it. When
 //! the socket closes, for whatever reason, its tokens are closed and then its writer aborts.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +13,14 @@ use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::Relay;
 use super::frame_reader::FrameReader;
 use super::generations::{BackfillSnapshot, BuildStage, PendingBuild};
 use super::held_snapshots::{HeldSnapshot, SnapshotOwner};
 use super::main_thread::MainThread;
+use super::memory::UnsentReplies;
 use super::writer::{self, Writer};
 use crate::catalogue::FeedId;
 use crate::pg::transaction::RoleId;
@@ -32,6 +33,10 @@ use crate::xid::{PgSnapshot, Xid};
 const MAX_TOKENS: usize = 10_000;
 /// A transaction gets this many even when others have used up the memory for tokens.
 const GUARANTEED_TOKENS: usize = 16;
+/// A backend that has given a search up does not read its response. If it is silent for this long
+/// with more than this left to read, it is disconnected, so that others can have that memory.
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_UNREAD_BYTES: usize = 1 << 20;
 
 struct RelaySession {
     relay: Arc<Relay>,
@@ -68,28 +73,28 @@ pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
         backfill: Ok(None),
     };
     // A backend that has given a call up may write instead of reading, so we never only write.
-    let mut unsent = VecDeque::new();
+    let mut unsent = UnsentReplies::new(&session.relay.unsent_replies);
     let mut overtaking = None;
     loop {
         let next = match overtaking.take() {
             Some(next) => next,
             None => tokio::select! {
                 biased;
-                Ok(count) = replies.write(unsent.as_slices().0), if !unsent.is_empty() => {
-                    unsent.drain(..count);
-                    if unsent.is_empty() {
-                        unsent.shrink_to_fit();
-                    }
+                Ok(count) = replies.write(unsent.front()), if unsent.size_bytes() > 0 => {
+                    unsent.mark_sent(count);
                     continue;
                 }
                 next = requests.next() => next,
+                () = sleep(UNREAD_TIMEOUT), if unsent.size_bytes() > MAX_UNREAD_BYTES => return,
             },
         };
         match next {
             Ok(Some(Request::Call(number, call))) => tokio::select! {
                 biased;
                 reply = session.answer(number, *call) => {
-                    if unsent.is_empty() { unsent = reply.into() } else { unsent.extend(reply) }
+                    if let Err(refusal) = unsent.push(reply) {
+                        unsent.push_uncharged(frame::<()>(number, Err(refusal)));
+                    }
                 }
                 next = requests.next() => overtaking = Some(next),
             },

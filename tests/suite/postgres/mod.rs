@@ -4,6 +4,7 @@ mod cleanup;
 mod concurrent_index_build;
 mod dev;
 mod health;
+mod relay_limits;
 mod relay_start;
 mod standbys_and_copies;
 mod subscriber;
