@@ -10,7 +10,6 @@ of them had run out, all of those failed until an operator restarted the relay (
 
 **Fix.** The relay restarts by itself when it has handed out its last generation.
 
-**Test.** None in the project, since a million builds take hours. The reproduction moves the counter in the relay's
-memory.
+**Test.** `postgres::relay_limits::it_starts_again_when_it_has_used_up_its_generations`.
 
 **Cost.** Once in a million builds, pins end and open writers abort.

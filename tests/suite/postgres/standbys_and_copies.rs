@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, Sql, wait_for};
+use snapdex_tests::{Cluster, FaultShim, Sql, wait_for};
 
 use super::{assert_fails, create_index, wait_until, with_items};
 use crate::command_line::printed;
@@ -230,4 +230,25 @@ fn data_that_is_restored_into_its_own_database_leaves_one_exact_index() -> Resul
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 0);
     assert_eq!(sql.value("SELECT count(*) FROM snapdex.indexes")?, "1");
     cluster.verify("items")
+}
+
+/// A new feed is numbered by the clock, and the nodes accept no lower number than they have seen.
+#[test]
+fn a_new_server_builds_although_the_clock_of_the_last_was_ahead() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().nodes(1).postgres()).start()?;
+    for ahead_seconds in [365 * 24 * 3600, 0] {
+        cluster.kill("store-1").and_then(|()| cluster.wipe("store-1"))?;
+        machines.set_clock("store-1", ahead_seconds)?;
+        cluster.restart("store-1")?;
+        let mut sql = cluster.sql()?;
+        sql.run("CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint)")?;
+        sql.run("INSERT INTO items VALUES (1, 'apple', 10)")?;
+        wait_for("a build", || create_index(&mut sql))?;
+        let answer = wait_for("an answer", || sql.search("items", "{}"))?;
+        assert_eq!(answer["hits"]["total"]["value"], 1);
+    }
+    let log = fs::read_to_string(cluster.dir().join("logs/store-1.log"))?;
+    assert!(log.contains("starts again, above incarnation"), "the clock was not ahead");
+    Ok(())
 }
