@@ -10,6 +10,8 @@
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::triggers::ARGUMENT;
+use super::tuple::bytes;
 use super::{LockMode, Snapshot, TableId, string};
 
 // PostgreSQL has fixed these OIDs, but pgrx has no names for them.
@@ -219,7 +221,7 @@ fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
     let read = |tuple: HeapTuple| unsafe {
         let trigger = form::<pg_sys::FormData_pg_trigger>(tuple);
         let xmin = pg_sys::HeapTupleHeaderGetRawXmin((*tuple).t_data);
-        is_capturing(&*trigger).then(|| ((*trigger).oid.to_u32(), xmin.into()))
+        is_capturing(tuple).then(|| ((*trigger).oid.to_u32(), xmin.into()))
     };
     let index = pg_sys::TriggerRelidNameIndexId;
     let column = pg_sys::Anum_pg_trigger_tgrelid;
@@ -232,7 +234,7 @@ fn triggers(table: TableId, snapshot: &Snapshot) -> Vec<(u32, u32)> {
 /// Whether `pg_trigger` has any of our triggers for the table, whatever the relation cache says.
 pub(super) fn has_trigger_rows(table: TableId) -> bool {
     // SAFETY: the tuple is a row of `pg_trigger`.
-    let read = |tuple| is_capturing(unsafe { &*form(tuple) }).then_some(());
+    let read = |tuple| unsafe { is_capturing(tuple) }.then_some(());
     let index = pg_sys::TriggerRelidNameIndexId;
     let column = pg_sys::Anum_pg_trigger_tgrelid;
     !scan(pg_sys::TriggerRelationId, index, column, table.oid(), std::ptr::null_mut(), read)
@@ -258,10 +260,10 @@ pub fn has_own_catalogue_rows(table: TableId) -> bool {
 
 /// The table that a trigger is on, if it is one of ours.
 pub(super) fn captured_table(trigger: Oid) -> Option<TableId> {
-    let read = |tuple| {
-        // SAFETY: the tuple is a row of `pg_trigger`.
-        let trigger = unsafe { &*form::<pg_sys::FormData_pg_trigger>(tuple) };
-        is_capturing(trigger).then(|| TableId(trigger.tgrelid.to_u32()))
+    // SAFETY: the tuple is a row of `pg_trigger`.
+    let read = |tuple| unsafe {
+        let trigger = &*form::<pg_sys::FormData_pg_trigger>(tuple);
+        is_capturing(tuple).then(|| TableId(trigger.tgrelid.to_u32()))
     };
     let index = pg_sys::TriggerOidIndexId;
     let column = pg_sys::Anum_pg_trigger_oid;
@@ -269,9 +271,23 @@ pub(super) fn captured_table(trigger: Oid) -> Option<TableId> {
     scan(pg_sys::TriggerRelationId, index, column, trigger, std::ptr::null_mut(), read).pop()
 }
 
-/// All of PostgreSQL's own internal triggers belong to constraints.
-fn is_capturing(trigger: &pg_sys::FormData_pg_trigger) -> bool {
-    trigger.tgisinternal && trigger.tgconstraint == Oid::INVALID
+/// Whether a row of `pg_trigger` is for one of our triggers, and not another extension's.
+///
+/// # Safety
+/// The tuple is such a row, and the caller is scanning that catalogue.
+unsafe fn is_capturing(tuple: HeapTuple) -> bool {
+    // SAFETY: the caller guarantees this, and the arguments are a `bytea` that is never null.
+    unsafe {
+        let trigger = &*form::<pg_sys::FormData_pg_trigger>(tuple);
+        if !trigger.tgisinternal || trigger.tgnargs != 1 {
+            return false;
+        }
+        let catalogue = pg_sys::table_open(pg_sys::TriggerRelationId, LockMode::Held as _);
+        let column = pg_sys::Anum_pg_trigger_tgargs as _;
+        let arguments = bytes(pg_sys::heap_getattr(tuple, column, (*catalogue).rd_att, &mut false));
+        pg_sys::table_close(catalogue, LockMode::Held as _);
+        arguments.strip_suffix(b"\0") == Some(ARGUMENT.as_bytes())
+    }
 }
 
 /// Reads a system catalogue's rows that have `object` in `column`, the first column of `index`.

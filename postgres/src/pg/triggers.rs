@@ -26,7 +26,7 @@ use crate::error::refuse;
 /// The prefix of each trigger's name.
 const PREFIX: &str = "!snapdex_";
 /// Each trigger's only argument. Unlike the trigger's name, a table's owner cannot change it.
-const ARGUMENT: &str = "snapdex";
+pub(super) const ARGUMENT: &str = "snapdex";
 /// No SQL text gives a call of one of our functions this format, which only affects display.
 pub(super) const CALL_FORMAT: pg_sys::CoercionForm::Type = pg_sys::CoercionForm::COERCE_SQL_SYNTAX;
 /// Each argument has exactly the function's type, so no overload can be chosen instead.

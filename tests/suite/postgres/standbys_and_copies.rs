@@ -252,3 +252,17 @@ fn a_new_server_builds_although_the_clock_of_the_last_was_ahead() -> Result<()> 
     assert!(log.contains("starts again, above incarnation"), "the clock was not ahead");
     Ok(())
 }
+
+#[test]
+fn another_extensions_internal_trigger_is_not_taken_for_ours() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    sql.run("CREATE DATABASE other")?;
+    let mut other = Sql::connect(&format!("{} dbname=other", cluster.connection_string()))?;
+    other.run(
+        "CREATE TABLE items (id bigint PRIMARY KEY);
+         CREATE TRIGGER theirs BEFORE UPDATE ON items
+             FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger('theirs');
+         UPDATE pg_trigger SET tgisinternal = true WHERE tgname = 'theirs'",
+    )?;
+    other.run("INSERT INTO items VALUES (1)").map(drop)
+}
