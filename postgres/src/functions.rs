@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, FunctionCallInfo, ItemPointerData};
 use pgrx::prelude::*;
 
 use crate::backend::{self, indexes, searches};
+use crate::error::refuse;
 use crate::pg::{self, FunctionCall, Hooks, TableId};
 use crate::{relay, settings};
 
@@ -67,23 +68,23 @@ pub extern "C-unwind" fn snapdex_slot_remover(_argument: pg_sys::Datum) {
 }
 
 #[pg_extern]
-fn create_index(table: &str, body: &str) {
-    indexes::create(table, body);
+fn create_index(table: &[u8], body: &[u8]) {
+    indexes::create(text(table), text(body));
 }
 
 #[pg_extern]
-fn rebuild_index(table: &str) {
-    indexes::rebuild(table, None);
+fn rebuild_index(table: &[u8]) {
+    indexes::rebuild(text(table), None);
 }
 
 #[pg_extern]
-fn redefine_index(table: &str, body: &str) {
-    indexes::rebuild(table, Some(body));
+fn redefine_index(table: &[u8], body: &[u8]) {
+    indexes::rebuild(text(table), Some(text(body)));
 }
 
 #[pg_extern]
-fn drop_index(table: &str) {
-    indexes::drop(table);
+fn drop_index(table: &[u8]) {
+    indexes::drop(text(table));
 }
 
 #[pg_extern]
@@ -92,16 +93,16 @@ fn start_over() {
 }
 
 #[pg_extern]
-fn search(table: &str, body: &str) -> String {
-    searches::search(table, body)
+fn search(table: &[u8], body: &[u8]) -> String {
+    searches::search(text(table), text(body))
 }
 
 #[pg_extern]
 fn hits(
-    table: &str,
-    body: &str,
+    table: &[u8],
+    body: &[u8],
 ) -> TableIterator<'static, (name!(key, String), name!(score, Option<f64>))> {
-    TableIterator::new(searches::hits(table, body))
+    TableIterator::new(searches::hits(text(table), text(body)))
 }
 
 #[pg_extern]
@@ -142,4 +143,11 @@ fn altered(call: FunctionCallInfo) {
     unsafe { FunctionCall::new(call) }.expect_event_trigger();
     backend::record_write();
     indexes::altered();
+}
+
+/// An argument of type `text`. It is taken as bytes, because the database may have another encoding.
+fn text(argument: &[u8]) -> &str {
+    str::from_utf8(argument).unwrap_or_else(|_| {
+        refuse!(NOT_SUPPORTED, "Snapdex takes only text in UTF-8");
+    })
 }

@@ -266,3 +266,13 @@ fn another_extensions_internal_trigger_is_not_taken_for_ours() -> Result<()> {
     )?;
     other.run("INSERT INTO items VALUES (1)").map(drop)
 }
+
+#[test]
+fn an_argument_that_is_not_utf8_is_refused() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    sql.run("CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1")?;
+    let mut latin = Sql::connect(&format!("{} dbname=latin", cluster.connection_string()))?;
+    latin.run("CREATE EXTENSION snapdex")?;
+    assert_fails(latin.search("café", "{}"), "0A000", "UTF-8");
+    Ok(())
+}

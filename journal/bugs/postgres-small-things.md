@@ -1,0 +1,26 @@
+# Small faults of the extension that had no reproduction
+
+Harm: broken promise
+State: partly fixed
+
+**How it showed.** Two reviews of the extension listed these, as seen in passing or as suspected from the code.
+
+| what | verdict |
+|---|---|
+| A terminated backend logged "RefCell already borrowed". | [Fixed.](postgres-terminated-backend-panics.md) |
+| `COMMIT PREPARED` read `pg_prepared_xacts` as its caller. | [Fixed.](postgres-commit-prepared-needs-a-view.md) |
+| Another extension's internal trigger was taken for ours. | [Confirmed and fixed.](postgres-foreign-internal-trigger.md) |
+| An importer of a pin could lose rows to `VACUUM` if the relay exited. | [Confirmed and fixed.](postgres-imported-pin-loses-rows.md) |
+| A relay that runs out of memory restarts every backend. | [Bounded.](postgres-relay-memory.md) |
+| `fsync = off`, or a plain copy of a running server, could leave the relay's checkpoint ahead of the WAL. | The [checkpoint's nonce](postgres-checkpoint-of-another-wal.md) covers any such WAL. These two ways to get one were not run. |
+| An argument that is not UTF-8 got an internal error, XX000. | Fixed, as below. |
+| `pg_restore --clean` reports errors for indexed tables, and fails with `-1`. | Left as a clear refusal, which docs/postgres.md now lists. It drops the primary key first, and an index cannot be exact without that. |
+| The relay's connection keeps the database from being renamed. | Left as PostgreSQL's own clear refusal. docs/postgres.md now gives the steps. |
+
+**Cause.** pgrx panics when it turns text that is not UTF-8 into a string.
+
+**Fix.** The functions take their arguments as bytes, and refuse such text with 0A000.
+
+**Test.** `postgres::standbys_and_copies::an_argument_that_is_not_utf8_is_refused`.
+
+**Cost.** None.
