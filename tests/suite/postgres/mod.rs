@@ -8,6 +8,7 @@ mod relay_limits;
 mod relay_start;
 mod standbys_and_copies;
 mod subscriber;
+mod switchover;
 mod vacuum;
 mod wal;
 mod wraparound;
