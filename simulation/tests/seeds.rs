@@ -4,6 +4,7 @@
 
 use std::process::Command;
 
+use parking_lot::Mutex;
 use snapdex_planted_bugs::Bug;
 
 /// A planted bug must show within this many.
@@ -25,9 +26,17 @@ fn simulate(arguments: &[&str]) -> SimulationOutput {
     SimulationOutput { has_passed: output.status.success(), event_log, summary }
 }
 
+/// Runs a range of seeds. Each core then has a simulation of up to a thousand real threads, so several
+/// ranges at once could use up the machine's process ids.
+fn sweep(arguments: &[&str]) -> SimulationOutput {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
+    simulate(arguments)
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let SimulationOutput { has_passed, event_log, summary } = simulate(&["0..40"]);
+    let SimulationOutput { has_passed, event_log, summary } = sweep(&["0..40"]);
     assert!(has_passed, "{event_log}{summary}");
     let searches = ["searches of own writes", "searches at old snapshots"];
     for done in ["commits", "large transactions", "faults"].into_iter().chain(searches) {
@@ -39,30 +48,28 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn no_process_dies_of_a_failing_disk() {
     let SimulationOutput { has_passed, event_log, .. } =
-        simulate(&["0..16", "--faults", "failing-disk,kill"]);
+        sweep(&["0..16", "--faults", "failing-disk,kill"]);
     assert!(has_passed, "{event_log}");
 }
 
 #[test]
 fn commits_resume_while_a_link_is_broken_or_a_member_is_slow() {
     let faults = "partial-cut,slow-link,slow-disk";
-    let SimulationOutput { has_passed, event_log, summary } =
-        simulate(&["0..16", "--faults", faults]);
+    let SimulationOutput { has_passed, event_log, summary } = sweep(&["0..16", "--faults", faults]);
     assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
 #[test]
 fn commits_resume_when_two_of_three_members_fail() {
     let faults = "restart-while-down,two-lost-disks";
-    let SimulationOutput { has_passed, event_log, summary } =
-        simulate(&["0..16", "--faults", faults]);
+    let SimulationOutput { has_passed, event_log, summary } = sweep(&["0..16", "--faults", faults]);
     assert!(has_passed && summary.contains("lasting faults"), "{event_log}{summary}");
 }
 
 #[test]
 fn a_restore_loses_only_what_its_backup_lacks() {
     let SimulationOutput { has_passed, event_log, summary } =
-        simulate(&["0..16", "--faults", "restore,kill,isolation"]);
+        sweep(&["0..16", "--faults", "restore,kill,isolation"]);
     assert!(has_passed && summary.contains("restores"), "{event_log}{summary}");
 }
 
@@ -71,7 +78,7 @@ fn a_restore_loses_only_what_its_backup_lacks() {
 fn a_seed_replays_exactly() {
     let [first, again, other] = ["1", "1", "2"].map(|seed| simulate(&[seed]).event_log);
     assert!(first.contains("fingerprint") && first == again && first != other, "{first}\n{again}");
-    let SimulationOutput { has_passed, event_log, .. } = simulate(&["40..50", "--twice"]);
+    let SimulationOutput { has_passed, event_log, .. } = sweep(&["40..50", "--twice"]);
     assert!(has_passed, "{event_log}");
 }
 
