@@ -92,13 +92,42 @@ fn two_older_folders_wait_until_the_loss_is_accepted() -> Result<()> {
 }
 
 #[test]
+fn two_backups_that_are_copied_over_their_folders_wait_until_the_loss_is_accepted() -> Result<()> {
+    let cluster = start()?;
+    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    leave_the_third_behind(&cluster)?;
+    // The node forgets how far it has read the feed.
+    cluster.kill("node-1")?;
+    restart(&cluster, &STORES[..2], |name| copy_over(&cluster, name, "monday"))?;
+    cluster.restart("node-1")?;
+    cluster.restart("store-3")?;
+    accept_loss(&cluster)?;
+    insert(&cluster, 10)?;
+    expect_keys(&cluster, "10")
+}
+
+#[test]
+fn two_stores_whose_files_were_touched_and_given_other_modes_need_no_operator() -> Result<()> {
+    let cluster = start()?;
+    insert(&cluster, 1)?;
+    restart(&cluster, &STORES[..2], |name| {
+        let change = r#"chmod -R u+w "$0" && find "$0" -exec touch {} +"#;
+        let dir = &cluster.process(name)?.dir;
+        ensure!(Command::new("sh").args(["-c", change]).arg(dir).status()?.success());
+        Ok(())
+    })?;
+    insert(&cluster, 2)?;
+    expect_keys(&cluster, "1,2")
+}
+
+#[test]
 fn a_rollback_in_place_within_one_incarnation_stops_commits_until_it_is_accepted() -> Result<()> {
     let cluster = start()?;
     // The snapshots are taken under one leader, which then goes on.
     sample_table::create(&cluster, 0)?;
     cluster.wait_for_green()?;
     STORES.iter().try_for_each(|name| cluster.pause(name))?;
-    STORES.iter().try_for_each(|name| back_up(&cluster, name, "monday"))?;
+    STORES.iter().try_for_each(|name| take_snapshot(&cluster, name))?;
     STORES.iter().try_for_each(|name| cluster.resume(name))?;
     roll_back_in_place(&cluster)
 }
@@ -109,7 +138,7 @@ fn a_rollback_in_place_across_incarnations_stops_commits_until_it_is_accepted() 
     cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
     sample_table::create(&cluster, 2)?;
     cluster.wait_for_green()?;
-    restart(&cluster, &STORES, |name| back_up(&cluster, name, "monday"))?;
+    restart(&cluster, &STORES, |name| take_snapshot(&cluster, name))?;
     roll_back_in_place(&cluster)
 }
 
@@ -120,11 +149,8 @@ fn roll_back_in_place(cluster: &Cluster) -> Result<()> {
     wait_for("an answer", || expect_prices(&cluster.http(0), 1))?;
     cluster.wait_for_green()?;
     restart(cluster, &STORES, |name| {
-        let birthmark = cluster.process(name)?.dir.join("log/birthmark");
-        let kept = cluster.dir().join("birthmark");
-        fs::rename(&birthmark, &kept)?;
-        put_back(cluster, name, "monday")?;
-        Ok(fs::rename(kept, birthmark)?)
+        cluster.wipe(name)?;
+        Ok(fs::rename(cluster.dir().join(format!("{name}.snapshot")), &cluster.process(name)?.dir)?)
     })?;
 
     // The refusal outlasts the leader that found the loss.
@@ -232,6 +258,23 @@ fn back_up(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
 fn put_back(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
     cluster.wipe(name)?;
     copy(cluster.dir().join(format!("{name}.{day}")), cluster.process(name)?.dir.clone())
+}
+
+/// Puts a backup back without removing the folder, so that the files in it are overwritten.
+fn copy_over(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
+    copy(cluster.dir().join(format!("{name}.{day}/.")), cluster.process(name)?.dir.clone())
+}
+
+/// Stands for a snapshot of the file system: a copy in which the files whose birth times matter
+/// keep them. A store never writes to those again, so hard links do.
+fn take_snapshot(cluster: &Cluster, name: &str) -> Result<()> {
+    back_up(cluster, name, "snapshot")?;
+    for file in ["log/birthmark", "log/log/reach"] {
+        let kept = cluster.dir().join(format!("{name}.snapshot")).join(file);
+        fs::remove_file(&kept)?;
+        fs::hard_link(cluster.process(name)?.dir.join(file), kept)?;
+    }
+    Ok(())
 }
 
 fn copy(from: PathBuf, to: PathBuf) -> Result<()> {

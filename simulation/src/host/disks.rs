@@ -28,7 +28,7 @@ static FOLDER_SYNCS: LazyLock<watch::Sender<MachineId>> =
 /// A file or a folder, with all that is in it.
 #[derive(Clone)]
 pub enum DiskImage {
-    File(Vec<u8>),
+    File { inode: u64, bytes: Vec<u8> },
     Folder(BTreeMap<OsString, DiskImage>),
 }
 
@@ -37,6 +37,8 @@ pub struct Disks {
     /// Every file and folder that has been synced, or named in a synced folder.
     inodes: BTreeMap<u64, Inode>,
     aliases: BTreeMap<u64, u64>,
+    /// For each file that a power cut has written anew, the inode that it stands for.
+    originals: BTreeMap<u64, u64>,
 }
 
 struct Inode {
@@ -88,8 +90,8 @@ impl DiskImage {
         for (name, image) in names {
             let name = Path::new(name);
             match image {
-                DiskImage::File(bytes) if bytes.is_empty() => {}
-                DiskImage::File(bytes) => files.push((name.into(), bytes)),
+                DiskImage::File { bytes, .. } if bytes.is_empty() => {}
+                DiskImage::File { bytes, .. } => files.push((name.into(), bytes)),
                 folder => files.extend(folder.files().into_iter().map(|(p, b)| (name.join(p), b))),
             }
         }
@@ -101,7 +103,11 @@ impl Disks {
     /// A number for an inode that is the same in every run, which the real one is not.
     pub fn alias(&mut self, inode: u64) -> u64 {
         let next = self.aliases.len() as u64 + 1;
-        *self.aliases.entry(inode).or_insert(next)
+        *self.aliases.entry(self.original(inode)).or_insert(next)
+    }
+
+    fn original(&self, inode: u64) -> u64 {
+        self.originals.get(&inode).copied().unwrap_or(inode)
     }
 
     pub fn begin_sync(&mut self, file: RawFd) -> io::Result<PendingFsync> {
@@ -155,7 +161,7 @@ impl Disks {
 
     fn write(&mut self, path: &Path, image: &DiskImage) -> io::Result<()> {
         match image {
-            DiskImage::File(bytes) => fs::write(path, bytes)?,
+            DiskImage::File { bytes, .. } => fs::write(path, bytes)?,
             DiskImage::Folder(names) => {
                 fs::create_dir(path)?;
                 names.iter().try_for_each(|(name, image)| self.write(&path.join(name), image))?;
@@ -164,7 +170,7 @@ impl Disks {
         self.promise(path).map(|promise| self.end_sync(promise))
     }
 
-    /// Like `write`, over what is there. Folders and empty files keep their inodes.
+    /// Like `write`, over what is there. Files keep their aliases, and so their birth times.
     fn overwrite(&mut self, path: &Path, image: &DiskImage) -> io::Result<()> {
         match (image, fs::metadata(path)) {
             (DiskImage::Folder(names), Ok(about)) if about.is_dir() => {
@@ -178,10 +184,15 @@ impl Disks {
                     .iter()
                     .try_for_each(|(name, image)| self.overwrite(&path.join(name), image))?;
             }
-            (DiskImage::File(bytes), Ok(about)) if bytes.is_empty() && about.len() == 0 => {}
-            _ => {
+            (DiskImage::Folder(_), _) => {
                 remove(path);
-                return self.write(path, image);
+                fs::create_dir(path)?;
+                return self.overwrite(path, image);
+            }
+            (DiskImage::File { inode, bytes }, _) => {
+                remove(path);
+                fs::write(path, bytes)?;
+                self.originals.insert(fs::metadata(path)?.ino(), self.original(*inode));
             }
         }
         self.promise(path).map(|promise| self.end_sync(promise))
@@ -218,7 +229,7 @@ impl SimulatedOs {
                 let most = if is_lucky { written } else { least };
                 let mut bytes = vec![0; self.random.random_range(least..=most) as usize];
                 self.disks.inodes[&inode].held.read_exact_at(&mut bytes, 0)?;
-                Ok(DiskImage::File(bytes))
+                Ok(DiskImage::File { inode, bytes })
             }
             (InodeContents::Names(synced), InodeContents::Names(present)) => {
                 let names = if is_lucky { present } else { synced }.into_iter();

@@ -8,12 +8,11 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdex_protocol::failure_detector::{HealthObservation, MonitoredProcess};
@@ -27,6 +26,7 @@ use crate::driver::{
     self, DriverInbox, DriverInput, GroupJoinId, RaftDriverResources, RunningMember,
 };
 use crate::events;
+use crate::folder_id;
 use crate::group::{Events, Group};
 use crate::log_store::{LogFailure, LogStore};
 use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
@@ -77,6 +77,7 @@ impl Consensus {
         let failed = |source| Error::Log { dir: dir.into(), source };
         let runtime = Handle::current();
         make_durably(&dir.join("log")).map_err(failed)?;
+        folder_id::renew_if_restored(dir, &dir.join("log")).map_err(failed)?;
         let disk = LogStore::open(&dir.join("log"))?;
         let (fetcher, exporter) = checkpoint_transfer::open(
             &dir.join("transfer"),
@@ -164,7 +165,8 @@ impl Consensus {
         lineage: Lineage,
     ) -> Result<(Group, Events), Error> {
         let dir = &self.0.dir;
-        let folder = folder_id(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        let folder =
+            folder_id::read(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
         // An empty folder may mean that the data was lost, so it never claims to be a new member.
         self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))
     }
@@ -293,21 +295,6 @@ fn make_durably(dir: &Path) -> std::io::Result<()> {
     std::fs::create_dir_all(dir)?;
     let dir = dir.canonicalize()?;
     dir.ancestors().skip(1).take(2).try_for_each(|above| std::fs::File::open(above)?.sync_all())
-}
-
-/// A number that stays the same when `dir` is renamed or mounted again, and differs in a copy of
-/// it. It is the time at which a file in it was created, which no program can set.
-fn folder_id(dir: &Path) -> std::io::Result<u64> {
-    let path = dir.join("birthmark");
-    if !path.try_exists()? {
-        std::fs::File::create(&path)?.sync_all()?;
-    }
-    std::fs::File::open(dir)?.sync_all()?;
-    let about = path.metadata()?;
-    // Without birth times, the time of the last change to the inode serves. Nothing here changes it.
-    let changed = || Duration::new(about.ctime() as u64, about.ctime_nsec() as u32);
-    let born = about.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(born.filter(|since| !since.is_zero()).unwrap_or_else(changed).as_nanos() as u64)
 }
 
 /// Starts an essential thread. If it panics for any reason but a failed disk, the process exits.

@@ -24,6 +24,7 @@ mod checkpoint_transfer;
 mod consensus;
 mod driver;
 mod events;
+mod folder_id;
 mod group;
 mod log_store;
 mod member;

@@ -31,7 +31,19 @@ fn replace(path: &Path, new: &Path, mut file: File, bytes: &[u8]) -> io::Result<
 
 /// Like [`write_atomically`], with a CRC-32 of `bytes` at the end.
 pub fn write_checksummed(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_atomically(path, &[bytes, &crc32fast::hash(bytes).to_le_bytes()].concat())
+    write_checksummed_with(path, |_| Ok(bytes.into()))
+}
+
+/// Like [`write_checksummed`], for bytes that depend on the new file, which is still empty.
+pub fn write_checksummed_with(
+    path: &Path,
+    contents: impl FnOnce(&File) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    let new = path.with_added_extension("new");
+    let file = File::create(&new)?;
+    let mut bytes = contents(&file)?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    replace(path, &new, file, &bytes)
 }
 
 /// Whether an error from *reading* a file shows that its contents are lost. Any other error, such as

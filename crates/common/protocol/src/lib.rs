@@ -29,7 +29,8 @@ pub mod to_node;
 mod transport;
 
 pub use atomic_file::{
-    is_damage, read_checksummed, write_atomically, write_checksummed, write_privately,
+    is_damage, read_checksummed, write_atomically, write_checksummed, write_checksummed_with,
+    write_privately,
 };
 pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};

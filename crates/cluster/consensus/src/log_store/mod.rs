@@ -35,6 +35,7 @@ use tokio::sync::watch;
 use self::engine::Engine;
 pub use self::failure::LogFailure;
 use self::reach::Reach;
+pub use self::reach::{birth_time, is_copied};
 use crate::member::{LogReader, LogWrite, RaftLogMetadata, StoredHardState, StoredLog};
 use crate::types::GroupId;
 

@@ -9,17 +9,22 @@
 //!
 //! A seal begins with a random salt, so that no client can put one in a row.
 //!
+//! Each `reach` is a new file, and holds its own birth time. So one that was put back from a backup
+//! can be told from the original, even if it was written over the file that was there.
+//!
 //! Old entries that the engine moves to other files get no numbers, and their first copies are
 //! deleted. So how far they reach is recorded apart, in bytes: see [`RewriteReach`].
 
 use std::ffi::{OsStr, OsString};
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use memchr::memmem;
 use raft_engine::LogBatch;
-use snapdex_protocol::{is_damage, read_checksummed, write_checksummed};
+use snapdex_protocol::{is_damage, read_checksummed, write_checksummed, write_checksummed_with};
 
 use super::engine::Engine;
 
@@ -29,33 +34,36 @@ const REWRITE_FILE: &str = "rewrite-reach";
 const NUMBERING: u64 = u64::MAX;
 pub(super) const NUMBER_KEY: &[u8] = b"batch";
 const SEAL_KEY: &[u8] = b"seal";
+const SALT_BYTES: usize = 16;
 
 /// Writes and finds the records of one log's reach.
 #[derive(Clone, Copy)]
 pub struct Reach {
-    salt: [u8; 16],
+    salt: [u8; SALT_BYTES],
 }
 
 impl Reach {
     /// Finds the last batch that is known to have been synced, given the bytes of the newest file.
-    /// What the seals show is saved, because the engine's recovery may cut them off.
+    /// What the seals show is saved, because the engine's recovery may cut them off. It is saved
+    /// even if it is not news, so that the file differs from that of any earlier backup.
     pub fn find(dir: &Path, newest_file: &[u8]) -> io::Result<(Reach, u64)> {
         let saved = read_record(&dir.join(FILE))?;
         let noted = number_in(&saved).unwrap_or(0);
-        let salt = saved.get(size_of::<u64>()..).and_then(|salt| salt.try_into().ok());
+        let salt = saved.get(size_of::<u64>()..).and_then(|rest| rest.first_chunk().copied());
         let reach = Reach { salt: salt.unwrap_or_else(rand::random) };
         let sealed = memmem::find_iter(newest_file, &reach.salt)
             .filter_map(|at| number_in(&newest_file[at + reach.salt.len()..]));
         let synced = sealed.fold(noted, u64::max);
-        if salt.is_none() || synced > noted {
-            reach.save(dir, synced)?;
-        }
+        reach.save(dir, synced)?;
         Ok((reach, synced))
     }
 
     /// Durably records that the batches up to `synced` have been synced.
     pub fn save(&self, dir: &Path, synced: u64) -> io::Result<()> {
-        write_checksummed(&dir.join(FILE), &[&synced.to_le_bytes(), &self.salt[..]].concat())
+        write_checksummed_with(&dir.join(FILE), |file| {
+            let born = birth_time(&file.metadata()?).unwrap_or(0);
+            Ok([&synced.to_le_bytes(), &self.salt[..], &born.to_le_bytes()].concat())
+        })
     }
 
     /// Appends the seal for a batch that has just been synced.
@@ -86,6 +94,22 @@ impl RewriteReach {
         let record = [&self.synced_bytes.to_le_bytes(), self.file_name.as_bytes()].concat();
         write_checksummed(&dir.join(REWRITE_FILE), &record)
     }
+}
+
+/// Whether the file `reach` in `dir` is a copy. Opening the log replaces that file.
+pub fn is_copied(dir: &Path) -> io::Result<bool> {
+    let path = dir.join(FILE);
+    let recorded = read_record(&path)?.get(size_of::<u64>() + SALT_BYTES..).and_then(number_in);
+    // An earlier release recorded nothing, and a file system without birth times gives a zero.
+    let Some(recorded) = recorded.filter(|&born| born != 0) else { return Ok(false) };
+    Ok(birth_time(&path.metadata()?) != Some(recorded))
+}
+
+/// When a file was created, in nanoseconds, if its file system knows. No program can set that, and a
+/// change of name, owner or mode leaves it alone.
+pub fn birth_time(about: &Metadata) -> Option<u64> {
+    let since = about.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(since.as_nanos() as u64).filter(|&nanos| nanos != 0)
 }
 
 /// A record that is missing or damaged shows nothing, so it reads as empty.

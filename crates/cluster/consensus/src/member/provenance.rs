@@ -5,7 +5,8 @@
 //! folder in which the member last recovered. It is saved with the write that completes the
 //! recovery, so a member that crashes halfway still knows. `rejoin.rs` says what follows from it.
 //!
-//! A file system that is rolled back to a snapshot keeps its folders' ids, and shows nothing.
+//! A backup that is copied over a folder changes its id too (see `folder_id.rs`). But a file system
+//! that is rolled back to a snapshot keeps its folders' ids, and shows nothing.
 
 use super::Member;
 use super::log::{GroupLog, LogProvenance, StoredHardState, StoredLog};
