@@ -1,14 +1,16 @@
-# A disk from a copy of the database can overwrite the original's last commit
+# A disk from a copy of the database could overwrite the original's last commit
 
 Harm: lost data
-State: partly fixed
+State: fixed
 
 **How it showed.** In the simulation of a Raft group. The stores' disks are copied while they run, and the copy is started elsewhere and elects a leader. The original commits exactly one more write. All its stores then restart, and one of them is given the copy's disk. That store is elected, and overwrites the acknowledged entry.
 
 **Cause.** A commit index was saved only with a later write, so no disk said that the last entry was committed. A log with a later term at that index is then just what Raft allows within one history. The rule that a term's second entry proves its first does not help, since the fork is within the term.
 
-**Fix.** A store that has written nothing for 200 ms saves its commit index. The bug remains if every store that has the entry stops within that time, nothing else was logged after the copy was made, and one of them next starts on the copy's disk. Saving the index before each acknowledgement would close it, at the price of a second round of fsyncs in every commit. So might marking the first term of a restore in the lineage, for copies that know that they are copies. Neither has been tried.
+**Fix.** Each store saves its commit index as soon as that advances, and tells the leader. The leader neither acknowledges nor applies an entry until a majority has saved an index that covers it. The leader's own disk would not do, since it may be the one that is replaced. What is committed, and who may vote, are as before.
 
-**Test.** `the_last_commit_of_an_idle_group_is_defended_against_a_copy`. What remains is shown by `a_commit_just_before_a_power_cut_is_defended_against_a_copy`, which is expected to fail.
+A first fix saved the index after 200 ms without a write, which left that window open. Marking the first term of a restore in the lineage would cost commits nothing, but would miss a copy that does not know that it is one, such as a clone of a disk.
 
-**Cost.** One more fsync on each store whenever the database falls idle.
+**Test.** `a_commit_just_before_a_power_cut_is_defended_against_a_copy`, with each store down and each disk replaced in turn, and `a_store_neither_acknowledges_nor_applies_an_entry_until_a_majority_has_saved_its_commit`.
+
+**Cost.** With more than one store, each entry of the stores' log waits for two rounds of messages and fsyncs in place of one. Its effect on throughput has not been measured. The Raft protocol has one more message. Shards, the map, an only store and PostgreSQL pay nothing.

@@ -13,8 +13,7 @@ State: fixed
 
 Folders that are rolled back in place, by a snapshot of the file system, keep their birth times. For those the nodes are the witnesses: a leader that finds that they have read commits which it lacks
 refuses commits until the same command. Restores and accepted losses are in the stores' log, so that the folders which they abandoned raise no alarm later.
-What cannot be noticed is a rollback in place that no node can show: the nodes went back too, or every index that they hold was built after the snapshot or before an earlier restore.
-If the nodes are down when the stores return, commits are taken until they are back.
+A rollback that no node can show [is still not noticed](stores-rolled-back-by-snapshots.md). A backup that is [copied over a folder](backup-copied-over-a-folder.md) is.
 
 **Test.** `a_majority_of_empty_or_older_disks_waits_until_the_loss_is_accepted` in `consensus`, and four tests in `tests/suite/store_histories.rs`.
 

@@ -284,6 +284,6 @@ impl Member {
     }
 
     fn deliverable(&self) -> u64 {
-        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+        self.acknowledgeable().min(self.raft.raft_log.persisted)
     }
 }

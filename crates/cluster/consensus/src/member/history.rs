@@ -20,11 +20,12 @@
 //! [`History::conflicts_with`]). Nothing but greetings passes between such members, and the one that
 //! a majority contradicts gives up its log (see `foreign_logs.rs`).
 //!
-//! A commit index is saved late, so it cannot be the only evidence of what is committed. A leader
+//! A commit index is usually saved late, so it cannot be the only evidence of what is committed. A leader
 //! therefore logs nothing more until the first entry of its term is committed. Any log that has a
 //! second entry of a term then proves that the first was committed in that term. So every disk that
 //! has an acknowledged proposal can defend it against a history that forked before its term began.
-//! Against a copy that was made within the term, there is only the commit index.
+//! Against a copy that was made within the term, there is only the commit index, which the stores
+//! therefore save before they acknowledge (see `saved_commits.rs`).
 
 use serde::{Deserialize, Serialize};
 

@@ -9,7 +9,7 @@
 //! thousands per second that would defeat its flow control. All requests of one turn share one
 //! round, and rounds overlap.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, MessageType};
@@ -63,6 +63,8 @@ pub struct LeaderState {
     queued: Vec<Proposal>,
     /// Proposals in the log, by index.
     logged: VecDeque<(u64, ProposalWaiter)>,
+    /// The commit index that each member is known to have on its disk.
+    pub saved_commits: BTreeMap<MemberId, u64>,
     unpolled: Vec<ReadIndexWaiter>,
     rounds: VecDeque<ReadIndexRound>,
     last_round: u64,
@@ -108,6 +110,7 @@ impl LeaderState {
             followers: Vec::new(),
             queued: Vec::new(),
             logged: VecDeque::new(),
+            saved_commits: BTreeMap::new(),
             unpolled: Vec::new(),
             rounds: VecDeque::new(),
             last_round: 0,
@@ -169,12 +172,12 @@ impl LeaderState {
         self.followers.iter().all(|f| f.id != id || f.silent_ticks < LIVE_TICKS)
     }
 
-    /// Answers the proposals that are now known to be committed.
-    fn settle(&mut self, raft: &Raft<GroupLog>) {
+    /// Answers the proposals up to `committed`.
+    fn settle(&mut self, raft: &Raft<GroupLog>, committed: u64) {
         let log = &raft.raft_log;
         while let Some((index, reply)) = self
             .logged
-            .pop_front_if(|(index, _)| *index <= log.committed && log.match_term(*index, self.term))
+            .pop_front_if(|(index, _)| *index <= committed && log.match_term(*index, self.term))
         {
             let _ = reply.send(Ok(index));
         }
@@ -265,9 +268,10 @@ impl Member {
 
     /// Answers all pending requests when this member's leadership has ended.
     pub(super) fn end_leadership(&mut self) {
+        let acknowledgeable = self.acknowledgeable();
         let Some(mut leadership) = self.leadership.take() else { return };
         let hint = self.leader();
-        leadership.settle(&self.raft);
+        leadership.settle(&self.raft, acknowledgeable);
         let PendingRejections { proposals, read_indexes } = &mut self.rejections;
         proposals
             .extend(leadership.logged.into_iter().map(|(_, reply)| (reply, ProposeError::Unknown)));
@@ -294,7 +298,9 @@ impl Member {
         if let Some(progress) = self.raft.mut_prs().get_mut(id.0) {
             *progress = raft::Progress::new(next, WINDOW_MESSAGES);
         }
-        let followers = self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers);
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.saved_commits.remove(&id);
+        let followers = leadership.followers.iter_mut();
         followers.filter(|follower| follower.id == id).for_each(|follower| follower.told = 0);
     }
 
@@ -307,9 +313,10 @@ impl Member {
     }
 
     pub(super) fn flush_leader(&mut self) {
+        let acknowledgeable = self.acknowledgeable();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.log_queued(&mut self.raft);
-        leadership.settle(&self.raft);
+        leadership.settle(&self.raft, acknowledgeable);
         for follower in &mut leadership.followers {
             send_entries(&mut self.raft, follower.id);
         }
@@ -352,7 +359,8 @@ impl Member {
                         && message.commit >= index
                 });
                 if !rides_along {
-                    self.send(id, MessageBody::Commit { term, index });
+                    let is_awaited = self.saves_commits();
+                    self.send(id, MessageBody::Commit { term, index, is_awaited });
                 }
             }
         }
@@ -448,6 +456,7 @@ impl Member {
         let is_draining = |l: &LeaderState| matches!(l.transfer, LeadershipTransfer::Draining(_));
         let successor =
             self.leadership.as_ref().filter(|l| is_draining(l)).and_then(|_| self.successor());
+        let acknowledgeable = self.acknowledgeable();
         let (Some((successor, reason)), Some(leadership)) = (successor, &mut self.leadership)
         else {
             return;
@@ -455,7 +464,7 @@ impl Member {
         let last = self.raft.raft_log.last_index();
         let has_all =
             self.raft.prs().get(successor.0).is_some_and(|progress| progress.matched == last);
-        if has_all && self.raft.raft_log.committed == last {
+        if has_all && acknowledgeable == last {
             leadership.transfer = LeadershipTransfer::Offered(reason.timeout_ticks());
             self.raft.send_timeout_now(successor.0);
             if let TransferReason::Unfit(unfit_reason) = reason {

@@ -26,6 +26,7 @@ mod peer_session;
 mod provenance;
 mod receive;
 mod rejoin;
+mod saved_commits;
 #[cfg(test)]
 mod simulation;
 mod wire;
@@ -66,9 +67,6 @@ use crate::types::{Options, Progress, StartMode, Status};
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
 const HEARTBEAT_TICKS: u64 = 3;
-/// In a group whose data cannot be recomputed, a commit index is saved by itself once nothing else
-/// has been written for this long.
-const IDLE_COMMIT_TICKS: u64 = 4;
 /// The most messages that may be in flight to one follower.
 const WINDOW_MESSAGES: usize = 64;
 /// The most that one message or one delivery holds, unless it is a single entry.
@@ -126,7 +124,6 @@ pub struct Member {
     rejections: PendingRejections,
     applied: ApplyProgress,
     unsynced: VecDeque<UnsyncedWrite>,
-    last_write_tick: u64,
     effects: MemberEffects,
     ticks: u64,
     random: SmallRng,
@@ -137,6 +134,8 @@ struct UnsyncedWrite {
     /// The log will be durable up to this index. It is lowered if a later write replaces those
     /// entries.
     last: u64,
+    /// The commit index that it saves.
+    commit: u64,
     /// Whether it changes the term, the vote or the provenance.
     changes_vote: bool,
     /// The tick in which the write was issued.
@@ -207,7 +206,6 @@ impl Member {
             rejections: PendingRejections::default(),
             applied,
             unsynced: VecDeque::new(),
-            last_write_tick: 0,
             effects: MemberEffects::default(),
             ticks: 0,
             random: SmallRng::seed_from_u64(boot),
@@ -325,6 +323,7 @@ impl Member {
     pub fn synced(&mut self) {
         let Some(write) = self.unsynced.pop_front() else { return };
         self.effects.messages.extend(write.held_messages);
+        self.note_saved_commit(self.me(), write.commit);
         let last = self.log_id(write.last);
         self.raft.on_persist_entries(last.index, last.term);
         self.follow_role();
@@ -353,6 +352,7 @@ impl Member {
             commit_term: self.commit_term(),
             provenance: self.provenance_to_save(),
         };
+        let saves_commits = self.saves_commits();
         let log = &mut self.raft.raft_log;
         // If Raft has accepted a snapshot, the log is reset, and writes in flight no longer add to it.
         let restored = log.unstable_snapshot().as_ref().map(|snapshot| snapshot.get_metadata());
@@ -378,19 +378,20 @@ impl Member {
         let settles = log.store.memberships().iter().any(|m| newly_committed.contains(&m.index));
         let is_whole = matches!(hard.provenance, LogProvenance::WholeIn(_));
         let recovers = is_whole && hard.provenance != log.store.hard.provenance;
-        // Only the commit index defends a term's last entries against a copy that forked before them.
-        let is_idle = self.ticks >= self.last_write_tick + IDLE_COMMIT_TICKS;
-        let defends = is_whole && is_idle && !newly_committed.is_empty();
+        let defends = saves_commits && !newly_committed.is_empty();
         if changes_vote || recovers || settles || defends || meta.is_some() || !entries.is_empty() {
             log.store.hard = hard;
-            self.last_write_tick = self.ticks;
             self.unsynced.push_back(UnsyncedWrite {
                 last: log.last_index(),
+                commit: hard.commit,
                 changes_vote: changes_vote || recovers,
                 since: self.ticks,
                 held_messages: Vec::new(),
             });
             self.effects.write = Some(self.raft.store().write(restored.is_some(), entries, meta));
+        }
+        if defends {
+            self.report_saved_commit();
         }
     }
 
@@ -399,8 +400,11 @@ impl Member {
         if !(is_hello || self.is_open(to) && !self.is_foreign) || !self.may_send(to, &body) {
             return;
         }
-        let requires_sync =
-            matches!(&body, MessageBody::Raft { message, .. } if message.requires_sync());
+        let requires_sync = match &body {
+            MessageBody::Raft { message, .. } => message.requires_sync(),
+            MessageBody::CommitSaved { .. } => true,
+            _ => false,
+        };
         let Some(session) = self.sessions.get(to) else { return };
         let envelope = session.wrap(self.rejoin.is_recovered(), body);
         match self.unsynced.back_mut() {

@@ -35,6 +35,11 @@ impl OwnProvenance {
         OwnProvenance { folder, at_start, last_at_start: stored.last, went_back: false }
     }
 
+    /// Whether the group's data cannot be recomputed.
+    pub fn is_guarded(&self) -> bool {
+        self.folder.is_some()
+    }
+
     pub fn guarded_log(&self, log: &GroupLog) -> Option<GuardedLog> {
         let is_empty = raft::Storage::last_index(log) == Ok(0);
         self.folder.map(|_| GuardedLog { condition: self.at_start, is_empty })

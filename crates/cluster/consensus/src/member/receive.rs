@@ -64,7 +64,8 @@ impl Member {
                     leadership.note_fitness_report(from, fitness_report);
                 }
             }
-            MessageBody::Commit { term, index } => self.learn_commit(from, term, index),
+            MessageBody::Commit { term, index, .. } => self.learn_commit(from, term, index),
+            MessageBody::CommitSaved { index } => self.note_saved_commit(from, index),
             MessageBody::Everywhere { index } => self.applied.everywhere = index,
             MessageBody::Poll { term, .. } | MessageBody::PollReply { term, .. }
                 if term != self.raft.term => {}
@@ -136,6 +137,8 @@ impl Member {
         }
         if matches!(message, RaftMessage::Heartbeat { .. }) {
             self.send(from, MessageBody::Fitness(self.fitness_report()));
+            // The last report may have been lost.
+            self.report_saved_commit();
         }
         if term >= self.raft.term && self.replaces_checkpoint_first(from, &message) {
             return;

@@ -62,10 +62,15 @@ pub enum MessageBody {
         term: u64,
         message: RaftMessage,
     },
-    /// The leader's commit index, limited to where the receiver's log is known to match. It has no
-    /// reply.
+    /// The leader's commit index, limited to where the receiver's log is known to match.
     Commit {
         term: u64,
+        index: u64,
+        /// Whether the leader waits for `CommitSaved`.
+        is_awaited: bool,
+    },
+    /// The sender's disk has this commit index. See `saved_commits.rs`.
+    CommitSaved {
         index: u64,
     },
     /// Every member has the leader's log up to this index, so the receiver may compact its own up
@@ -270,9 +275,9 @@ impl MessageBody {
 }
 
 impl MessageEnvelope {
-    /// Whether it only tells a follower the commit index. No commit waits for such a message.
+    /// Whether it only tells a follower the commit index, and no commit waits for that.
     pub fn is_commit_notice(&self) -> bool {
-        matches!(self.body, MessageBody::Commit { .. })
+        matches!(self.body, MessageBody::Commit { is_awaited: false, .. })
     }
 
     /// Roughly its size, in memory or on the wire.

@@ -432,7 +432,8 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
     let start = TermStart { index: near(last), term: near(term), nonce: length };
     let term = near(term);
     let message = match kind {
-        0 => return MessageBody::Commit { term, index },
+        0 if flag => return MessageBody::CommitSaved { index },
+        0 => return MessageBody::Commit { term, index, is_awaited: false },
         1 => return MessageBody::Poll { term, round: index },
         2 => return MessageBody::PollReply { term, round: index },
         3 => {

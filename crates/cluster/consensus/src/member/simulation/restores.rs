@@ -6,6 +6,7 @@ use snapdex_protocol::status::RejoinObstacle;
 use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
+use crate::member::wire::MessageBody;
 
 /// A quiet group of three that joins as the stores do.
 fn stores() -> SimulatedGroup {
@@ -113,41 +114,68 @@ fn a_partner_from_before_the_fork_lets_no_abandoned_disk_rejoin() {
     world.recover();
 }
 
-/// Runs a copy of the group, while the group itself commits one more entry in the same term. Then
-/// all restart after `idle_seconds`, and C has the copy's disk.
-fn meet_a_copy_after_one_more_commit(idle_seconds: u64) {
+/// Runs a copy of the group, while the group itself commits one more entry in the same term, with a
+/// `laggard` down. Then all restart after `idle_seconds`, and `swapped` has the copy's disk.
+fn meet_a_copy_after_one_more_commit(idle_seconds: u64, laggard: Option<usize>, swapped: usize) {
     let mut world = stores();
     let backup = world.back_up();
     let original = Vec::from_iter(world.machines.iter_mut().map(std::mem::take));
     world.restore(&backup);
     work(&mut world, 1);
-    let copy = world.disk(C);
+    let copy = world.disk(swapped);
 
     world.machines = original;
     world.checker.restore(&backup.checker);
     let acknowledged = world.checker.acknowledged;
     let leader = (0..3).find(|&at| world.leads(at)).unwrap();
+    if let Some(laggard) = laggard.filter(|&at| at != leader) {
+        world.machines[laggard].crash(0);
+    }
     world.propose(leader);
     world.run_until(|world| world.checker.acknowledged > acknowledged);
     world.run(idle_seconds);
     restart_all(&mut world);
-    world.put_back(C, &copy);
+    world.put_back(swapped, &copy);
     world.run(5);
-    assert!(!world.leads(C) && world.obstacle(A) != Some(RejoinObstacle::Foreign));
-    world.restart_with(C, Disk::default());
+    assert!(!world.leads(swapped) || world.abandoned == 1);
+    world.restart_with(swapped, Disk::default());
     world.recover();
 }
 
 #[test]
 fn the_last_commit_of_an_idle_group_is_defended_against_a_copy() {
-    meet_a_copy_after_one_more_commit(1);
+    meet_a_copy_after_one_more_commit(1, None, C);
 }
 
-/// This shows an open bug: no disk says yet that the entry is committed, so the copy overwrites it.
 #[test]
-#[should_panic(expected = "terms differ")]
 fn a_commit_just_before_a_power_cut_is_defended_against_a_copy() {
-    meet_a_copy_after_one_more_commit(0);
+    for laggard in [None, Some(A), Some(B), Some(C)] {
+        for swapped in [A, B, C] {
+            meet_a_copy_after_one_more_commit(0, laggard, swapped);
+        }
+    }
+}
+
+#[test]
+fn a_store_neither_acknowledges_nor_applies_an_entry_until_a_majority_has_saved_its_commit() {
+    let mut world = stores();
+    let leader = (0..3).find(|&at| world.leads(at)).unwrap();
+    let told = |world: &SimulatedGroup| {
+        let applied = world.machines[leader].process.as_ref().unwrap().state.len();
+        (world.checker.acknowledged, applied)
+    };
+    let (before, commit) = (told(&world), world.checker.commit());
+    world.network = Box::new(|packet| match packet.envelope.body {
+        MessageBody::CommitSaved { .. } => PacketFate::Lost,
+        _ => PacketFate::Arrives,
+    });
+    world.propose(leader);
+    world.run(1);
+    assert_eq!((told(&world), world.checker.commit()), (before, commit + 1));
+
+    // The reports are repeated, although nothing more is committed.
+    world.network = Box::new(|_| PacketFate::Arrives);
+    world.run_until(|world| told(world) == (before.0 + 1, before.1 + 1));
 }
 
 #[test]
