@@ -142,25 +142,40 @@ fn a_rollback_in_place_across_incarnations_stops_commits_until_it_is_accepted() 
     roll_back_in_place(&cluster)
 }
 
+#[test]
+fn a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    cluster.wait_for_green()?;
+    cluster.pause("store-1")?;
+    take_snapshot(&cluster, "store-1")?;
+    cluster.resume("store-1")?;
+    insert(&cluster, 1)?;
+
+    // A node that starts reads from the present, so whatever it saves next is after that commit.
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    let is_saved = || Ok(bookmark.metadata().map(drop)?);
+    wait_for("the node to save its place", is_saved)?;
+    restart(&cluster, &["node-1"], |_| Ok(fs::remove_file(&bookmark)?))?;
+    wait_for("the node to save its place again", is_saved)?;
+
+    cluster.kill("node-1")?;
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)
+}
+
 /// Loses a commit that the nodes have seen. A snapshot of a file system keeps birth times, so the
 /// stores cannot tell by themselves.
 fn roll_back_in_place(cluster: &Cluster) -> Result<()> {
     reprice(cluster, 1)?;
     wait_for("an answer", || expect_prices(&cluster.http(0), 1))?;
     cluster.wait_for_green()?;
-    restart(cluster, &STORES, |name| {
-        cluster.wipe(name)?;
-        Ok(fs::rename(cluster.dir().join(format!("{name}.snapshot")), &cluster.process(name)?.dir)?)
-    })?;
+    restart(cluster, &STORES, |name| roll_back(cluster, name))?;
 
     // The refusal outlasts the leader that found the loss.
     for _ in 0..2 {
-        wait_for("the stores to report the loss", || {
-            let health = cluster.http(0).get("/_cluster/health")?.json()?;
-            let is_reported = health["problems"].to_string().contains("snapdex accept-loss");
-            ensure!(health["status"] == "red" && is_reported, "{health}");
-            expect_state(cluster.sql()?.run("INSERT INTO orders VALUES (1)"), "25006")
-        })?;
+        expect_commits_to_be_refused(cluster)?;
         restart(cluster, &STORES, |_| Ok(()))?;
     }
     wait_for("the loss to be accepted", || {
@@ -277,6 +292,11 @@ fn take_snapshot(cluster: &Cluster, name: &str) -> Result<()> {
     Ok(())
 }
 
+fn roll_back(cluster: &Cluster, name: &str) -> Result<()> {
+    cluster.wipe(name)?;
+    Ok(fs::rename(cluster.dir().join(format!("{name}.snapshot")), &cluster.process(name)?.dir)?)
+}
+
 fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
     ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
     Ok(())
@@ -298,6 +318,15 @@ fn accept_loss(cluster: &Cluster) -> Result<()> {
     ensure!(refusal.contains("snapdex accept-loss"), "{refusal}");
     ensure!(cluster.command(&["accept-loss"])?.status.success());
     Ok(())
+}
+
+fn expect_commits_to_be_refused(cluster: &Cluster) -> Result<()> {
+    wait_for("the stores to report the loss", || {
+        let health = cluster.http(0).get("/_cluster/health")?.json()?;
+        let is_reported = health["problems"].to_string().contains("snapdex accept-loss");
+        ensure!(health["status"] == "red" && is_reported, "{health}");
+        expect_state(cluster.sql()?.run("INSERT INTO orders VALUES (1)"), "25006")
+    })
 }
 
 fn expect_keys(cluster: &Cluster, keys: &str) -> Result<()> {

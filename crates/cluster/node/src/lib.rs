@@ -14,6 +14,7 @@ mod cleanup_rounds;
 mod coalesced_poll;
 mod database;
 mod executor;
+mod feed_bookmark;
 mod http;
 mod lease;
 mod map;
@@ -224,6 +225,12 @@ async fn serve(
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let keeping = node.clone();
+    let (bookmark, bookmarked) = (folder.path().join(feed_bookmark::FILE), shards.clone());
+    let witnessed = database.clone();
+    parts.spawn(async move {
+        feed_bookmark::keep(bookmark, &witnessed, || bookmarked.feed.dispatched()).await;
+        Ok(())
+    });
     parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
     let serving_http = async move {
         http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
