@@ -13,4 +13,4 @@ A first fix saved the index after 200 ms without a write, which left that window
 
 **Test.** `a_commit_just_before_a_power_cut_is_defended_against_a_copy`, with each store down and each disk replaced in turn, and `a_store_neither_acknowledges_nor_applies_an_entry_until_a_majority_has_saved_its_commit`.
 
-**Cost.** With more than one store, each entry of the stores' log waits for two rounds of messages and fsyncs in place of one. Its effect on throughput has not been measured. The Raft protocol has one more message. Shards, the map, an only store and PostgreSQL pay nothing.
+**Cost.** With more than one store, each entry of the stores' log waits for two rounds of messages and fsyncs in place of one. One client's inserts, on a busy machine with a debug build, had a p50 of 4.1 to 5.8 ms in three runs, against 2.6 to 4.8 ms before. The effect on throughput has not been measured. The Raft protocol has one more message. Shards, the map, an only store and PostgreSQL pay nothing.
