@@ -66,6 +66,7 @@ pub struct Cluster {
     running: Mutex<SpawnedProcesses>,
     dir: TempDir,
     ports: Ports,
+    forbids_rebuilds: bool,
 }
 
 /// The processes that the harness itself started, by name: `dev`, and any that it restarted.
@@ -126,6 +127,7 @@ impl Options {
             running,
             dir,
             ports,
+            forbids_rebuilds: false,
         };
         secret().save(&cluster.secret_file())?;
         cluster.processes = cluster.run_dev()?;
@@ -247,6 +249,25 @@ impl Cluster {
         })
     }
 
+    /// Makes the test fail at its end if the database has rebuilt an index by itself. A rebuild gives
+    /// right answers and green health, so it would hide that a fault had cost the index.
+    pub fn forbidding_rebuilds(mut self) -> Self {
+        self.forbids_rebuilds = true;
+        self
+    }
+
+    /// What the database has logged each time that it began to rebuild an index by itself.
+    pub fn automatic_rebuilds(&self) -> Vec<String> {
+        let mut rebuilds = Vec::new();
+        for store in self.stores() {
+            let log = fs::read(self.dir().join(format!("logs/{}.log", store.name)));
+            let log = String::from_utf8_lossy(log.as_deref().unwrap_or_default());
+            let lines = log.lines().filter(|line| line.contains("rebuilding the stale index"));
+            rebuilds.extend(lines.map(String::from));
+        }
+        rebuilds
+    }
+
     /// The end of every log.
     pub fn logs(&self) -> String {
         ends_of_logs(&self.dir().join("logs"))
@@ -350,6 +371,10 @@ impl Drop for Cluster {
         // A process that is still dying could add a file to the folder as it is being deleted.
         self.processes.iter().for_each(|process| _ = process.wait_until_gone());
         self.processes.iter().for_each(Process::free_shared_memory);
+        if self.forbids_rebuilds && !std::thread::panicking() {
+            let rebuilds = self.automatic_rebuilds();
+            assert!(rebuilds.is_empty(), "an index was lost: {rebuilds:?}");
+        }
     }
 }
 

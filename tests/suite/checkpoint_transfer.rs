@@ -65,7 +65,7 @@ fn a_replica_whose_feed_was_trimmed_copies_a_peer() -> Result<()> {
 }
 
 fn start() -> Result<(Cluster, Sql)> {
-    let cluster = Cluster::options().env("RUST_LOG", "info").start()?;
+    let cluster = Cluster::options().env("RUST_LOG", "info").start()?.forbidding_rebuilds();
     let mut sql = cluster.sql()?;
     let rows: Vec<_> = (0..100).map(|n| format!("({n}, {n})")).collect();
     sql.run("CREATE TABLE t (id bigint PRIMARY KEY, n bigint, load text)")?;

@@ -11,7 +11,7 @@ const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 #[test]
 fn no_answer_pin_token_or_leader_is_moved_by_a_clock() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options()).start()?;
+    let cluster = machines.host(Cluster::options()).start()?.forbidding_rebuilds();
     let mut sql = sample_table::create(&cluster, 2)?;
     let mut reader = cluster.sql()?;
     let pin = |keep_alive: &str| -> Result<String> {

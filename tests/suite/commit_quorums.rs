@@ -11,7 +11,7 @@ use crate::sample_table::{self, ROWS, expect_prices, expect_state, total};
 /// Two shards of three replicas on six nodes, so that no node has both.
 #[test]
 fn a_commit_needs_a_majority_of_its_own_shard_and_holds_up_no_other() -> Result<()> {
-    let cluster = Cluster::options().nodes(6).stores(1).start()?;
+    let cluster = Cluster::options().nodes(6).stores(1).start()?.forbidding_rebuilds();
     let mut sql = cluster.sql()?;
     let body = json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": sample_table::fields()}});
     sql.run("CREATE TABLE shop (id bigint PRIMARY KEY, title text, price bigint)")?;
@@ -59,7 +59,7 @@ fn a_commit_needs_a_majority_of_its_own_shard_and_holds_up_no_other() -> Result<
 
 #[test]
 fn an_open_transaction_outlives_its_shards_leaders() -> Result<()> {
-    let cluster = Cluster::options().stores(1).start()?;
+    let cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     let mut sql = sample_table::create(&cluster, 2)?;
     let dearer = |raised| json!({"query": {"range": {"price": {"gt": raised}}}}).to_string();
     sql.run("BEGIN")?;

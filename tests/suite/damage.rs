@@ -51,12 +51,20 @@ impl FileDamage {
 
 #[test]
 fn a_node_starts_whichever_of_its_files_are_damaged() -> Result<()> {
-    starts_whatever_is_damaged(Cluster::options().stores(1).start()?, "node-1", &NODE_FILES)
+    starts_whatever_is_damaged(
+        Cluster::options().stores(1).start()?.forbidding_rebuilds(),
+        "node-1",
+        &NODE_FILES,
+    )
 }
 
 #[test]
 fn a_store_starts_whichever_of_its_files_are_damaged() -> Result<()> {
-    starts_whatever_is_damaged(Cluster::options().nodes(1).start()?, "store-1", &STORE_FILES)
+    starts_whatever_is_damaged(
+        Cluster::options().nodes(1).start()?.forbidding_rebuilds(),
+        "store-1",
+        &STORE_FILES,
+    )
 }
 
 fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> Result<()> {
@@ -79,7 +87,7 @@ fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> R
 
 #[test]
 fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> Result<()> {
-    let cluster = Cluster::options().stores(1).start()?;
+    let cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?;
     let cases = [
         (FileDamage::Flip, ".segment"),
@@ -108,7 +116,7 @@ fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> R
 /// A write through a mapping stands for a bad read, since the node is not told of it.
 #[test]
 fn a_replica_that_fails_on_a_misread_key_copies_a_peer() -> Result<()> {
-    let cluster = Cluster::options().stores(1).start()?;
+    let cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     let mut sql = cluster.sql()?;
     sql.run("CREATE TABLE t (id text PRIMARY KEY, n bigint)")?;
     sql.run("INSERT INTO t SELECT 'row ' || n, n FROM generate_series(1, 4000) n")?;
@@ -116,7 +124,6 @@ fn a_replica_that_fails_on_a_misread_key_copies_a_peer() -> Result<()> {
     let body = r#"{"mappings": {"properties": {"n": {"type": "long"}}}}"#;
     sql.run(&format!("SELECT snapdex.create_index('t', '{body}')"))?;
     settle(&cluster)?;
-    let generation = cluster.status()?["indexes"][0]["generation"].take();
 
     let dir = &cluster.process("node-1")?.dir;
     let (mut bytes, at) = wait_for("a segment with the key", || {
@@ -140,7 +147,6 @@ fn a_replica_that_fails_on_a_misread_key_copies_a_peer() -> Result<()> {
     bytes[at] ^= 1;
 
     cluster.wait_for_green()?;
-    assert_eq!(cluster.status()?["indexes"][0]["generation"], generation, "it was rebuilt");
     ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
     let response = cluster.http(0).search("t", r#"{"query": {"term": {"n": 1}}}"#)?;
     assert_eq!(sample_table::total(&response), 2);
@@ -170,16 +176,34 @@ fn the_last_copies_of_a_shard_refuse_to_answer_and_are_kept_until_the_index_is_s
         assert_eq!(segments()?, damaged);
         cluster.kill("node-1").and_then(|()| cluster.restart("node-1"))?;
     }
+    // Now each can ask the other for a copy, and the link still hears from neither.
+    cluster.pause("store-1")?;
     cluster.restart("node-2")?;
+    wait_for("the second node to find its damage", || {
+        ensure!(fs::read_to_string(cluster.dir().join("logs/node-2.log"))?.contains("is damaged"));
+        Ok(())
+    })?;
+    for node in 0..2 {
+        wait_for("a refusal", || {
+            expect_error(cluster.http(node).get("/shop/_search?timeout=1s")?, 503, "")
+        })?;
+    }
+    wait_for("the files to be in their places", || {
+        ensure!(segments()? == damaged, "a damaged copy was changed or deleted");
+        Ok(())
+    })?;
+    cluster.resume("store-1")?;
     expect_error(cluster.http(0).get("/shop/_search?timeout=1s")?, 503, "snapdex status")?;
     sample_table::expect_stale(&cluster, &["shop"])?;
     drop(hold);
-    sample_table::expect_recovery(&cluster, 0)
+    sample_table::expect_recovery(&cluster, 0)?;
+    assert!(!cluster.automatic_rebuilds().is_empty(), "`forbidding_rebuilds` would miss one");
+    Ok(())
 }
 
 #[test]
 fn a_running_process_writes_its_checkpoint_or_map_again_from_memory() -> Result<()> {
-    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
     for (name, kind) in [("store-1", "checkpoint"), ("node-1", "map")] {
         FileDamage::Flip.strike_all(&cluster, name, kind)?;
@@ -211,7 +235,7 @@ fn a_leader_whose_log_is_cut_short_starts_again_without_it() -> Result<()> {
 fn outlives_damage_to_the_leaders_log(
     damage: fn(File, &[u8]) -> std::io::Result<()>,
 ) -> Result<()> {
-    let cluster = Cluster::options().nodes(1).start()?;
+    let cluster = Cluster::options().nodes(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
     let leader = cluster.store_leader()?;
     let stores = cluster.stores();
@@ -238,7 +262,7 @@ fn outlives_damage_to_the_leaders_log(
 /// This is what a search gets if there is no memory for a block of a segment.
 #[test]
 fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
-    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
     let pid = cluster.process("node-1")?.pid()?;
     for lives in 2..=3 {
@@ -256,7 +280,7 @@ fn a_bus_error_starts_the_process_again_in_place() -> Result<()> {
 /// The last commit is in the two damaged logs alone.
 #[test]
 fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
-    let cluster = Cluster::options().nodes(1).start()?;
+    let cluster = Cluster::options().nodes(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
     cluster.kill("store-3")?;
     reprice(&cluster, 1)?;
@@ -295,7 +319,7 @@ fn a_majority_of_the_stores_never_give_up_their_logs() -> Result<()> {
 #[test]
 fn a_file_that_cannot_be_read_is_replaced_from_a_peer() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options().stores(1)).start()?;
+    let cluster = machines.host(Cluster::options().stores(1)).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?;
     for kind in [".segment", ".origin", ".manifest", ".raftlog"] {
         settle(&cluster)?;
@@ -313,7 +337,7 @@ fn a_file_that_cannot_be_read_is_replaced_from_a_peer() -> Result<()> {
 #[test]
 fn an_error_that_passes_costs_no_member_its_only_copy() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options()).start()?;
+    let cluster = machines.host(Cluster::options()).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?;
     let cases = [
         (cluster.stores(), "checkpoint", Errno::EACCES, "acknowledging nothing"),

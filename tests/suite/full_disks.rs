@@ -10,7 +10,7 @@ const UPDATE: &str = "UPDATE shop SET price = 0";
 #[test]
 fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options().stores(1)).start()?;
+    let cluster = machines.host(Cluster::options().stores(1)).start()?.forbidding_rebuilds();
     let mut sql = sample_table::create(&cluster, 2)?;
     let pids = || cluster.nodes().iter().map(|node| node.pid()).collect::<Result<Vec<_>>>();
     let pids_before = pids()?;
@@ -41,7 +41,7 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
 #[test]
 fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options().nodes(1)).start()?;
+    let cluster = machines.host(Cluster::options().nodes(1)).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 0)?;
 
     let first = cluster.store_leader()?;
@@ -71,7 +71,7 @@ fn stores_that_cannot_write_give_up_the_lead_and_lose_nothing() -> Result<()> {
 #[test]
 fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options()).start()?;
+    let cluster = machines.host(Cluster::options()).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?.run("CREATE TABLE other (id bigint PRIMARY KEY)")?;
     cluster.sql()?.run("INSERT INTO other VALUES (1), (2)")?;
 
@@ -107,7 +107,8 @@ fn the_reserve_is_kept_for_searching_and_for_making_room() -> Result<()> {
 #[test]
 fn a_store_keeps_room_for_the_checkpoint_that_frees_its_space() -> Result<()> {
     let machines = FaultShim::new()?;
-    let cluster = machines.host(Cluster::options().nodes(1).stores(1)).start()?;
+    let cluster =
+        machines.host(Cluster::options().nodes(1).stores(1)).start()?.forbidding_rebuilds();
     let checkpoint = cluster.process("store-1")?.dir.join("checkpoint");
     let wait_for_size = |mebibytes: std::ops::Range<u64>| {
         wait_for("a checkpoint", || {

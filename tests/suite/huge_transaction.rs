@@ -14,7 +14,7 @@ const FIGURES: &str = r#"{"query": {"match": {"title": "hat"}}, "size": 3, "aggs
 
 #[test]
 fn a_million_rows_commit_together() -> Result<()> {
-    let cluster = Cluster::start()?;
+    let cluster = Cluster::start()?.forbidding_rebuilds();
     let mut sql = sample_table::create(&cluster, 2)?;
     let keys = 1001..1001 + ROWS;
     let hats = |node| cluster.http(node).post("/shop/_search?timeout=2m", FIGURES)?.ok();

@@ -50,6 +50,7 @@ fn a_restored_database_does_not_take_its_forgotten_changes_for_new_ones() -> Res
     let mut sql = cluster.sql()?;
     sql.run("UPDATE shop SET price = 2000 WHERE id = 1")?;
     expect_all_rows_or_refusal(&cluster, &mut sql, r#"{"query": {"term": {"price": 2000}}}"#, 1)?;
+    expect_all_rows_or_refusal(&cluster, &mut sql, r#"{"query": {"term": {"price": 1000}}}"#, 0)?;
     sql.run("UPDATE shop SET price = id")?;
     expect_recovery(&cluster, 0)
 }
@@ -62,7 +63,9 @@ fn a_lone_copy_with_an_older_disk_never_answers() -> Result<()> {
     sql.run("DELETE FROM shop WHERE id <= 50")?;
     let hold = hold_rebuilds(&cluster, "shop")?;
     restore(&cluster, "node-1", backup)?;
-    expect_error(cluster.http(0).get("/shop/_search?timeout=2s")?, 503, "")?;
+    let refusal = cluster.http(0).get("/shop/_search?timeout=2s")?;
+    let words = if refusal.text.contains(REBUILD) { REBUILD } else { "2s" };
+    expect_error(refusal, 503, words)?;
     expect_stale(&cluster, &["shop"])?;
     sql.run("DELETE FROM shop WHERE id <= 60")?;
     expect_error(cluster.http(0).get("/shop/_search")?, 503, REBUILD)?;

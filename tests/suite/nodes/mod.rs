@@ -20,7 +20,7 @@ const FOUNDERS: [&str; 3] = ["node-1", "node-2", "node-3"];
 
 #[test]
 fn every_node_is_replaced_and_no_client_notices() -> Result<()> {
-    let mut cluster = Cluster::options().flag("--zones=3").start()?;
+    let mut cluster = Cluster::options().flag("--zones=3").start()?.forbidding_rebuilds();
     let spares = ["zone-1", "zone-2", "zone-3"].map(|zone| cluster.spare_node(Some(zone)));
     let spares = spares.into_iter().collect::<Result<Vec<_>>>()?;
     bank::open(&cluster)?;
@@ -67,7 +67,7 @@ fn every_node_is_replaced_and_no_client_notices() -> Result<()> {
 
 #[test]
 fn a_node_that_stays_away_is_replaced_and_may_come_back() -> Result<()> {
-    let cluster = Cluster::options().nodes(4).stores(1).start()?;
+    let cluster = Cluster::options().nodes(4).stores(1).start()?.forbidding_rebuilds();
     bank::open(&cluster)?;
     operate(&cluster, &["settings", "--replace-after", "2s"])?;
     under_traffic(&cluster, || {
@@ -102,7 +102,7 @@ fn a_node_that_stays_away_is_replaced_and_may_come_back() -> Result<()> {
 
 #[test]
 fn a_move_survives_the_death_of_anybody_in_it() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
+    let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     let spare = cluster.spare_node(None)?;
     bank::open(&cluster)?;
     // Once the logs are cut and the feed is trimmed, a new replica can only be made by copying.
@@ -157,7 +157,7 @@ fn a_move_survives_the_death_of_anybody_in_it() -> Result<()> {
 /// A new replica lacks both the log and the feed, and either lack makes it ask for a copy.
 #[test]
 fn a_new_replica_is_copied_only_once() -> Result<()> {
-    let mut cluster = Cluster::options().stores(1).start()?;
+    let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     let spare = cluster.spare_node(None)?;
     bank::open(&cluster)?;
     for _ in 0..4 {
@@ -177,7 +177,7 @@ fn a_new_replica_is_copied_only_once() -> Result<()> {
 
 #[test]
 fn dev_grows_a_cluster_and_an_index_gets_the_rest_of_its_copies() -> Result<()> {
-    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
     bank::open(&cluster)?;
     expect_refusal(&cluster, &["drain", "node-1"], "the last node that serves")?;
     cluster.kill_all()?;
@@ -202,7 +202,7 @@ fn dev_grows_a_cluster_and_an_index_gets_the_rest_of_its_copies() -> Result<()> 
 
 #[test]
 fn a_drain_can_be_undone_and_outlives_an_older_disk() -> Result<()> {
-    let cluster = Cluster::options().nodes(4).stores(1).start()?;
+    let cluster = Cluster::options().nodes(4).stores(1).start()?.forbidding_rebuilds();
     bank::open(&cluster)?;
     let dir = &cluster.process("node-4")?.dir;
     let old = cluster.dir().join("old");

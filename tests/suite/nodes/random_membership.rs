@@ -68,7 +68,7 @@ fn all_may_restart_at_once_in_the_middle_of_a_move_and_one_lose_its_disk() -> Re
 
 fn start() -> Result<(Cluster, Random, u64)> {
     let number = |name, usual| env::var(name).map_or(Ok(usual), |text| text.parse::<u64>());
-    let mut cluster = Cluster::options().stores(1).start()?;
+    let mut cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     for _ in 3..NODES {
         cluster.spare_node(None).and_then(|spare| cluster.restart(&spare))?;
     }
