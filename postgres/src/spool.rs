@@ -10,7 +10,7 @@
 //! The file is the frames, and then a checksum of the transaction's id and of them.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
@@ -21,6 +21,7 @@ use crate::xid::Xid;
 
 const FOLDER: &str = "snapdex/prepared";
 const MAX_HELD_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: u64 = 1 << 20;
 
 /// One writer's frames. Most never leave memory.
 pub struct PreparedTransactionSpool {
@@ -101,19 +102,57 @@ pub fn path(xid: Xid) -> PathBuf {
     Path::new(FOLDER).join(xid.0.to_string())
 }
 
-/// How long a transaction's frames are, unless their file is damaged.
-pub fn check(xid: Xid) -> io::Result<Option<u64>> {
-    let file = &mut File::open(path(xid))?;
-    let Some(length) = file.metadata()?.len().checked_sub(4) else { return Ok(None) };
-    let mut sum = sum_for(xid);
-    let mut buffer = vec![0; MAX_HELD_BYTES];
-    let mut stored = [0; 4];
-    let mut frames = file.take(length);
-    while let count @ 1.. = frames.read(&mut buffer)? {
-        sum.update(&buffer[..count]);
+/// Reads a transaction's frames back. The file may be too large for memory, so it is read twice: to
+/// verify it whole, and then for use. The disk may misread it the second time, so each chunk is then
+/// verified against a checksum from the first.
+pub struct SpoolReader {
+    frames: io::Take<File>,
+    chunk_sums: std::vec::IntoIter<u32>,
+    chunk: io::Cursor<Vec<u8>>,
+}
+
+impl SpoolReader {
+    /// Opens the file of `xid` at `path`, unless it is damaged.
+    pub fn open(path: &Path, xid: Xid) -> io::Result<Option<SpoolReader>> {
+        let mut file = File::open(path)?;
+        let Some(length) = file.metadata()?.len().checked_sub(4) else { return Ok(None) };
+        let mut sum = sum_for(xid);
+        let mut chunk_sums = Vec::new();
+        let mut frames = (&mut file).take(length);
+        while frames.limit() > 0 {
+            let chunk = read_chunk(&mut frames)?;
+            sum.update(&chunk);
+            chunk_sums.push(crc32fast::hash(&chunk));
+        }
+        let mut stored = [0; 4];
+        file.read_exact(&mut stored)?;
+        file.rewind()?;
+        Ok((sum.finalize() == u32::from_le_bytes(stored)).then(|| SpoolReader {
+            frames: file.take(length),
+            chunk_sums: chunk_sums.into_iter(),
+            chunk: io::Cursor::default(),
+        }))
     }
-    file.read_exact(&mut stored)?;
-    Ok((sum.finalize() == u32::from_le_bytes(stored)).then_some(length))
+}
+
+impl Read for SpoolReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.fill_buf()?.is_empty()
+            && let Some(sum) = self.chunk_sums.next()
+        {
+            let chunk = read_chunk(&mut self.frames)?;
+            if crc32fast::hash(&chunk) != sum {
+                return Err(io::Error::other("the disk has returned wrong bytes"));
+            }
+            self.chunk = io::Cursor::new(chunk);
+        }
+        self.chunk.read(buffer)
+    }
+}
+
+fn read_chunk(frames: &mut io::Take<impl Read>) -> io::Result<Vec<u8>> {
+    let mut chunk = vec![0; frames.limit().min(CHUNK_BYTES) as usize];
+    frames.read_exact(&mut chunk).map(|()| chunk)
 }
 
 fn sum_for(xid: Xid) -> Hasher {
@@ -135,5 +174,36 @@ pub fn sweep(is_needless: impl Fn(Xid) -> bool) {
         if xid.map(Xid).is_some_and(&is_needless) {
             let _ = fs::remove_file(file.path());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_byte_that_goes_wrong_after_the_file_was_verified_is_never_returned() {
+        let xid = Xid(7);
+        let frames = Vec::from_iter((0..2 * CHUNK_BYTES + 100).map(|at| (at % 251) as u8));
+        let mut sum = sum_for(xid);
+        sum.update(&frames);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, [&frames[..], &sum.finalize().to_le_bytes()].concat()).unwrap();
+        let open = || SpoolReader::open(file.path(), xid).unwrap();
+        let put = |at: usize, byte| file.as_file().write_all_at(&[byte], at as u64).unwrap();
+
+        for at in [0, CHUNK_BYTES as usize, frames.len() - 1] {
+            let mut reader = open().unwrap();
+            put(at, !frames[at]);
+            let mut read = Vec::new();
+            assert!(reader.read_to_end(&mut read).is_err() && frames.starts_with(&read));
+            assert!(open().is_none());
+            put(at, frames[at]);
+        }
+        let mut read = Vec::new();
+        open().unwrap().read_to_end(&mut read).unwrap();
+        assert!(read == frames);
     }
 }

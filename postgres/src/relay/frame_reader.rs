@@ -1,8 +1,11 @@
 //! Reading a backend's requests, from its socket or its spool.
 
-use std::io;
+use std::io::{self, Read};
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+use tokio::task::block_in_place;
 
 use crate::wire::{self, MAX_FRAME_BYTES, Request};
 
@@ -41,5 +44,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 };
             }
         }
+    }
+}
+
+/// A source whose reads block, such as a file.
+pub struct BlockingSource<R>(pub R);
+
+impl<R: Read + Unpin> AsyncRead for BlockingSource<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = block_in_place(|| self.0.read(buffer.initialize_unfilled()));
+        Poll::Ready(read.map(|count| buffer.advance(count)))
     }
 }

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use snapdex_link::{Index, Link, Transaction};
 use snapdex_mvcc::{Command, Commit, Generation, OwnChanges, RolledBackCommands};
 use snapdex_schema::{ErrorKind, Result};
-use tokio::fs::File;
-use tokio::io::AsyncReadExt;
 use tokio::task::block_in_place;
 
 use super::Relay;
-use super::frame_reader::FrameReader;
-use crate::spool;
+use super::frame_reader::{BlockingSource, FrameReader};
+use crate::spool::{self, SpoolReader};
 use crate::wal_record::WalRecord;
 use crate::wire::{Change, Request};
 use crate::xid::Xid;
@@ -98,13 +96,13 @@ async fn send_again(relay: Arc<Relay>, xid: Xid) -> Result<()> {
             path.display()
         ))
     };
-    let Some(length) = block_in_place(|| spool::check(xid)).map_err(unreadable)? else {
+    let Some(spool) = block_in_place(|| SpoolReader::open(&path, xid)).map_err(unreadable)? else {
         // PREPARE promised that the transaction could commit. When it does, `WalReplayState` sees that
         // its changes were not sent, and every index becomes stale.
         tracing::warn!("{} is damaged", path.display());
         return Ok(());
     };
-    let mut frames = FrameReader::new(File::open(&path).await.map_err(unreadable)?.take(length));
+    let mut frames = FrameReader::new(BlockingSource(spool));
     let mut writer = Writer::new(link, xid);
     writer.transaction.exempt_from_budget();
     while let Some(Request::Change(generation, command, change)) =
