@@ -6,10 +6,12 @@
 //!
 //! Any role can write a record of a gigabyte or more, with `pg_logical_emit_message`. PostgreSQL's
 //! reader would copy all of it, or fail to allocate the memory, again after each restart. So a long
-//! record that does not concern us is skipped by the length in its header.
+//! record that does not concern us is only verified, a page at a time, and skipped. If anything about
+//! it is wrong, it is left to PostgreSQL's reader, which reads it afresh and reports any damage.
 
 use std::ffi::c_char;
 use std::mem::offset_of;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::ptr::{null, null_mut};
 
@@ -64,7 +66,7 @@ pub struct WalReader {
     next: Lsn,
 }
 
-/// Reads the headers of records and pages, without the rest.
+/// Finds the ends of long records, and never holds more than a page.
 struct WalHeaderReader {
     /// It only keeps the segment's file open.
     state: *mut pg_sys::XLogReaderState,
@@ -262,48 +264,79 @@ impl WalHeaderReader {
         if length <= MAX_SHORT_RECORD_BYTES {
             return Ok(None);
         }
-        let through_manager = offset_of!(pg_sys::XLogRecord, xl_rmid) as u64 + 1;
-        let manager_at = self.walk(start, through_manager, flushed)? - 1;
-        let [manager] = self.read(manager_at)?;
         // We wait for the whole record even if it is to be read, or each try would copy it again.
-        let end = self.walk(start, length.into(), flushed)?;
+        let Some(end) = self.end_of(start, length, flushed)? else { return Ok(None) };
         let end = Lsn(end.next_multiple_of(pg_sys::MAXIMUM_ALIGNOF.into()));
-        Ok((!MANAGERS.contains(&manager.into())).then_some(end))
+        let manager = self.verified_manager(start, length)?;
+        Ok(manager.filter(|&manager| !MANAGERS.contains(&manager.into())).map(|_| end))
     }
 
-    /// The position after the first `bytes` of the record at `start`. Pages' headers do not count.
-    fn walk(
+    /// The position after the record at `start`, unless the next page contradicts its `length`.
+    fn end_of(
         &mut self,
         start: u64,
-        mut bytes: u64,
+        length: u32,
         flushed: Lsn,
-    ) -> Result<u64, IncompleteWalRecord> {
-        let mut at = start;
-        loop {
-            let page_end = (at / PAGE_BYTES + 1) * PAGE_BYTES;
-            let step = bytes.min(page_end - at);
-            at += step;
-            bytes -= step;
-            if at > flushed.0 {
-                return Err(IncompleteWalRecord::NotFlushed);
-            } else if bytes == 0 {
-                return Ok(at);
-            } else if at <= self.crash_limit {
-                let flags_at = at + offset_of!(pg_sys::XLogPageHeaderData, xlp_info) as u64;
-                let flags = u32::from(u16::from_ne_bytes(self.read(flags_at)?));
-                if flags & pg_sys::XLP_FIRST_IS_OVERWRITE_CONTRECORD != 0 {
-                    return Err(IncompleteWalRecord::Abandoned(Lsn(at)));
+    ) -> Result<Option<u64>, IncompleteWalRecord> {
+        let mut left = u64::from(length);
+        let mut end = start;
+        for piece in pieces(start, length) {
+            // A wrong length must be found out early, since the WAL may never grow that long.
+            let is_second = left < length.into() && end - start <= PAGE_BYTES;
+            if is_second || (piece.start > start && end <= self.crash_limit) {
+                let field = |offset: usize| end + offset as u64;
+                let flags = self.read(field(offset_of!(pg_sys::XLogPageHeaderData, xlp_info)))?;
+                let flags = u32::from(u16::from_ne_bytes(flags));
+                if flags & pg_sys::XLP_FIRST_IS_CONTRECORD == 0 {
+                    return match flags & pg_sys::XLP_FIRST_IS_OVERWRITE_CONTRECORD {
+                        0 => Ok(None),
+                        _ => Err(IncompleteWalRecord::Abandoned(Lsn(end))),
+                    };
+                }
+                let rest = self.read(field(offset_of!(pg_sys::XLogPageHeaderData, xlp_rem_len)))?;
+                if left != u64::from(u32::from_ne_bytes(rest)) {
+                    return Ok(None);
                 }
             }
-            at += page_header_bytes(at);
+            left -= piece.end - piece.start;
+            end = piece.end;
+            if end > flushed.0 {
+                return Err(IncompleteWalRecord::NotFlushed);
+            }
         }
+        Ok(Some(end))
+    }
+
+    /// The resource manager of the whole record at `start`, unless that fails its checksum.
+    fn verified_manager(
+        &mut self,
+        start: u64,
+        length: u32,
+    ) -> Result<Option<u8>, IncompleteWalRecord> {
+        const HEADER_BYTES: usize = size_of::<pg_sys::XLogRecord>();
+        let mut header = Vec::new();
+        let mut sum = 0;
+        for piece in pieces(start, length) {
+            let bytes = self.slice(piece.start, (piece.end - piece.start) as usize)?;
+            let (of_header, data) = bytes.split_at(bytes.len().min(HEADER_BYTES - header.len()));
+            header.extend(of_header);
+            sum = crc32c::crc32c_append(sum, data);
+        }
+        // The checksum covers the data, and then the part of the header that comes before it.
+        let (summed, stored) = header.split_at(offset_of!(pg_sys::XLogRecord, xl_crc));
+        let is_intact = crc32c::crc32c_append(sum, summed).to_ne_bytes() == stored;
+        Ok(is_intact.then(|| header[offset_of!(pg_sys::XLogRecord, xl_rmid)]))
+    }
+
+    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], IncompleteWalRecord> {
+        Ok(self.slice(at, N)?.try_into().expect("there are N of them"))
     }
 
     /// The bytes at a position, which must all be on one page.
-    fn read<const N: usize>(&mut self, at: u64) -> Result<[u8; N], IncompleteWalRecord> {
+    fn slice(&mut self, at: u64, len: usize) -> Result<&[u8], IncompleteWalRecord> {
         let offset = (at % PAGE_BYTES) as usize;
         let page_start = at - offset as u64;
-        if self.page_start != page_start || self.page.len() < offset + N {
+        if self.page_start != page_start || self.page.len() < offset + len {
             self.page.resize(PAGE_BYTES as usize, 0);
             let buffer = self.page.as_mut_ptr().cast();
             // SAFETY: the buffer has room for a page. It returns how much of that is on disk, or
@@ -313,7 +346,7 @@ impl WalHeaderReader {
                     read_local_xlog_page_no_wait(
                         self.state,
                         page_start,
-                        (offset + N) as _,
+                        (offset + len) as _,
                         at,
                         buffer,
                     )
@@ -322,9 +355,19 @@ impl WalHeaderReader {
             self.page.truncate(valid_bytes.try_into().unwrap_or(0));
             self.page_start = page_start;
         }
-        let bytes = self.page.get(offset..offset + N).ok_or(IncompleteWalRecord::NotFlushed)?;
-        Ok(bytes.try_into().expect("there are N of them"))
+        self.page.get(offset..offset + len).ok_or(IncompleteWalRecord::NotFlushed)
     }
+}
+
+/// Where the record at `start` lies on each of its pages, between their headers.
+fn pieces(start: u64, length: u32) -> impl Iterator<Item = Range<u64>> {
+    let (mut at, mut left) = (start, u64::from(length));
+    std::iter::from_fn(move || {
+        let piece = at..at + left.min(PAGE_BYTES - at % PAGE_BYTES);
+        left -= piece.end - piece.start;
+        at = piece.end + page_header_bytes(piece.end);
+        (!piece.is_empty()).then_some(piece)
+    })
 }
 
 /// The length of the page's header that is at this position, or 0 if no page begins there.
