@@ -1,6 +1,6 @@
 //! The transitions of a Raft group, and the global facts (ghost state) that the invariants need.
 
-use snapdex_consensus::rejoin_rule::{self, ExclusivePartnerPromise, LogId};
+use snapdex_consensus::rejoin_rule::{self, LogId};
 
 use super::member::{
     Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
@@ -62,7 +62,8 @@ pub enum Action {
     Delete(usize),
     HearOfRestart(usize, usize),
     AskReport(usize, usize),
-    PromiseTo(usize, usize),
+    /// With these partners besides the two.
+    PromiseTo(usize, usize, MemberSet),
     DropPromise(usize),
     /// Restores the group, and keeps this member's disk.
     Restore(usize),
@@ -79,7 +80,7 @@ impl Action {
             Restore(at) | PutBack(at) | GiveWay(at) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
-            HearOfRestart(at, peer) | AskReport(at, peer) | PromiseTo(at, peer) => [at, peer],
+            HearOfRestart(at, peer) | AskReport(at, peer) | PromiseTo(at, peer, _) => [at, peer],
         }
     }
 }
@@ -107,7 +108,7 @@ impl Group {
                 },
                 unheard: MemberSet::default(),
                 rejoin: InternedRejoinState::WHOLE,
-                partner: None,
+                bond: None,
                 held: None,
             }
         };
@@ -230,12 +231,23 @@ impl Group {
     /// the member is bound while its partner holds nothing, which only rules histories out.
     fn pairing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
         actions.extend(member.held.map(|_| Action::DropPromise(member.me)));
-        if self.used.promises < scope.promises && member.partner.is_none() && member.may_pair() {
-            let agrees = |peer: &&Member| {
-                peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
-            };
-            let partners = self.peers(scope, member).filter(agrees);
-            actions.extend(partners.map(|peer| Action::PromiseTo(member.me, peer.me)));
+        if self.used.promises == scope.promises || !member.may_pair() {
+            return;
+        }
+        let voters = member.newest().voters;
+        let agrees = |peer: &&Member| {
+            peer.may_pair() && peer.held.is_none() && peer.membership() == member.membership()
+        };
+        for peer in self.peers(scope, member).filter(agrees) {
+            for others in voters.without(member.me).without(peer.me).subsets() {
+                let partners = others.with(member.me).with(peer.me);
+                if partners.len() == voters.len() / 2 + 1
+                    && partners != voters
+                    && member.bond.is_none_or(|bond| bond.partners == partners)
+                {
+                    actions.push(Action::PromiseTo(member.me, peer.me, others));
+                }
+            }
         }
     }
 
@@ -308,7 +320,8 @@ impl Group {
             let synced = if is_leader { inherited.max(member.commit) } else { length };
             actions.extend((synced..=length).map(|kept| Action::Restart(at, kept)));
         }
-        if self.used.losses < scope.losses && 2 * self.damaged.with(at).len() < fewest_voters(scope)
+        if self.used.losses < scope.losses
+            && 2 * self.damaged.with(at).len() < usize::from(scope.voters).max(3)
         {
             actions.extend((0..=length).map(|kept| Action::RollBack(at, kept)));
         }
@@ -356,7 +369,12 @@ impl Group {
             Action::AddLearner(at, peer) => {
                 self.change(at, peer, MemberSet::without, MemberSet::with)
             }
-            Action::Promote(at, peer) => self.change(at, peer, MemberSet::with, MemberSet::without),
+            Action::Promote(at, peer) => {
+                self.change(at, peer, MemberSet::with, MemberSet::without);
+                if scope.has(ProtocolSafeguard::PromotionFirst) {
+                    self.members[at].forget(peer);
+                }
+            }
             Action::Remove(at, peer) => {
                 self.change(at, peer, MemberSet::without, MemberSet::without)
             }
@@ -392,23 +410,23 @@ impl Group {
                 let witness = self.members[peer].clone();
                 self.members[at].ask(scope, &witness);
             }
-            Action::PromiseTo(at, peer) => {
+            Action::PromiseTo(at, peer, others) => {
                 self.used.promises += 1;
                 let member = &mut self.members[at];
-                member.partner = Some(peer as u8);
-                let promise = match scope.has(ProtocolSafeguard::PromisedBounds) {
-                    true => ExclusivePartnerPromise {
-                        id: 0,
-                        term: member.term.into(),
-                        last: member.last(),
-                    },
-                    false => ExclusivePartnerPromise { id: 0, term: 0, last: LogId::default() },
+                let partners = others.with(at).with(peer);
+                member.bind(partners, peer);
+                let (term, last) = match scope.has(ProtocolSafeguard::PromisedBounds) {
+                    true => (member.term, member.last()),
+                    false => (0, LogId::default()),
                 };
-                let membership = member.membership();
+                let voters = member.newest().voters;
                 let shown = (scope.is_restored && scope.has(ProtocolSafeguard::PromisedHistory))
                     .then_some((member.term, member.log, member.commit));
                 self.members[peer].held =
-                    Some(HeldPartnerPromise { from: at, promise, membership, shown });
+                    Some(HeldPartnerPromise { from: at, partners, term, last, voters, shown });
+                if others != MemberSet::EMPTY {
+                    self.untouched = scope.voters.into();
+                }
             }
             Action::DropPromise(at) => self.members[at].held = None,
             Action::Restore(at) => {
@@ -429,12 +447,12 @@ impl Group {
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
         }
-        self.settle();
+        self.settle(scope);
     }
 
     /// A member that relies on nothing from a restarted peer hears of it at once. That leaves out no
     /// history, since the peer need not ask it anything, and spares all the orders of hearing.
-    fn settle(&mut self) {
+    fn settle(&mut self, scope: &ModelBounds) {
         for at in 0..self.members.len() {
             for peer in self.members[at].unheard.iter() {
                 if !self.members[at].relies_on(peer) {
@@ -443,16 +461,16 @@ impl Group {
             }
         }
         for member in &mut self.members {
-            // Any change of membership ends a pairing promise.
-            if member.held.is_some_and(|held| held.membership != member.membership()) {
-                member.held = None;
-            }
+            let voters = member.newest().voters;
+            let stands = |held: &HeldPartnerPromise| {
+                voters.is_subset_of(held.voters) && held.partners.is_subset_of(voters)
+                    || !scope.has(ProtocolSafeguard::EndingPromise)
+            };
+            member.held = member.held.filter(stands).map(|it| HeldPartnerPromise { voters, ..it });
         }
         for at in 0..self.members.len() {
-            let held = self.members[at].partner.and_then(|it| self.members[usize::from(it)].held);
-            if held.is_none_or(|held| held.from != at) {
-                self.members[at].partner = None;
-            }
+            let holds = |holder: usize| self.members[holder].held.is_some_and(|it| it.from == at);
+            self.members[at].bond = self.members[at].bond.filter(|it| it.holders.iter().all(holds));
         }
         if self.damaged.iter().all(|at| self.members[at].rejoin.is_recovered()) {
             self.damaged = MemberSet::default();
@@ -562,7 +580,11 @@ fn founding(scope: &ModelBounds) -> (Entry, usize) {
     (Entry { voters: MemberSet::of(0..scope.voters.into()), ..Entry::default() }, 0)
 }
 
-/// A group that may lose disks keeps its size, so that a minority of it stays one.
+/// A group that may lose disks keeps enough voters for every majority to have one that loses nothing.
 fn fewest_voters(scope: &ModelBounds) -> usize {
-    if scope.losses > 0 { scope.voters.into() } else { 1 }
+    match scope.losses {
+        0 => 1,
+        1 => 2,
+        _ => scope.voters.into(),
+    }
 }

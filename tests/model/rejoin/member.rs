@@ -43,18 +43,28 @@ pub struct Member {
     /// The peers that have restarted without its having heard.
     pub unheard: MemberSet,
     pub rejoin: InternedRejoinState,
-    /// The partner that it has given a pairing promise to.
-    pub partner: Option<u8>,
+    pub bond: Option<PromiseBond>,
     pub held: Option<HeldPartnerPromise>,
+}
+
+/// What binds a member that has given pairing promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PromiseBond {
+    /// They include the member.
+    pub partners: MemberSet,
+    /// The partners that it knows to hold a promise. It is free once any of them does not.
+    pub holders: MemberSet,
 }
 
 /// A pairing promise that a member holds from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HeldPartnerPromise {
     pub from: usize,
-    pub promise: ExclusivePartnerPromise,
-    /// The membership that it was given under, and the index of its entry.
-    pub membership: (Entry, usize),
+    pub partners: MemberSet,
+    pub term: u8,
+    pub last: LogId,
+    /// The voters of the holder's membership.
+    pub voters: MemberSet,
     /// The giver's term, log and commit index, if the group is ever restored.
     pub shown: Option<(u8, Log, usize)>,
 }
@@ -67,11 +77,13 @@ pub enum RaftRole {
 }
 
 impl MemberSet {
+    pub const EMPTY: MemberSet = MemberSet(0);
+
     pub fn of(members: impl IntoIterator<Item = usize>) -> MemberSet {
         members.into_iter().fold(MemberSet(0), MemberSet::with)
     }
 
-    pub fn with(self, at: usize) -> MemberSet {
+    pub const fn with(self, at: usize) -> MemberSet {
         MemberSet(self.0 | 1 << at)
     }
 
@@ -89,6 +101,14 @@ impl MemberSet {
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
         (0..MAX_MEMBERS).filter(move |&at| self.has(at))
+    }
+
+    pub fn is_subset_of(self, other: MemberSet) -> bool {
+        self.0 & !other.0 == 0
+    }
+
+    pub fn subsets(self) -> impl Iterator<Item = MemberSet> {
+        (0..=self.0).map(MemberSet).filter(move |subset| subset.is_subset_of(self))
     }
 
     pub fn is_majority_of(self, voters: MemberSet) -> bool {
@@ -188,7 +208,7 @@ impl Member {
     pub fn talks_to(&self, scope: &ModelBounds, peer: usize, is_replicating: bool) -> bool {
         let is_its_learner =
             matches!(self.part, RaftRole::Leader { .. }) && self.newest().learners.has(peer);
-        self.partner.is_none_or(|partner| usize::from(partner) == peer)
+        self.bond.is_none_or(|bond| bond.partners.has(peer))
             || is_its_learner && is_replicating
             || !scope.has(ProtocolSafeguard::KeepingPromise)
     }
@@ -198,13 +218,19 @@ impl Member {
         changes(&self.log).next_back().map(|index| (self.log[index - 1], index)).unwrap_or_default()
     }
 
-    /// Whether it is whole, and in a group of three voters that is not changing.
+    /// Whether it is whole, and a voter of a group that is not changing.
     pub fn may_pair(&self) -> bool {
-        let voters = self.newest().voters;
         self.rejoin.is_recovered()
-            && voters.has(self.me)
-            && voters.len() == 3
+            && self.newest().voters.has(self.me)
             && changes(&self.log).all(|index| index <= self.commit)
+    }
+
+    /// Records that `holder` has a promise to keep to `partners`.
+    pub fn bind(&mut self, partners: MemberSet, holder: usize) {
+        let bond = self.bond.get_or_insert(PromiseBond { partners, holders: MemberSet::EMPTY });
+        if bond.partners == partners {
+            bond.holders = bond.holders.with(holder);
+        }
     }
 
     pub fn may_vote(&self, scope: &ModelBounds, candidate: &Member) -> bool {
@@ -250,7 +276,7 @@ impl Member {
 
     pub fn boot(&mut self, scope: &ModelBounds) {
         self.follow();
-        self.partner = None;
+        self.bond = None;
         self.held = None;
         self.rejoin = InternedRejoinState::of(match scope.has(ProtocolSafeguard::Suspicion) {
             true => RejoinState::recovering(id(self.me), self.known_membership(scope), None),
@@ -267,14 +293,22 @@ impl Member {
         let last = witness.last();
         let role = witness.role();
         let is_voter = witness.newest().voters.has(witness.me);
-        let promise = witness.held.filter(|held| held.from == self.me).map(|held| held.promise);
-        if promise.is_some() && scope.has(ProtocolSafeguard::InheritingPromise) {
-            self.partner.get_or_insert(witness.me as u8);
+        let held = witness.held.filter(|held| held.from == self.me);
+        if let Some(held) = held.filter(|_| scope.has(ProtocolSafeguard::InheritingPromise)) {
+            self.bind(held.partners, witness.me);
         }
         let source = if scope.has(ProtocolSafeguard::FollowingReports) { witness } else { &*self };
         let news =
             (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
-        self.rejoin = self.rejoin.after((news, promise), |rejoin| {
+        self.rejoin = self.rejoin.after((news, held), |rejoin| {
+            let promise = held.map(|HeldPartnerPromise { from, partners, term, last, .. }| {
+                let needed = match scope.has(ProtocolSafeguard::AllPartners) {
+                    true => partners,
+                    false => MemberSet::of([from, witness.me]),
+                };
+                let partners = needed.iter().map(id).collect();
+                ExclusivePartnerPromise { id: 0, term: term.into(), last, partners }
+            });
             let round = rejoin.round().unwrap_or(0);
             let known_membership = source.known_membership(scope);
             rejoin.reported(

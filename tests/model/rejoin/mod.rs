@@ -42,7 +42,7 @@ pub struct ModelBounds {
     /// Restarts with an older or an empty disk.
     losses: u8,
     deletions: u8,
-    /// Any of three voters may give a pairing promise to another, whether or not the third is down.
+    /// Any voter may give a pairing promise to any bare majority, whether or not the rest are down.
     promises: u8,
     /// Whether members compare their histories.
     compares: bool,
@@ -77,7 +77,9 @@ pub enum ProtocolSafeguard {
     KnowingWhy,
     /// A leader commits an entry of its own before it changes the membership.
     OwnEntryFirst,
-    /// A member that has given a pairing promise takes part with its partner only.
+    /// A new voter's acknowledgements count only once it has the entry that promotes it.
+    PromotionFirst,
+    /// A member that has given a pairing promise takes part with its partners only.
     KeepingPromise,
     /// So does a later boot of it, once the partner has reported the pairing promise.
     InheritingPromise,
@@ -85,6 +87,10 @@ pub enum ProtocolSafeguard {
     PromisedBounds,
     /// A later boot compares its log with the one that came with the pairing promise.
     PromisedHistory,
+    /// Pairing promises count only if every partner has reported one.
+    AllPartners,
+    /// A pairing promise ends when a voter is added, or a partner removed.
+    EndingPromise,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.

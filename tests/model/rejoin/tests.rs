@@ -7,8 +7,11 @@
 
 use super::ProtocolSafeguard::*;
 use super::group::Action::{self, *};
+use super::member::MemberSet;
 use super::{KEPT, ModelBounds, NO_CONFLICT, ONE_LEADER};
 use crate::{breaks, holds};
+
+const NOBODY: MemberSet = MemberSet::EMPTY;
 
 fn three() -> ModelBounds {
     ModelBounds { voters: 3, terms: 2, proposals: 1, losses: 1, ..ModelBounds::default() }
@@ -20,6 +23,10 @@ fn five(losses: u8, opening: &'static [Action]) -> ModelBounds {
 
 fn three_and_a_learner() -> ModelBounds {
     ModelBounds { learners: 1, proposals: 0, changes: 1, ..three() }
+}
+
+fn two_and_a_learner() -> ModelBounds {
+    ModelBounds { voters: 2, learners: 1, changes: 1, ..three() }
 }
 
 fn three_and_a_spare(terms: u8, changes: u8, opening: &'static [Action]) -> ModelBounds {
@@ -107,19 +114,88 @@ fn three_that_pair() -> ModelBounds {
 
 /// 1 gives a pairing promise to 0, restarts, and rejoins on the word of 0 alone.
 fn a_pairing_promise_outlives_a_boot() -> ModelBounds {
-    const OPENING: &[Action] = &[PromiseTo(1, 0), Restart(1, 1), AskReport(1, 0)];
+    const OPENING: &[Action] = &[PromiseTo(1, 0, NOBODY), Restart(1, 1), AskReport(1, 0)];
     ModelBounds { terms: 3, restarts: 1, opening: OPENING, ..three_that_pair() }
 }
 
 /// 0 gives a pairing promise to 1, and goes on leading them and the learner 3.
 fn a_paired_leader_with_a_learner(terms: u8, changes: u8) -> ModelBounds {
-    ModelBounds {
-        terms,
-        changes,
-        promises: 1,
-        opening: &[PromiseTo(0, 1)],
-        ..three_and_a_learner()
-    }
+    const OPENING: &[Action] = &[PromiseTo(0, 1, NOBODY)];
+    ModelBounds { terms, changes, promises: 1, opening: OPENING, ..three_and_a_learner() }
+}
+
+/// 2 is removed under the pairing promise of the leader, or of its follower. The learner may follow.
+fn a_replacement(is_by_leader: bool) -> ModelBounds {
+    const LEADER: &[Action] = &[PromiseTo(0, 1, NOBODY), Remove(0, 2)];
+    const FOLLOWER: &[Action] = &[PromiseTo(1, 0, NOBODY), Remove(0, 2)];
+    let opening = if is_by_leader { LEADER } else { FOLLOWER };
+    ModelBounds { changes: 2, promises: 1, opening, ..three_and_a_learner() }
+}
+
+/// 1 gives a pairing promise to 0, which promotes 3. 2 removes 0, and 1 restarts and rejoins without it.
+fn a_promotion_under_a_pairing_promise() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY),
+        Promote(0, 3),
+        Replicate(0, 2),
+        Replicate(0, 3),
+        Commit(0),
+        Stand(2),
+        AskVote(2, 0),
+        AskVote(2, 3),
+        Recount(2, 0),
+        Recount(2, 3),
+        Win(2),
+        Replicate(2, 0),
+        Replicate(2, 3),
+        Commit(2),
+        Remove(2, 0),
+        Replicate(2, 3),
+        Commit(2),
+        Restart(1, 2),
+        AskReport(1, 2),
+        AskReport(1, 3),
+    ];
+    let bounds =
+        ModelBounds { terms: 3, learners: 1, changes: 2, restarts: 1, ..three_that_pair() };
+    ModelBounds { opening: OPENING, ..bounds }
+}
+
+/// Of four voters, 1 or the leader has the other and 2 as its partners, and one holds its promise.
+fn four_that_pair(is_by_leader: bool) -> ModelBounds {
+    const LEADER: &[Action] = &[PromiseTo(0, 1, NOBODY.with(2))];
+    const FOLLOWER: &[Action] = &[PromiseTo(1, 0, NOBODY.with(2))];
+    let opening = if is_by_leader { LEADER } else { FOLLOWER };
+    ModelBounds { voters: 4, promises: 2, opening, ..three() }
+}
+
+/// Of five, 1 has the partners 0 and 2, and only 2 holds its promise. It helps 0 to commit, and forgets.
+fn one_partner_of_two_holds_a_promise() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Replicate(0, 1),
+        PromiseTo(1, 2, NOBODY.with(0)),
+        Propose(0),
+        Replicate(0, 1),
+        Replicate(0, 3),
+        Commit(0),
+        RollBack(1, 1),
+        AskReport(1, 2),
+    ];
+    ModelBounds { promises: 1, ..five(1, OPENING) }
+}
+
+/// Of five, 0 and 2 hold promises from 1, which may have helped 0 to commit. It loses its disk.
+fn two_partners_of_five() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY.with(2)),
+        PromiseTo(1, 2, NOBODY.with(0)),
+        Propose(0),
+        Replicate(0, 1),
+        Replicate(0, 3),
+        RollBack(1, 0),
+        AskReport(1, 2),
+    ];
+    ModelBounds { promises: 2, ..five(1, OPENING) }
 }
 
 fn three_that_compare() -> ModelBounds {
@@ -175,6 +251,7 @@ fn three_members_lose_nothing() {
 fn nor_does_a_group_that_changes() {
     holds(four_that_shrink());
     holds(three_and_a_learner());
+    holds(two_and_a_learner());
 }
 
 #[test]
@@ -205,10 +282,13 @@ fn every_guard_is_needed() {
         (a_learner_leads(), FollowingPending, KEPT),
         (a_learner_leads(), AskingLearners, KEPT),
         (four_that_shrink(), OwnEntryFirst, KEPT),
+        (two_and_a_learner(), PromotionFirst, KEPT),
         (three_that_pair(), KeepingPromise, KEPT),
         (a_pairing_promise_outlives_a_boot(), InheritingPromise, KEPT),
         (three_that_pair(), PromisedBounds, KEPT),
         (a_partner_before_the_fork(), PromisedHistory, KEPT),
+        (one_partner_of_two_holds_a_promise(), AllPartners, KEPT),
+        (a_promotion_under_a_pairing_promise(), EndingPromise, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
@@ -252,4 +332,18 @@ fn longer_histories_with_pairing_promises_lose_nothing() {
     holds(a_paired_leader_with_a_learner(3, 1));
     holds(ModelBounds { terms: 3, losses: 2, ..three_that_pair() });
     holds(ModelBounds { terms: 3, promises: 2, ..three() });
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_do_pairing_promises_in_groups_of_any_size_or_during_a_replacement() {
+    holds(ModelBounds { voters: 2, terms: 3, restarts: 1, ..three() });
+    holds(ModelBounds { voters: 2, spares: 1, changes: 2, ..three() });
+    holds(a_promotion_under_a_pairing_promise());
+    holds(one_partner_of_two_holds_a_promise());
+    holds(two_partners_of_five());
+    for is_by_leader in [true, false] {
+        holds(a_replacement(is_by_leader));
+        holds(four_that_pair(is_by_leader));
+    }
 }

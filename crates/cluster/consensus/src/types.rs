@@ -117,9 +117,9 @@ pub struct Progress {
     pub membership: Membership,
     /// Whether this member leads, and no change of membership logged so far can still take effect.
     pub is_settled: bool,
-    /// Whether this member has promised to work with one other only, because the third was down.
+    /// Whether this member has promised to work with some partners only, because the rest were down.
     pub is_paired: bool,
-    /// Whether it holds its partner's promise, so that the partner could rejoin after a restart.
+    /// Whether it holds its partners' promises. Once they all do, one of them may restart.
     pub holds_promise: bool,
     /// On a leader, every member, itself included. Elsewhere it is empty.
     pub members: Vec<MemberProgress>,

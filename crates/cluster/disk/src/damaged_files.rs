@@ -186,7 +186,7 @@ async fn others_have_logs(network: &Network, stores: &[Member]) {
         if reports.values().filter(|report| report.has_log).count() > outside_a_majority {
             return;
         }
-        // A partner that holds this store's promise is in every majority that this store is in.
+        // While partners hold this store's promises, they are in every majority that it is in.
         let reports = network.call_all(stores, &GetStoreReport, 4 * POLL_INTERVAL).await;
         if reports.values().any(|report| report.group.holds_promise) {
             return;

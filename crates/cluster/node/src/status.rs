@@ -274,5 +274,7 @@ fn group_health(members: &[Option<GroupReport>]) -> Health {
             .as_ref()
             .is_some_and(|member| member.voting && !member.paired && member.term == leader.term)
     };
-    if leader.all_in_sync && members.iter().all(follows) { Health::Green } else { Health::Yellow }
+    // A voter that was removed while it was silent may not have heard of that.
+    let is_complete = leader.all_in_sync && leader.membership.members().count() >= members.len();
+    if is_complete && members.iter().all(follows) { Health::Green } else { Health::Yellow }
 }

@@ -7,14 +7,18 @@
 //! - A new member becomes a learner only once it answers, and a voter only once it is *in sync*:
 //!   caught up and recovered. A silent learner is dropped until it answers again, because members
 //!   that restart together would wait for it (see `rejoin.rs`).
-//! - A voter is removed only while there are more voters than the target has, and an in-sync
-//!   majority stays. A voter that is not in sync goes first. One that is in sync goes only if all
-//!   who stay are in sync.
+//! - A voter is removed only while an in-sync majority stays, and there are more voters than the
+//!   target has or a learner is ready to vote. A voter that is not in sync goes first. One that is
+//!   in sync goes only if all who stay are in sync.
+//! - No voter is added while only a bare majority answers. The silent voters are removed first, even
+//!   those that the target has, which are added again when they answer. A new voter would end the
+//!   pairing promises, and a member that then restarted would wait for the silent ones.
 //! - A leader never removes itself. It transfers leadership, and its successor removes it.
 
 use snapdex_protocol::{MemberId, Membership};
 
 use super::Member;
+use super::partner_promises::HEARD_TICKS;
 use super::peer_session::PeerSession;
 
 /// A learner that has not been heard from for this long is dropped.
@@ -78,15 +82,30 @@ impl Member {
             return Some(without(now, id));
         }
         if let Some(id) = learners.find(|&id| self.is_in_sync(id)) {
-            let mut next = without(now, id);
-            next.voters.push(id);
-            return Some(next);
+            return self.step_towards_promotion(id);
         }
         let mut next = now.clone();
         let answers = |session: &PeerSession| session.was_heard_within(NEWCOMER_SILENT_TICKS);
         next.learners
             .push(self.newcomers().find(|&id| self.sessions.get(id).is_some_and(answers))?);
         next.is_well_formed().then_some(next)
+    }
+
+    fn step_towards_promotion(&self, learner: MemberId) -> Option<Membership> {
+        let now = self.membership();
+        let is_silent = |&id: &MemberId| id != self.me() && !self.has_heard(id, HEARD_TICKS);
+        let mut silent = now.voters.iter().copied().filter(is_silent);
+        let answering = now.voters.len() - silent.clone().count();
+        if answering == now.voters.len() || answering > now.voters.len() / 2 + 1 {
+            let mut next = without(now, learner);
+            next.voters.push(learner);
+            return Some(next);
+        }
+        let absent = silent.find(|&id| self.is_down(id) || !self.target.members.contains(&id))?;
+        // Those that stay may be all that the group has, until the learner votes.
+        let stays_in_sync = |&id: &MemberId| is_silent(&id) || self.is_in_sync(id);
+        (answering > now.voters.len() / 2 && now.voters.iter().all(stays_in_sync))
+            .then(|| without(now, absent))
     }
 
     /// The voter to remove now.

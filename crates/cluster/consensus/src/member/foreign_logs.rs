@@ -68,7 +68,7 @@ impl Member {
             let own = self.history();
             let is_foreign = conflict(&own, &greeting.history);
             self.sessions.greeted(peer, greeting.history.clone(), is_foreign);
-            // A partner that holds the promise of our earlier boot was a majority with that boot.
+            // A partner that holds the promise of our earlier boot was in a majority with that boot.
             // Its own log may end before the fork, so the log of that boot is compared too.
             let promised = greeting.promised.as_ref().filter(|_| self.rejoin.min_term().is_none());
             let is_by_partner =

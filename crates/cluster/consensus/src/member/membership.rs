@@ -11,6 +11,9 @@
 //! committed, and at most one that is *pending*, and any majority of one overlaps any majority of
 //! the other. The `raft` crate would wait until the caller has applied a change. That needs a
 //! commit index which is never lost, so it is simply told what is in force.
+//!
+//! A new voter helps to commit nothing until it has the entry that promotes it. Until then it takes
+//! itself for a learner, so the rejoin rule would not look for committed entries in its log.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
 use raft::{ProgressTracker, StateRole};
@@ -79,12 +82,30 @@ impl Member {
         assert!(added + removed <= 1, "voters change one at a time");
         assert!(self.is_settled(), "a change begins only after the previous one has committed");
 
+        let committed = self.raft.raft_log.committed;
+        if let Some(promoted) = next.voters.iter().find(|id| !voters.contains(id))
+            && let Some(progress) = self.raft.mut_prs().get_mut(promoted.0)
+        {
+            progress.matched = progress.matched.min(committed);
+        }
         let index = self.raft.raft_log.last_index() + 1;
         let term = self.raft.term;
         self.raft.mut_store().memberships_mut().push(Membership { index, term, ..next });
         self.enforce_membership();
         let is_logged = self.raft.append_entry(&mut [Entry::default()]);
         assert!(is_logged, "the crate was given no limit to refuse entries by");
+    }
+
+    /// How much of the log up to `index`, which `follower` has acknowledged, counts as being on it.
+    pub(super) fn countable_index(&self, follower: MemberId, index: u64) -> u64 {
+        let committed = self.raft.raft_log.committed;
+        let lacks_promotion = matches!(
+            self.raft.store().memberships(),
+            [.., before, now] if index < now.index
+                && now.voters.contains(&follower)
+                && !before.voters.contains(&follower)
+        );
+        if lacks_promotion { index.min(committed) } else { index }
     }
 
     /// Updates the memberships after a leader's message has changed the log, which used to start
@@ -112,8 +133,8 @@ impl Member {
 
     /// Applies the membership in force to the `raft` crate, the sessions and the leader's state.
     pub(super) fn enforce_membership(&mut self) {
-        self.pairing.forget_held();
         let membership = self.membership().clone();
+        self.pairing.follow_voters(&membership.voters);
         if self.raft.state != StateRole::Leader {
             *self.raft.mut_prs() = ProgressTracker::new(WINDOW_MESSAGES);
         }

@@ -255,7 +255,7 @@ impl Member {
         if self.rejoin.min_term().is_none() {
             self.rejoin.awaited()
         } else {
-            Vec::from_iter(self.awaited_partner())
+            self.awaited_partners()
         }
     }
 
@@ -427,12 +427,13 @@ impl Member {
         Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, body.clone()));
     }
 
-    /// Sends `Hello` to the needed peers that have no open session, and to members that are to be
-    /// added. While some peer is of another history it greets every member, so that each side
-    /// keeps learning who holds which.
+    /// Sends `Hello` to the needed peers that have no open session, to voters that may be down, and
+    /// to members that are to be added. While some peer is of another history it greets every
+    /// member, so that each side keeps learning who holds which.
     fn greet(&mut self) {
         let needed = self.peers().chain(self.rejoin.asked()).filter(|&id| !self.is_open(id));
-        let mut greeted = BTreeSet::from_iter(needed.chain(self.newcomers()));
+        let mut greeted =
+            BTreeSet::from_iter(needed.chain(self.quiet_voters()).chain(self.newcomers()));
         if self.has_foreign_peer() {
             greeted.extend(self.target.members.iter().filter(|&&id| id != self.me()));
         }

@@ -50,7 +50,9 @@ impl Member {
             MessageBody::Hello { .. } => {}
             MessageBody::Ask { round } => self.report(from, round),
             MessageBody::Report(report) if report.is_well_formed() => {
-                if let Some(promise) = report.promise.filter(|_| !self.rejoin.is_recovered()) {
+                if let Some(promise) =
+                    report.promise.as_ref().filter(|_| !self.rejoin.is_recovered())
+                {
                     self.pairing.inherit(from, promise);
                 }
                 self.update_rejoin(|rejoin| rejoin.reported(from, *report));
@@ -106,7 +108,7 @@ impl Member {
             role,
             is_voter,
             known_membership,
-            promise: self.pairing.held_from(to),
+            promise: self.pairing.held_from(to).cloned(),
             condition: self.log_condition(),
         };
         self.send(to, MessageBody::Report(report.into()));
@@ -163,8 +165,13 @@ impl Member {
             RaftMessage::TimeoutNow => self.may_campaign(),
             _ => true,
         };
-        if allowed {
-            self.step(from, term, message);
+        match message {
+            _ if !allowed => {}
+            RaftMessage::Appended { index } => {
+                let index = self.countable_index(from, index);
+                self.step(from, term, RaftMessage::Appended { index });
+            }
+            _ => self.step(from, term, message),
         }
     }
 

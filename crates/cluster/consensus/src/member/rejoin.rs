@@ -17,9 +17,9 @@
 //!
 //! **The assumption.** From the time that one member loses something until all have recovered,
 //! those that lose anything are a minority of the voters, in every membership that the group has
-//! had. Losing writes that were never synced is not a loss. Nor is deleting the log of a member
-//! that was removed, if it comes back knowing of a membership no older than the one that removed
-//! it.
+//! had. One of two voters may lose something too, since both have whatever was decided. Losing
+//! writes that were never synced is not a loss. Nor is deleting the log of a member that was removed,
+//! if it comes back knowing of a membership no older than the one that removed it.
 //!
 //! **First way: ask all the others, twice.** In the first round each learns of the new boot, and
 //! from then on counts no vote or acknowledgement of an earlier one (see `peer_session.rs`). Hence
@@ -41,7 +41,8 @@
 //!
 //! - *It cannot stop too early.* A majority of a membership includes half of the voters of the one
 //!   before, and so one that has lost nothing. If K's successor P was committed, one of K names it,
-//!   and P is asked. If P's successor Q was too, one of P names P as settled, and K moves on.
+//!   and P is asked. If P's successor Q was too, one of P names P as settled, and K moves on. If K
+//!   has two voters and P three, the one that names P may be the new voter, which K has as a learner.
 //! - So, when it stops, nothing has been decided under a membership later than such a Q. Every
 //!   majority of K, P or Q has a member that is asked and has lost nothing, and the leader that
 //!   gathered it is asked too. That is why learners are asked: one may lead under a Q that nobody
@@ -63,12 +64,12 @@
 //! first way. With five it lets a member rejoin while another is down, and it lets a newcomer in
 //! while the one that it replaces is dead.
 //!
-//! **Third way: a partner that holds a promise.** While one of three voters is down, each of the
-//! other two promises to take part in Raft with its partner only (see `partner_promises.rs`). What it
-//! promised before is bounded by the term and log in its promise. What it promised afterwards it
-//! promised to the partner, which has not restarted since, or it would not have the promise. So the
-//! later of the two terms is a valid `min_term`, and the more advanced of the two logs a valid
-//! `min_log`.
+//! **Third way: partners that hold promises.** While only a bare majority of the voters is up, each
+//! of them promises to take part in Raft with those partners only (see `partner_promises.rs`). What
+//! it promised before is bounded by the term and log in its promises. What it promised afterwards it
+//! promised to a partner, which has not restarted since, or it would not have its promise. So once
+//! all the partners have reported promises, the latest of all those terms is a valid `min_term`, and
+//! the most advanced of all those logs a valid `min_log`.
 //!
 //! **Vouching.** If a member is gone permanently, the first way never ends. An operator may then
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
@@ -282,7 +283,7 @@ impl RejoinState {
             poll.responders.entry(peer).or_default();
         }
         let by_all = poll.by_all().filter(|_| !poll.is_majority_lost());
-        let ways = [by_all, poll.by_leader(), poll.by_partner()];
+        let ways = [by_all, poll.by_leader(), poll.by_partners()];
         for (min_term, min_log) in ways.into_iter().flatten() {
             self.min_term.get_or_insert(min_term);
             poll.min_log = Some(poll.min_log.map_or(min_log, |known| known.min(min_log)));
@@ -395,11 +396,19 @@ impl RejoinPoll {
             .then_some((leader.term, leader.last))
     }
 
-    /// `min_term` and `min_log` by the third way: from a partner that holds our promise.
-    fn by_partner(&self) -> Option<(u64, LogId)> {
-        self.reports().find_map(|report| {
-            let promise = report.promise?;
-            Some((report.term.max(promise.term), report.last.max(promise.last)))
+    /// `min_term` and `min_log` by the third way: from partners that all hold our promise.
+    fn by_partners(&self) -> Option<(u64, LogId)> {
+        self.reports().find_map(|first| {
+            let partners = &first.promise.as_ref()?.partners;
+            let mut holders = partners.iter().filter(|&&id| id != self.me);
+            holders.try_fold((first.term, first.last), |(min_term, min_log), id| {
+                let report = self.responders.get(id)?.report.as_ref()?;
+                let promise = report.promise.as_ref().filter(|it| it.partners == *partners)?;
+                Some((
+                    min_term.max(report.term).max(promise.term),
+                    min_log.max(report.last).max(promise.last),
+                ))
+            })
         })
     }
 }
@@ -432,6 +441,11 @@ mod tests {
             promise: None,
             condition: LogCondition::Whole,
         }
+    }
+
+    fn promise_to(partners: &[u64], last: LogId) -> ExclusivePartnerPromise {
+        let partners = partners.iter().copied().map(MemberId).collect();
+        ExclusivePartnerPromise { id: 1, term: last.term, last, partners }
     }
 
     /// Member 1, which has been heard by `peers`.
@@ -485,14 +499,30 @@ mod tests {
         let ahead = LogId { term: 7, index: 11 };
         for (pledged, min_term, min_log) in [(LogId::default(), 5, LAST), (ahead, 7, ahead)] {
             let mut rejoin = recovering(&three, &[2]);
-            let promise =
-                Some(ExclusivePartnerPromise { id: 1, term: pledged.term, last: pledged });
+            let promise = Some(promise_to(&[1, 2], pledged));
             rejoin.reported(MemberId(2), RejoinReport { promise, ..report(0, &three) });
             assert_eq!(rejoin.min_term(), Some(min_term));
             assert!(
                 rejoin.may_vote(8, min_log) && !rejoin.may_vote(8, LogId { index: 9, ..min_log })
             );
         }
+    }
+
+    #[test]
+    fn several_partners_answer_only_together() {
+        let four = settled(1, &[1, 2, 3, 4]);
+        let mut rejoin = recovering(&four, &[2, 3]);
+        let holding = |partners| RejoinReport {
+            promise: Some(promise_to(partners, LAST)),
+            ..report(0, &four)
+        };
+        rejoin.reported(MemberId(2), holding(&[1, 2, 3]));
+        for other in [report(0, &four), holding(&[1, 3, 4])] {
+            rejoin.reported(MemberId(3), other);
+            assert_eq!(rejoin.min_term(), None);
+        }
+        rejoin.reported(MemberId(3), holding(&[1, 2, 3]));
+        assert_eq!(rejoin.min_term(), Some(5));
     }
 
     #[test]

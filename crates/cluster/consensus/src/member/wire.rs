@@ -5,6 +5,8 @@
 //! fields that each kind needs, and they are converted to the crate's type only if they are well
 //! formed.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -141,15 +143,17 @@ pub enum LogCondition {
     Restored,
 }
 
-/// A member's promise to take part in Raft with one partner only, from now on. See `partner_promises.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A member's promise to take part in Raft with its partners only, from now on. See `partner_promises.rs`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExclusivePartnerPromise {
-    /// Chosen at random by the partner, and never used twice.
+    /// Chosen at random by the partner that holds it, and never used twice.
     pub id: u64,
     /// The member's term when it gave the promise.
     pub term: u64,
     /// The last entry of its log at that time.
     pub last: LogId,
+    /// The member and its partners, which are a majority.
+    pub partners: BTreeSet<MemberId>,
 }
 
 /// How a promise is given and taken back.
@@ -159,6 +163,7 @@ pub enum PartnerPromiseMessage {
     RequestPromise {
         id: u64,
         membership: LogId,
+        partners: BTreeSet<MemberId>,
     },
     /// With the sender's history, which tells the promise's `last` from an entry of another history.
     Promise(ExclusivePartnerPromise, Box<History>),
@@ -246,7 +251,7 @@ impl LogId {
 impl ExclusivePartnerPromise {
     /// Whether an honest member could give it.
     pub fn is_well_formed(&self) -> bool {
-        self.term < MAX_NUMBER && self.last.fits(self.term)
+        self.term < MAX_NUMBER && self.last.fits(self.term) && self.partners.len() > 1
     }
 }
 
@@ -256,7 +261,7 @@ impl RejoinReport {
         let KnownMembership { settled, pending } = &self.known_membership;
         self.term < MAX_NUMBER
             && self.last.fits(self.term)
-            && self.promise.is_none_or(|promise| promise.is_well_formed())
+            && self.promise.as_ref().is_none_or(ExclusivePartnerPromise::is_well_formed)
             && pending.iter().chain([settled]).all(|membership| fits(membership, MAX_NUMBER - 1))
     }
 }

@@ -165,7 +165,7 @@ impl<'a> FaultInjector<'a> {
         self.place(json!({"replace_after_seconds": 2}))?;
         self.wait_for_node(leaver, |node| node["state"] == "away")?;
         if self.rng.random() {
-            // A node that restarts must hear from the one that is away, so that one comes back.
+            // Several nodes may now fail together, so the one that is away comes back.
             let others = without(&self.nodes(), &[leaver]);
             self.idle(500);
             self.gust(&others, &self.members())?;
@@ -193,7 +193,6 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Strikes those who matter to the moves under way, and then lets copies go at their usual rate.
-    /// While a node is `dead`, no other is killed: it would wait for that one before it voted again.
     fn strike_moves(&mut self, fault: Fault, movers: &[&'a str], dead: Option<&str>) -> Result<()> {
         let began = Instant::now();
         let still = |status: Value| status["moves"].as_array().is_none_or(Vec::is_empty);
@@ -206,9 +205,7 @@ impl<'a> FaultInjector<'a> {
             let anyone = self.pick(&all);
             let name = self.pick(&[movers, &[aimed, anyone]].concat());
             let name = if Some(name) == dead { anyone } else { name };
-            let spared = dead.is_some() && self.nodes().contains(&name);
-            let kind =
-                self.pick(&["pause", "cut", "kill", "kill", "kill"][..if spared { 2 } else { 5 }]);
+            let kind = self.pick(&["pause", "cut", "kill", "kill", "kill"]);
             self.strike(fault, kind, name, &all)?;
         }
         self.place(json!({"copy_bytes_per_second": USUAL_COPY_RATE}))

@@ -36,8 +36,8 @@ struct RandomFaultInjector {
     has_map: bool,
     /// Whether members are told who is down, and so pair up.
     has_monitors: bool,
-    /// The member that failure detectors call down, truly or not.
-    suspected: Option<usize>,
+    /// The members that failure detectors call down, truly or not.
+    suspected: Vec<usize>,
     /// The moments that the whole group may be restored to, if this run has restores.
     restore_points: Option<Vec<GroupBackup>>,
     /// From a restore until every disk has a proposal of the new history: the last proposal before it.
@@ -62,7 +62,7 @@ impl RandomFaultInjector {
             (vec![vec![Disk::default()]; world.size()], spares > 0 && seed % 4 < 3);
         // A change takes a few seconds of peace.
         let fury = if spares > 0 { fury / 3.0 } else { fury };
-        let has_monitors = size == 3 && seed % 7 < 5;
+        let has_monitors = size >= 3 && seed % 7 < 5;
         let damaged = BTreeSet::new();
         RandomFaultInjector {
             world,
@@ -72,7 +72,7 @@ impl RandomFaultInjector {
             size,
             has_map,
             has_monitors,
-            suspected: None,
+            suspected: Vec::new(),
             restore_points: None,
             restored_after: None,
             copies: BTreeSet::new(),
@@ -133,10 +133,13 @@ impl RandomFaultInjector {
     fn observe(&mut self, at: usize) {
         let world = &mut self.world;
         if world.random.random_bool(0.05) {
-            self.suspected = Some(world.random.random_range(0..=world.size()));
+            let minority = 0..(self.size - 1) / 2;
+            let machines = 0..=world.size();
+            self.suspected =
+                minority.map(|_| world.random.random_range(machines.clone())).collect();
         }
         let is_down = |&other: &usize| {
-            world.machines[other].process.is_none() || self.suspected == Some(other)
+            world.machines[other].process.is_none() || self.suspected.contains(&other)
         };
         let down: Vec<_> = (0..world.size()).filter(is_down).map(id).collect();
         if let Some(member) = world.member(at) {
@@ -297,6 +300,11 @@ fn three_members_survive_moves() {
 }
 
 #[test]
+fn four_members_survive_moves() {
+    survives(4, 2);
+}
+
+#[test]
 fn five_members_survive_moves() {
     survives(5, 2);
 }
@@ -437,6 +445,8 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
         1 => return MessageBody::Poll { term, round: index },
         2 => return MessageBody::PollReply { term, round: index },
         3 => {
+            let partners = membership.voters.iter().copied().collect();
+            let promise = ExclusivePartnerPromise { id: index, term, last: log_id, partners };
             let known_membership =
                 KnownMembership { pending: flag.then(|| membership.clone()), settled: membership };
             let report = RejoinReport {
@@ -447,7 +457,7 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
                 is_voter: flag,
                 known_membership,
                 condition: LogCondition::Whole,
-                promise: flag.then_some(ExclusivePartnerPromise { id: index, term, last: log_id }),
+                promise: flag.then_some(promise),
             };
             return MessageBody::Report(report.into());
         }

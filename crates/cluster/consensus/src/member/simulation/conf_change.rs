@@ -270,3 +270,40 @@ fn a_new_leader_gives_a_slow_learner_time_to_answer() {
     world.run(1);
     assert_eq!(world.checker.membership(), membership);
 }
+
+/// If A and C committed that entry and A then lost its disk, B would lead without it.
+#[test]
+fn a_new_voter_helps_to_commit_nothing_until_it_has_its_promotion() {
+    for is_acknowledged_early in [true, false] {
+        let mut world = settled(2);
+        world.add_spares(1);
+        world.disk_speeds[C] = 0.0;
+        world.set_target_members(&[A, B, C]);
+        world.run_until(|world| world.checker.membership().learners == [id(C)]);
+        world.disk_speeds[C] = 1.0;
+        // B gets no more entries, and C none that promotes it.
+        world.network = Box::new(|packet| match raft_message(packet) {
+            Some(RaftMessage::Append { memberships, .. })
+                if packet.to == B || memberships.iter().any(|it| it.voters.len() == 3) =>
+            {
+                PacketFate::Lost
+            }
+            _ => PacketFate::Arrives,
+        });
+        let commit = world.checker.commit();
+        let leader = world.member(A).unwrap();
+        leader.target.is_named = false;
+        world.run(1);
+        world.propose(A);
+        let steps = if is_acknowledged_early { 20 } else { 1 };
+        (0..steps).for_each(|_| world.step());
+        let leader = world.member(A).unwrap();
+        leader.target.is_named = true;
+        leader.advance_membership();
+        assert!(leader.is_voter(id(C)));
+        world.run(1);
+        assert_eq!(world.checker.commit(), commit);
+        world.restart_with(A, Disk::default());
+        world.recover();
+    }
+}

@@ -1,7 +1,9 @@
-//! One of three members is down, and the others restart.
+//! Only a bare majority is up, and its members restart.
 
 use super::machine::Disk;
-use super::scenarios::{A, B, C, D, nobody_leads, raft_message, restart, settled, split, within};
+use super::scenarios::{
+    A, B, C, D, E, nobody_leads, raft_message, restart, settled, split, within,
+};
 use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
 
@@ -106,4 +108,95 @@ fn either_survivor_may_restart_while_the_third_is_being_replaced() {
     observe(&mut world, &[C]);
     split(&mut world, &[&[A, B, D]]);
     world.run_until(|world| world.has_arrived());
+}
+
+/// A group of `size` in which only `survivors` run, and hold one another's promises.
+fn bare_majority(size: usize, survivors: &[usize]) -> SimulatedGroup {
+    let mut world = settled(size);
+    (0..size).filter(|at| !survivors.contains(at)).for_each(|at| world.machines[at].crash(0));
+    wait_for_promises(&mut world, survivors);
+    world
+}
+
+/// Has every failure detector name the machines that do not run.
+fn detect_crashes(world: &mut SimulatedGroup) {
+    let crashed = (0..world.size()).filter(|&at| world.machines[at].process.is_none());
+    let down: Vec<_> = crashed.map(id).collect();
+    let processes = world.machines.iter_mut().flat_map(|machine| &mut machine.process);
+    processes.for_each(|process| process.member.set_down(&down));
+}
+
+fn wait_for_promises(world: &mut SimulatedGroup, survivors: &[usize]) {
+    detect_crashes(world);
+    world.run_until(|world| {
+        survivors.iter().all(|&at| world.member(at).unwrap().progress().holds_promise)
+    });
+}
+
+#[test]
+fn three_survivors_of_four_or_five_may_restart_in_turn_with_any_disk() {
+    for size in [4, 5] {
+        let mut world = bare_majority(size, &[A, B, C]);
+        let old = [A, B, C].map(|at| world.disk(at));
+        for at in [B, A, C, A] {
+            for disk in [None, Some(old[at].clone()), Some(Disk::default())] {
+                world.commit();
+                world.restart_with(at, disk.unwrap_or_else(|| world.disk(at)));
+                assert!(world.commit() < 3000);
+                wait_for_promises(&mut world, &[A, B, C]);
+            }
+        }
+        world.recover();
+    }
+}
+
+#[test]
+fn partners_of_a_member_that_has_died_release_one_another() {
+    let mut world = settled(4);
+    split(&mut world, &[&[A, B, C]]);
+    [A, B, C].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(D)]));
+    world.run(2);
+    assert!(world.member(A).unwrap().progress().is_paired);
+    world.machines[B].crash(0);
+    split(&mut world, &[&[A, C, D]]);
+    detect_crashes(&mut world);
+    world.commit();
+    world.recover();
+}
+
+/// The newcomer E replaces C, which is dead, or replaces B, or is added.
+#[test]
+fn a_survivor_may_restart_at_any_moment_of_a_move() {
+    for target in [&[A, B, E][..], &[A, C, E], &[A, B, C, E]] {
+        for (at, is_emptied) in [(A, false), (A, true), (B, false), (B, true)] {
+            for steps in 0..60 {
+                let mut world = bare_majority(3, &[A, B]);
+                world.add_spares(2);
+                world.target = target.into();
+                world.start(E);
+                [A, B, E].into_iter().for_each(|at| world.tell(at));
+                (0..steps).for_each(|_| world.step());
+                world.restart_with(at, if is_emptied { Disk::default() } else { world.disk(at) });
+                world.tell(at);
+                detect_crashes(&mut world);
+                world.run_until(|world| world.is_recovered(at) && world.is_voting(E));
+                world.commit();
+                world.recover();
+            }
+        }
+    }
+}
+
+/// The failure detector finds nothing wrong with a process that cannot start its member.
+#[test]
+fn a_voter_that_is_silent_only_in_this_group_counts_as_down() {
+    let mut world = settled(3);
+    observe(&mut world, &[]);
+    world.run(30);
+    assert!(!world.member(B).unwrap().is_down(id(C)), "idle followers hear of each other");
+    world.machines[C].crash(0);
+    world.run(15);
+    restart(&mut world, B);
+    world.commit();
+    world.recover();
 }

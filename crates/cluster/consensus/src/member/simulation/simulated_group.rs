@@ -250,11 +250,14 @@ impl SimulatedGroup {
     /// The invariant of `partner_promises.rs`. Chance would seldom turn a breach of it into a lost entry.
     fn check_promises(&self) {
         let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
-        for holder in members().filter(|member| member.pairing.holds_promise()) {
-            for giver in members().filter(|it| holder.pairing.held_from(it.me()).is_some()) {
-                let is_bound = giver.pairing.given_to() == Some(holder.me());
+        let held = |holder, giver| members().find(|it| it.me() == holder)?.pairing.held_from(giver);
+        for giver in members().filter(|giver| giver.rejoin.min_term().is_some()) {
+            for promise in members().filter_map(|holder| holder.pairing.held_from(giver.me())) {
+                let partners = &promise.partners;
+                let holds = |&id| held(id, giver.me()).is_some_and(|it| it.partners == *partners);
+                let is_held = partners.iter().filter(|&&id| id != giver.me()).all(holds);
                 assert!(
-                    is_bound || giver.rejoin.min_term().is_none(),
+                    !is_held || giver.pairing.keeps_to(partners),
                     "a promise is held but not kept"
                 );
             }
