@@ -20,6 +20,7 @@ mod hosts;
 mod http;
 mod huge_transaction;
 mod lost_disks;
+mod lost_majorities;
 mod map_histories;
 mod nodes;
 mod overload;

@@ -17,6 +17,8 @@ pub struct Group {
     /// The longest log that was ever committed, and the term in which it was.
     committed: (Log, u8),
     has_forked: bool,
+    /// Whether anybody has attested since the last loss.
+    has_attested: bool,
     /// The terms that have had a leader.
     led: MemberSet,
     has_led_twice: bool,
@@ -42,6 +44,7 @@ struct ActionCounts {
     losses: u8,
     deletions: u8,
     promises: u8,
+    timeouts: u8,
 }
 
 /// The first number is the member that acts, and the second its peer, or the entries that it keeps.
@@ -65,6 +68,11 @@ pub enum Action {
     /// With these partners besides the two.
     PromiseTo(usize, usize, MemberSet),
     DropPromise(usize),
+    BreakPromise(usize),
+    /// It gets an attestation, from its own log or a peer's.
+    Attest(usize),
+    /// It hears from these peers alone, for long enough to leave out the rest.
+    TimeOut(usize, MemberSet),
     /// Restores the group, and keeps this member's disk.
     Restore(usize),
     PutBack(usize),
@@ -78,6 +86,7 @@ impl Action {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
             Restart(at, _) | RollBack(at, _) | DropPromise(at) => [at; 2],
             Restore(at) | PutBack(at) | GiveWay(at) => [at; 2],
+            BreakPromise(at) | Attest(at) | TimeOut(at, _) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
             HearOfRestart(at, peer) | AskReport(at, peer) | PromiseTo(at, peer, _) => [at, peer],
@@ -118,6 +127,7 @@ impl Group {
             damaged: MemberSet::default(),
             committed: (log, 1),
             has_forked: false,
+            has_attested: false,
             led: MemberSet::of([1]),
             has_led_twice: false,
             untouched: 1,
@@ -125,7 +135,11 @@ impl Group {
         }
     }
 
-    pub fn keeps_what_is_committed(&self) -> bool {
+    pub fn keeps_what_is_committed(&self, scope: &ModelBounds) -> bool {
+        // A leader of an abandoned history may have any term, but can commit nothing.
+        if scope.may_abandon_entries() {
+            return !self.has_forked;
+        }
         let (log, term) = &self.committed;
         let mut later = self
             .members
@@ -134,12 +148,12 @@ impl Group {
         !self.has_forked && later.all(|leader| leader.log.starts_with(log))
     }
 
-    pub fn has_one_leader_a_term(&self) -> bool {
-        !self.has_led_twice
+    pub fn has_one_leader_a_term(&self, scope: &ModelBounds) -> bool {
+        !self.has_led_twice || scope.may_abandon_entries()
     }
 
     pub fn has_false_conflict(&self, scope: &ModelBounds) -> bool {
-        if !scope.compares || self.restore == RestoreStage::PutBack {
+        if !scope.compares || self.restore == RestoreStage::PutBack || scope.may_abandon_entries() {
             return false;
         }
         let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
@@ -162,6 +176,7 @@ impl Group {
             self.faults(scope, member, actions);
             self.restoring(scope, member, actions);
             self.pairing(scope, member, actions);
+            self.witnessing(scope, member, actions);
             actions.extend(member.unheard.iter().map(|peer| Action::HearOfRestart(at, peer)));
             match member.part {
                 RaftRole::Leader { .. } => self.leading(scope, member, actions),
@@ -201,6 +216,7 @@ impl Group {
     fn restoring(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
         let at = member.me;
         match self.restore {
+            _ if scope.may_abandon_entries() => {}
             _ if !scope.is_restored => return,
             RestoreStage::NotYet => actions.push(Action::Restore(at)),
             RestoreStage::Kept(kept, ..) => {
@@ -218,6 +234,31 @@ impl Group {
         {
             actions.push(Action::GiveWay(at));
         }
+    }
+
+    fn witnessing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
+        let at = member.me;
+        if scope.timeouts == 0 {
+            return;
+        }
+        actions.extend(member.bond.map(|_| Action::BreakPromise(at)));
+        if member.rejoin.is_recovered() {
+            return;
+        }
+        let relied_on = self.relied_on(scope);
+        if self.peers(scope, member).chain([member]).any(|it| it.log.starts_with(relied_on)) {
+            actions.push(Action::Attest(at));
+        }
+        if self.used.timeouts < scope.timeouts {
+            let peers = MemberSet::of(self.peers(scope, member).map(|peer| peer.me));
+            actions.extend(peers.subsets().map(|answering| Action::TimeOut(at, answering)));
+        }
+    }
+
+    /// The committed log up to its last proposal. The witness knows nothing of Raft's own entries.
+    fn relied_on(&self, scope: &ModelBounds) -> &[Entry] {
+        let log = &self.committed.0;
+        if scope.has(ProtocolSafeguard::Attestation) { through_last_proposal(log) } else { &[] }
     }
 
     /// Those of them from whom it may ask a vote, or to whom it may send its log if it leads.
@@ -356,8 +397,11 @@ impl Group {
             Action::Win(at) => {
                 let leader = &mut self.members[at];
                 leader.part = RaftRole::Leader { matched: [0; MAX_MEMBERS] };
-                let is_after_restore = self.restore != RestoreStage::NotYet;
-                leader.append(Entry { is_after_restore, ..leader.newest() });
+                let nonce = match scope.may_abandon_entries() {
+                    true => 1 + at as u8 + MAX_MEMBERS as u8 * u8::from(self.has_attested),
+                    false => u8::from(self.restore != RestoreStage::NotYet),
+                };
+                leader.append(Entry { nonce, ..leader.newest() });
                 self.has_led_twice |= self.led.has(leader.term.into());
                 self.led = self.led.with(leader.term.into());
             }
@@ -386,6 +430,7 @@ impl Group {
             }
             Action::RollBack(at, kept) => {
                 (self.used.losses, self.damaged) = (self.used.losses + 1, self.damaged.with(at));
+                self.has_attested = false;
                 self.lose(scope, at, kept, founding(scope));
             }
             Action::Delete(at) => {
@@ -407,8 +452,8 @@ impl Group {
                 self.meet(at, peer);
             }
             Action::AskReport(at, peer) => {
-                let witness = self.members[peer].clone();
-                self.members[at].ask(scope, &witness);
+                let reporter = self.members[peer].clone();
+                self.members[at].ask(scope, &reporter);
             }
             Action::PromiseTo(at, peer, others) => {
                 self.used.promises += 1;
@@ -429,6 +474,23 @@ impl Group {
                 }
             }
             Action::DropPromise(at) => self.members[at].held = None,
+            Action::BreakPromise(at) => self.members[at].bond = None,
+            Action::Attest(at) => {
+                let log = self.relied_on(scope);
+                let term = log.last().map_or(0, |entry| entry.term.into());
+                let needed = LogId { term, index: log.len() as u64 };
+                let members = match scope.has(ProtocolSafeguard::WitnessedMembers) {
+                    true => MemberSet::of(0..self.members.len()),
+                    false => founding(scope).0.voters,
+                };
+                self.has_attested = self.used.losses > 0;
+                self.members[at].take_attestation(scope, needed, members);
+            }
+            Action::TimeOut(at, answering) => {
+                self.used.timeouts += 1;
+                self.untouched = scope.voters.into();
+                self.members[at].time_out(scope, answering);
+            }
             Action::Restore(at) => {
                 let Member { term, log, .. } = self.members[at];
                 let restore = RestoreStage::Kept(at, term, log);
@@ -537,6 +599,8 @@ impl Group {
             leader.log[index - 1].term == leader.term && holders(index).is_majority_of(voters)
         };
         let Some(index) = (leader.commit + 1..=leader.log.len()).rfind(commits) else { return };
+        let is_forgotten = |peer: usize| usize::from(matched[peer]) > leader.commit;
+        let is_late = self.has_attested && leader.unheard.iter().any(is_forgotten);
         // Acknowledgements of what is committed can do no more.
         matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
         leader.commit = index;
@@ -545,9 +609,15 @@ impl Group {
         if scope.is_restored && log[index - 2].term != leader.term {
             return;
         }
+        // What commits on a forgotten acknowledgement after the witness has spoken may be lost. The
+        // database then finds that the shard lacks it, and sends it again.
+        if is_late {
+            return;
+        }
         let known = &self.committed.0;
         self.has_forked |= !log.starts_with(known) && !known.starts_with(log);
-        if log.len() > known.len() {
+        let log = if scope.may_abandon_entries() { through_last_proposal(log) } else { log };
+        if log.len() > known.len() || scope.may_abandon_entries() && log.len() == known.len() {
             self.committed = (log.iter().copied().collect(), leader.term);
         }
     }
@@ -572,6 +642,11 @@ impl Group {
             }
         }
     }
+}
+
+/// A proposal's entry repeats the term and the membership of the entry before it.
+fn through_last_proposal(log: &[Entry]) -> &[Entry] {
+    &log[..log.windows(2).rposition(|pair| pair[0] == pair[1]).map_or(0, |at| at + 2)]
 }
 
 type MembershipEdit = fn(MemberSet, usize) -> MemberSet;

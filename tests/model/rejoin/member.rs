@@ -1,8 +1,8 @@
 //! One member of the model: its disk, its part in Raft, and the real rule.
 
 use snapdex_consensus::rejoin_rule::{
-    self, ExclusivePartnerPromise, History, KnownMembership, LogCondition, LogId, RejoinReport,
-    RejoinRole, RejoinState, TermStart,
+    self, Attestation, ExclusivePartnerPromise, History, KnownMembership, LogCondition, LogId,
+    RejoinReport, RejoinRole, RejoinState, SILENCE_TICKS, TermStart,
 };
 use snapdex_protocol::{MemberId, Membership};
 
@@ -21,8 +21,8 @@ pub struct MemberSet(u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u8,
-    /// Stands for its term's nonce.
-    pub is_after_restore: bool,
+    /// Its term's nonce. It is 0 unless the term may be used twice.
+    pub nonce: u8,
     pub voters: MemberSet,
     pub learners: MemberSet,
 }
@@ -150,8 +150,8 @@ impl Member {
     pub fn history(&self, scope: &ModelBounds) -> History {
         let opens_term = |&at: &usize| at == 0 || self.log[at].term != self.log[at - 1].term;
         let start = |at: usize| {
-            let Entry { term, is_after_restore, .. } = self.log[at];
-            let nonce = is_after_restore && scope.has(ProtocolSafeguard::TermNonces);
+            let Entry { term, nonce, .. } = self.log[at];
+            let nonce = if scope.has(ProtocolSafeguard::TermNonces) { nonce } else { 0 };
             TermStart { index: at as u64 + 1, term: term.into(), nonce: nonce.into() }
         };
         History {
@@ -279,7 +279,8 @@ impl Member {
         self.bond = None;
         self.held = None;
         self.rejoin = InternedRejoinState::of(match scope.has(ProtocolSafeguard::Suspicion) {
-            true => RejoinState::recovering(id(self.me), self.known_membership(scope), None),
+            true => RejoinState::recovering(id(self.me), self.known_membership(scope), None)
+                .with_witness(scope.timeouts > 0),
             false => RejoinState::recovered(),
         });
     }
@@ -288,31 +289,34 @@ impl Member {
         self.rejoin = self.rejoin.after(peer, |rejoin| rejoin.heard(id(peer)));
     }
 
-    pub fn ask(&mut self, scope: &ModelBounds, witness: &Member) {
-        let term = witness.term.into();
-        let last = witness.last();
-        let role = witness.role();
-        let is_voter = witness.newest().voters.has(witness.me);
-        let held = witness.held.filter(|held| held.from == self.me);
+    pub fn ask(&mut self, scope: &ModelBounds, reporter: &Member) {
+        let term = reporter.term.into();
+        let last = reporter.last();
+        let role = reporter.role();
+        let is_voter = reporter.newest().voters.has(reporter.me);
+        let held = reporter.held.filter(|held| held.from == self.me);
         if let Some(held) = held.filter(|_| scope.has(ProtocolSafeguard::InheritingPromise)) {
-            self.bind(held.partners, witness.me);
+            self.bind(held.partners, reporter.me);
         }
-        let source = if scope.has(ProtocolSafeguard::FollowingReports) { witness } else { &*self };
+        let source = if scope.has(ProtocolSafeguard::FollowingReports) { reporter } else { &*self };
         let news =
-            (witness.me, term, last, role, is_voter, source.log, source.commit, source.given);
-        self.rejoin = self.rejoin.after((news, held), |rejoin| {
+            (reporter.me, term, last, role, is_voter, source.log, source.commit, source.given);
+        self.rejoin = self.rejoin.after((news, held, scope.timeouts), |rejoin| {
             let promise = held.map(|HeldPartnerPromise { from, partners, term, last, .. }| {
                 let needed = match scope.has(ProtocolSafeguard::AllPartners) {
                     true => partners,
-                    false => MemberSet::of([from, witness.me]),
+                    false => MemberSet::of([from, reporter.me]),
                 };
                 let partners = needed.iter().map(id).collect();
                 ExclusivePartnerPromise { id: 0, term: term.into(), last, partners }
             });
+            if scope.timeouts > 0 {
+                rejoin.heard(id(reporter.me));
+            }
             let round = rejoin.round().unwrap_or(0);
             let known_membership = source.known_membership(scope);
             rejoin.reported(
-                id(witness.me),
+                id(reporter.me),
                 RejoinReport {
                     round,
                     term,
@@ -322,8 +326,29 @@ impl Member {
                     known_membership,
                     promise,
                     condition: LogCondition::Whole,
+                    is_abstaining: false,
+                    attestation: None,
                 },
             );
+        });
+        self.obey(scope);
+    }
+
+    /// Takes an attestation, which may be its own or a peer's.
+    pub fn take_attestation(&mut self, scope: &ModelBounds, needed: LogId, members: MemberSet) {
+        self.rejoin = self.rejoin.after((needed, members), |rejoin| {
+            rejoin.attested(Attestation { needed, members: members.iter().map(id).collect() });
+        });
+        self.obey(scope);
+    }
+
+    /// Hears from `answering` alone, until the others count as silent.
+    pub fn time_out(&mut self, scope: &ModelBounds, answering: MemberSet) {
+        self.rejoin = self.rejoin.after(("timeout", answering), |rejoin| {
+            for _ in 0..SILENCE_TICKS {
+                rejoin.tick();
+                answering.iter().for_each(|peer| rejoin.heard(id(peer)));
+            }
         });
         self.obey(scope);
     }

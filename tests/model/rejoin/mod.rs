@@ -9,6 +9,9 @@
 //! it had before that. Members then compare their logs with the real `History`. A follower in the model knows
 //! of no commit but those of memberships, which is the worst that a lazily saved commit index can do.
 //!
+//! A group may have a witness, which relies on every committed proposal. A member may then leave out any
+//! of its peers as silent, and break its pairing promises, at any time.
+//!
 //! The leader may make any single membership change, whether or not the member is in sync, and a member may
 //! start an election at any time. The model omits log compaction, ReadIndex, vouching and liveness. The
 //! seeded simulation in `crates/cluster/consensus` covers those.
@@ -44,6 +47,8 @@ pub struct ModelBounds {
     deletions: u8,
     /// Any voter may give a pairing promise to any bare majority, whether or not the rest are down.
     promises: u8,
+    /// How often a recovering member finds some peers silent. If ever, the group has a witness.
+    timeouts: u8,
     /// Whether members compare their histories.
     compares: bool,
     /// Whether the group is restored once. The new history has as many terms and proposals again.
@@ -91,6 +96,10 @@ pub enum ProtocolSafeguard {
     AllPartners,
     /// A pairing promise ends when a voter is added, or a partner removed.
     EndingPromise,
+    /// Members are left out, or promises count, only if some log has what the witness relies on.
+    Attestation,
+    /// The witness names the members that a move involves.
+    WitnessedMembers,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.
@@ -102,6 +111,11 @@ pub enum ProtocolSafeguard {
 impl ModelBounds {
     fn has(&self, guard: ProtocolSafeguard) -> bool {
         self.without != Some(guard)
+    }
+
+    /// Whether committed entries may be lost, as long as the witness does not rely on them.
+    fn may_abandon_entries(&self) -> bool {
+        self.timeouts > 0 && self.losses > 0
     }
 
     fn without(self, guard: ProtocolSafeguard) -> ModelBounds {
@@ -136,8 +150,8 @@ impl Model for ModelBounds {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(KEPT, |_, group: &Group| group.keeps_what_is_committed()),
-            Property::always(ONE_LEADER, |_, group: &Group| group.has_one_leader_a_term()),
+            Property::always(KEPT, |scope, group: &Group| group.keeps_what_is_committed(scope)),
+            Property::always(ONE_LEADER, |scope, group: &Group| group.has_one_leader_a_term(scope)),
             Property::always(NO_CONFLICT, |scope, group: &Group| !group.has_false_conflict(scope)),
             Property::sometimes("it recovers from every fault", |scope, group: &Group| {
                 group.has_recovered(scope)

@@ -237,6 +237,100 @@ fn a_partner_before_the_fork() -> ModelBounds {
     ModelBounds { proposals: 2, promises: 1, opening: OPENING, ..a_restore(true) }
 }
 
+/// Going on without a member uses up a term.
+fn witnessed(scope: ModelBounds) -> ModelBounds {
+    ModelBounds { terms: scope.terms + 1, timeouts: 1, compares: true, ..scope }
+}
+
+/// 1 breaks its pairing promise to 0, commits with 2, and forgets that.
+fn a_broken_promise() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY),
+        BreakPromise(1),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+        Replicate(1, 2),
+        Commit(1),
+        Propose(1),
+        Replicate(1, 2),
+        Commit(1),
+        RollBack(1, 1),
+    ];
+    witnessed(ModelBounds { terms: 3, proposals: 2, opening: OPENING, ..three_that_pair() })
+}
+
+/// 3 replaces 2, which hears nothing of it, and 1 forgets it. The witness relies on no entry of that.
+fn a_forgotten_move() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        AddLearner(0, 3),
+        Replicate(0, 1),
+        Commit(0),
+        Promote(0, 3),
+        Replicate(0, 1),
+        Replicate(0, 3),
+        Commit(0),
+        Remove(0, 2),
+        Replicate(0, 3),
+        Commit(0),
+        RollBack(1, 1),
+    ];
+    witnessed(ModelBounds { proposals: 1, ..three_and_a_spare(2, 3, OPENING) })
+}
+
+/// 1 acknowledges a proposal, as may others, and forgets it.
+fn a_forgotten_proposal() -> ModelBounds {
+    const OPENING: &[Action] = &[Propose(0), Replicate(0, 1), RollBack(1, 1)];
+    witnessed(ModelBounds { proposals: 2, opening: OPENING, ..three() })
+}
+
+/// 1 votes for 2, which may win, and forgets that. It then hears from 0 alone.
+fn a_forgotten_vote_with_a_witness() -> ModelBounds {
+    const OPENING: &[Action] =
+        &[Replicate(0, 1), Stand(2), AskVote(2, 1), RollBack(1, 1), TimeOut(1, NOBODY.with(0))];
+    witnessed(ModelBounds { proposals: 2, opening: OPENING, ..three() })
+}
+
+/// The leader may commit a proposal with 1 and 2. Then 1 forgets it, and leaves the leader out.
+fn a_member_left_out(voters: u8) -> ModelBounds {
+    const FOUR: &[Action] = &[
+        Propose(0),
+        Replicate(0, 1),
+        Replicate(0, 2),
+        RollBack(1, 1),
+        TimeOut(1, NOBODY.with(2).with(3)),
+    ];
+    const FIVE: &[Action] = &[
+        Propose(0),
+        Replicate(0, 1),
+        Replicate(0, 2),
+        Commit(0),
+        RollBack(1, 1),
+        TimeOut(1, NOBODY.with(3).with(4)),
+        AskReport(1, 3),
+        AskReport(1, 4),
+        Attest(1),
+    ];
+    let (proposals, opening) = if voters == 4 { (2, FOUR) } else { (1, FIVE) };
+    witnessed(ModelBounds { voters, proposals, opening, ..three() })
+}
+
+/// 1 helps to promote 3, forgets that, and leaves the leader out.
+fn a_member_left_out_during_a_move() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Promote(0, 3),
+        Replicate(0, 1),
+        Replicate(0, 3),
+        Commit(0),
+        RollBack(1, 2),
+        TimeOut(1, NOBODY.with(2).with(3)),
+        AskReport(1, 2),
+        AskReport(1, 3),
+        Attest(1),
+    ];
+    witnessed(ModelBounds { proposals: 1, opening: OPENING, ..three_and_a_learner() })
+}
+
 fn four_that_shrink() -> ModelBounds {
     ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
@@ -269,6 +363,13 @@ fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
 }
 
 #[test]
+fn nor_is_anything_lost_that_a_witness_relies_on() {
+    holds(a_forgotten_proposal());
+    holds(a_broken_promise());
+    holds(a_forgotten_vote_with_a_witness());
+}
+
+#[test]
 fn every_guard_is_needed() {
     for (scope, guard, promise) in [
         (three(), Suspicion, KEPT),
@@ -289,6 +390,9 @@ fn every_guard_is_needed() {
         (a_partner_before_the_fork(), PromisedHistory, KEPT),
         (one_partner_of_two_holds_a_promise(), AllPartners, KEPT),
         (a_promotion_under_a_pairing_promise(), EndingPromise, KEPT),
+        (a_forgotten_proposal(), Attestation, KEPT),
+        (a_broken_promise(), Attestation, KEPT),
+        (a_forgotten_move(), WitnessedMembers, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
@@ -346,4 +450,26 @@ fn nor_do_pairing_promises_in_groups_of_any_size_or_during_a_replacement() {
         holds(a_replacement(is_by_leader));
         holds(four_that_pair(is_by_leader));
     }
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_is_it_in_longer_histories() {
+    holds(witnessed(ModelBounds { voters: 2, proposals: 2, ..three() }));
+    holds(a_forgotten_move());
+    holds(witnessed(ModelBounds { proposals: 2, ..three() }));
+    holds(witnessed(ModelBounds { losses: 0, restarts: 1, ..three() }));
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_is_it_in_larger_groups() {
+    holds(a_member_left_out(4));
+    holds(a_member_left_out(5));
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_is_it_during_a_move() {
+    holds(a_member_left_out_during_a_move());
 }

@@ -31,9 +31,10 @@ use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, Fet
 use crate::events::{CheckpointImport, Event, EventSender};
 use crate::log_store::{LogChange, LogFailure};
 use crate::member::{
-    CheckpointRequest, Member, MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
+    Attestation, CheckpointRequest, LogId, Member, MessageEnvelope, Proposal, ReadIndexWaiter,
+    TICK_MS,
 };
-use crate::types::{GroupId, Progress, Status};
+use crate::types::{Challenge, Entry, GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 const MAX_INPUTS_PER_TURN: usize = 4096;
@@ -90,6 +91,9 @@ pub enum RaftGroupCommand {
     RestartAfter { index: u64, epoch: u64 },
     Abstain(bool),
     AcceptLoss,
+    Challenge(oneshot::Sender<Challenge>),
+    ReadAfter(u64, oneshot::Sender<Option<(LogId, Vec<Entry>)>>),
+    Attest(Challenge, Attestation),
     MadeRoom,
     Fetched { files: FetchedCheckpoint, replaces: bool },
     Imported(Option<u64>),
@@ -178,6 +182,13 @@ impl RunningMember {
             }
             RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
             RaftGroupCommand::AcceptLoss => self.member.accept_loss(),
+            RaftGroupCommand::Challenge(reply) => _ = reply.send(self.member.challenge()),
+            RaftGroupCommand::ReadAfter(index, reply) => {
+                drop(reply.send(self.member.read_after(index)))
+            }
+            RaftGroupCommand::Attest(challenge, attestation) => {
+                self.member.attest(challenge, attestation)
+            }
             RaftGroupCommand::MadeRoom => {}
             RaftGroupCommand::Fetched { files, replaces } => {
                 let inbox = inbox.clone();

@@ -10,8 +10,10 @@ use tokio::sync::{oneshot, watch};
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
 use crate::driver::{DriverInbox, GroupJoinId, RaftGroupCommand};
 use crate::events::{Event, EventReceiver};
-use crate::member::Proposal;
-use crate::types::{Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status};
+use crate::member::{Attestation, LogId, Proposal};
+use crate::types::{
+    Challenge, Entry, Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status,
+};
 
 /// This process's member of a group.
 #[derive(Clone)]
@@ -91,6 +93,62 @@ impl Group {
     /// effect unless the member is waiting for that decision.
     pub fn accept_loss(&self) {
         self.inbox.call(self.join_id, RaftGroupCommand::AcceptLoss);
+    }
+
+    /// Resolves once an attestation is needed. The caller then asks the witness, and calls
+    /// [`Group::attest`].
+    pub async fn challenge(&self) -> Challenge {
+        let (reply, challenge) = oneshot::channel();
+        if self.status().wait_for(|status| status.needs_attestation).await.is_ok() {
+            self.inbox.call(self.join_id, RaftGroupCommand::Challenge(reply));
+            if let Ok(challenge) = challenge.await {
+                return challenge;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Attests that this member holds all that the witness relies on, if it does. `judge` is asked
+    /// about the caller's state at `applied`, with `None`, and then with each later entry of the log,
+    /// committed or not. Once that is enough, it returns the members that the witness knows the group
+    /// to have, or to be gaining or losing.
+    pub async fn attest(
+        &self,
+        challenge: Challenge,
+        applied: u64,
+        judge: impl FnMut(Option<&Entry>) -> Option<Vec<MemberId>>,
+    ) {
+        if let Some(attestation) = self.search_log(applied, judge).await {
+            self.inbox.call(self.join_id, RaftGroupCommand::Attest(challenge, attestation));
+        }
+    }
+
+    async fn search_log(
+        &self,
+        applied: u64,
+        mut judge: impl FnMut(Option<&Entry>) -> Option<Vec<MemberId>>,
+    ) -> Option<Attestation> {
+        let (mut needed, mut entries) = self.read_after(applied).await?;
+        if let Some(members) = judge(None) {
+            return Some(Attestation { needed, members });
+        }
+        while !entries.is_empty() {
+            for entry in &entries {
+                needed = LogId { term: entry.term, index: entry.index };
+                if let Some(members) = judge(Some(entry)) {
+                    return Some(Attestation { needed, members });
+                }
+            }
+            // A leader may have overwritten the entries that have been read so far.
+            (_, entries) = self.read_after(needed.index).await.filter(|(at, _)| *at == needed)?;
+        }
+        None
+    }
+
+    async fn read_after(&self, index: u64) -> Option<(LogId, Vec<Entry>)> {
+        let (reply, entries) = oneshot::channel();
+        self.inbox.call(self.join_id, RaftGroupCommand::ReadAfter(index, reply));
+        entries.await.ok()?
     }
 
     /// Resolves once the member's log has turned out to be of another history than its group's.

@@ -37,14 +37,15 @@ pub use group::{Events, Group};
 pub use log_store::LogFailure;
 pub use member::Lineage;
 pub use types::{
-    Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError, ReadIndex,
-    StartMode, Status,
+    Challenge, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError,
+    ReadIndex, StartMode, Status,
 };
 
 /// The rejoin rule by itself, so that a model checker can run the real thing.
 pub mod rejoin_rule {
     pub use crate::member::{
-        ExclusivePartnerPromise, GuardedLog, History, KnownMembership, LogCondition, LogId,
-        RejoinReport, RejoinRole, RejoinState, TermStart, is_outvoted, known_membership,
+        Attestation, ExclusivePartnerPromise, GuardedLog, History, KnownMembership, LogCondition,
+        LogId, RejoinReport, RejoinRole, RejoinState, SILENCE_TICKS, TermStart, is_outvoted,
+        known_membership,
     };
 }

@@ -39,11 +39,19 @@ pub struct Options {
     /// How fast checkpoints may be copied to this process, and how fast from it. 0 is no limit,
     /// and less than 64 KiB counts as that.
     pub copy_bytes_per_second: u64,
+    /// Whether the groups have a witness, so that a majority can go on without a silent member. The
+    /// caller must then answer [`Status::needs_attestation`]. All members must agree on this.
+    pub has_witness: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Options { return_to_preferred: true, slack_bytes: 16 << 20, copy_bytes_per_second: 0 }
+        Options {
+            return_to_preferred: true,
+            slack_bytes: 16 << 20,
+            copy_bytes_per_second: 0,
+            has_witness: false,
+        }
     }
 }
 
@@ -102,7 +110,13 @@ pub struct Status {
     /// Whether its log ends before the caller's checkpoint, or begins after it. The caller can then
     /// apply nothing until it has a peer's checkpoint.
     pub needs_checkpoint: bool,
+    /// Whether it or a peer waits for [`Group::attest`](crate::Group::attest).
+    pub needs_attestation: bool,
 }
+
+/// Marks the moment after which the witness must be asked, for one attestation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Challenge(pub(crate) u64);
 
 /// The state of a group's log and membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -26,6 +26,7 @@ mod raft_group_helpers;
 mod search;
 mod shards;
 mod status;
+mod witness;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -167,7 +168,9 @@ async fn serve(
     let network = Network::with_search_runtime(&cluster, requests.clone());
     let database = DatabaseClient::new(me, network.clone(), requests);
     let discovery = NodeDiscovery::open(folder.path(), network.clone());
-    let consensus = disk.open_log(&network, Options::default()).await?;
+    let witness = witness::Witness::start(database.clone(), network.clone());
+    let options = Options { has_witness: true, ..Options::default() };
+    let consensus = disk.open_log(&network, options).await?;
     let map_voter =
         MapVoter::new(folder.path(), me, disk.clone(), consensus.clone(), discovery.clone());
 
@@ -231,6 +234,7 @@ async fn serve(
         feed_bookmark::keep(bookmark, &witnessed, || bookmarked.feed.dispatched()).await;
         Ok(())
     });
+    let shards_witness = witness.clone();
     parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
     let serving_http = async move {
         http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
@@ -238,7 +242,9 @@ async fn serve(
         Ok(())
     };
     parts.spawn(executor.spawn(serving_http));
-    parts.spawn(async move { shards.follow(&following_map, replicas.handle()).await });
+    parts.spawn(
+        async move { shards.follow(&following_map, &shards_witness, replicas.handle()).await },
+    );
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
         tokio::join!(
@@ -248,7 +254,8 @@ async fn serve(
         );
         Ok(())
     });
-    parts.spawn(disk.clone().run_component(async move { keeping.map_voter.follow().await }));
+    parts
+        .spawn(disk.clone().run_component(async move { keeping.map_voter.follow(&witness).await }));
     parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));

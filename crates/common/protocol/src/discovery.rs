@@ -18,7 +18,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::map::{ClusterMap, NodeInfo};
+use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::{
     CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
     state_file,
@@ -34,8 +34,13 @@ const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
 #[derive(Serialize, Deserialize)]
 pub struct DescribeCluster;
 
+/// Asks any member which map it goes by.
+#[derive(Serialize, Deserialize)]
+pub struct GetMapId;
+
 requests! {
     DescribeCluster = 30 => ClusterDescription;
+    GetMapId = 36 => MapId;
 }
 
 /// What a member knows of the cluster.
@@ -118,6 +123,7 @@ impl NodeDiscovery {
             .request(move |DescribeCluster| {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })
+            .request_with(&self.map, async |map, GetMapId| map.get().id())
             .message(move |announcement| listener.hear(announcement))
     }
 

@@ -29,6 +29,7 @@
 //! can drive the real code.
 
 mod apply;
+mod catch_up_forecast;
 mod checkpoint;
 mod commit_replay;
 mod error;
@@ -53,6 +54,7 @@ mod unresolved_changes;
 mod visibility_delta;
 
 pub use apply::LongStepRunner;
+pub use catch_up_forecast::CatchUpForecast;
 pub use checkpoint::Checkpoint;
 pub use error::{CatchUpError, FeedGap, IndexError};
 pub use job::{BackgroundJob, FinishedJob};

@@ -20,6 +20,7 @@ use snapdex_schema::Mapping;
 use snapdex_segment::{Part, SegmentWriter, Tail, View};
 
 use crate::apply::LongStepRunner;
+use crate::catch_up_forecast::CatchUpForecast;
 use crate::checkpoint::{Checkpoint, Manifest};
 use crate::error::{FeedGap, IndexError, Result};
 use crate::folder::{FileId, ReplicaFolder, discard, is_segment};
@@ -200,6 +201,17 @@ impl Replica {
     /// How far the feed has been received, and in which history.
     pub fn cursor(&self) -> FeedCursor {
         FeedCursor { position: self.received(), nonce: self.state.progress.incarnations.latest() }
+    }
+
+    /// A copy of how far it has got, to which more of the log and of the feed can be added.
+    pub fn forecast(&self) -> CatchUpForecast {
+        CatchUpForecast {
+            shard: self.state.shard,
+            streams: self.state.progress.streams.clone(),
+            outcomes: self.outcomes.clone(),
+            nonce: self.cursor().nonce,
+            has_backfill: self.state.is_ready(),
+        }
     }
 
     /// Stops answering, because the database says that its feed lacks [`cursor`](Self::cursor).

@@ -155,11 +155,14 @@ impl Member {
             "only committed and synced entries are delivered, in order and without gaps"
         );
         self.applied.delivered += entries.len() as u64;
-        let deliver = |raft::eraftpb::Entry { index, term, data, .. }| {
-            let start = self.lineage().start_of(index).filter(|start| start.index == index);
-            Entry { index, term, nonce: start.map(|start| start.nonce), data }
-        };
-        entries.into_iter().map(deliver).collect()
+        entries.into_iter().map(|entry| self.deliver(entry)).collect()
+    }
+
+    /// The entry as the caller sees it.
+    pub(super) fn deliver(&self, entry: raft::eraftpb::Entry) -> Entry {
+        let raft::eraftpb::Entry { index, term, data, .. } = entry;
+        let start = self.lineage().start_of(index).filter(|start| start.index == index);
+        Entry { index, term, nonce: start.map(|start| start.nonce), data }
     }
 
     /// Records that the caller's state is durable up to `index`.

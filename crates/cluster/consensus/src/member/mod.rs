@@ -30,6 +30,7 @@ mod saved_commits;
 #[cfg(test)]
 mod simulation;
 mod wire;
+mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -56,12 +57,13 @@ pub use self::membership::known_membership;
 use self::partner_promises::PartnerPromises;
 use self::peer_session::{PeerSession, PeerSessions};
 use self::provenance::OwnProvenance;
-pub use self::rejoin::{GuardedLog, RejoinState};
+pub use self::rejoin::{GuardedLog, RejoinState, SILENCE_TICKS};
 pub use self::wire::{
-    ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageEnvelope, RejoinReport,
-    RejoinRole,
+    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageEnvelope,
+    RejoinReport, RejoinRole,
 };
 use self::wire::{MessageBody, RaftMessage};
+use self::witness::Attestations;
 use crate::types::{Options, Progress, StartMode, Status};
 
 /// How often [`Member::tick`] is to be called.
@@ -109,6 +111,7 @@ pub struct Member {
     sessions: PeerSessions,
     rejoin: RejoinState,
     pairing: PartnerPromises,
+    attestations: Attestations,
     provenance: OwnProvenance,
     /// Whether its log or its checkpoint has turned out to be of another history.
     is_foreign: bool,
@@ -178,6 +181,7 @@ impl Member {
             RejoinState::recovered()
         } else {
             RejoinState::recovering(me, known_membership, provenance.guarded_log(&log))
+                .with_witness(options.has_witness)
         };
         // An earlier release did not record the term.
         let StoredHardState { commit, commit_term, term, .. } = log.hard;
@@ -195,6 +199,7 @@ impl Member {
             options,
             rejoin,
             pairing: PartnerPromises::default(),
+            attestations: Attestations::default(),
             provenance,
             is_foreign,
             compared: ComparedLog::default(),
@@ -227,6 +232,7 @@ impl Member {
             went_back: self.provenance.went_back,
             needs_checkpoint: self.applied.must_be_replaced()
                 || self.applied.delivered() < self.raft.store().base().index,
+            needs_attestation: self.needs_attestation(),
         }
     }
 
@@ -454,7 +460,8 @@ impl Member {
 
     fn ask(&mut self) {
         if let Some(round) = self.rejoin.round() {
-            self.send_to(PeerSession::is_open, MessageBody::Ask { round });
+            let wants_attestation = self.wants_attestation();
+            self.send_to(PeerSession::is_open, MessageBody::Ask { round, wants_attestation });
         }
     }
 

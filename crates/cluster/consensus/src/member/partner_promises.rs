@@ -37,6 +37,9 @@
 //! that partner returns or an operator vouches. That is no loss if C's process had died, since C
 //! would have to ask the partner anyway. It is a loss if C was only paused or cut off, so the failure
 //! detector is slow to call a silent member down.
+//!
+//! A group that has a witness does not pay that cost. There B breaks its promise to a silent partner
+//! as soon as it hears from C, and in return a promise counts only together with an attestation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,6 +47,7 @@ use rand::RngExt;
 use snapdex_protocol::MemberId;
 
 use super::history::History;
+use super::peer_session::PeerSession;
 use super::rejoin::SILENCE_TICKS;
 use super::wire::{ExclusivePartnerPromise, LogId, MessageBody, PartnerPromiseMessage};
 use super::{HEARTBEAT_TICKS, Member};
@@ -117,7 +121,7 @@ impl PartnerPromises {
         self.given.values().any(GivenPartnerPromise::binds)
     }
 
-    /// Whether this member keeps to `partners`, unless an operator has freed it.
+    /// Whether this member keeps to `partners`, unless it was allowed to break its promise.
     #[cfg(test)]
     pub fn keeps_to(&self, partners: &BTreeSet<MemberId>) -> bool {
         self.given.values().any(|given| {
@@ -238,16 +242,26 @@ impl Member {
             });
         }
         for holder in self.awaited_partners() {
-            self.pairing.given.entry(holder).and_modify(|given| {
-                if given.state == PartnerPromiseState::Vouched {
-                    given.state = PartnerPromiseState::Void;
-                }
-            });
+            if self.may_break(&self.pairing.given[&holder]) {
+                let given = self.pairing.given.entry(holder);
+                given.and_modify(|given| given.state = PartnerPromiseState::Void);
+            }
         }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
             self.request_promises();
             self.repeat_or_withdraw_promises();
         }
+    }
+
+    /// Whether a promise whose holder is silent is void.
+    fn may_break(&self, given: &GivenPartnerPromise) -> bool {
+        let is_kept_out = |session: &PeerSession| {
+            session.was_heard_within(HEARD_TICKS)
+                && !given.promise.partners.contains(&session.peer)
+                && !self.membership().learners.contains(&session.peer)
+        };
+        given.state == PartnerPromiseState::Vouched
+            || self.options.has_witness && self.sessions.iter().any(is_kept_out)
     }
 
     fn request_promises(&mut self) {

@@ -17,6 +17,7 @@ use snapdex_protocol::MemberId;
 
 use super::history::History;
 use super::wire::{BootNonce, MessageBody, MessageEnvelope};
+use crate::types::Challenge;
 
 /// Unknown peers are ignored while there are this many sessions.
 const MAX_SESSIONS: usize = 256;
@@ -44,6 +45,8 @@ pub struct PeerSession {
     history: Option<History>,
     /// Whether that conflicts with this member's.
     is_foreign: bool,
+    /// The last challenge before this boot of the peer first asked for an attestation.
+    pub asked_after: Option<Challenge>,
 }
 
 /// What an envelope's nonces show.
@@ -93,6 +96,12 @@ impl PeerSessions {
         }
     }
 
+    pub fn note_attestation_request(&mut self, peer: MemberId, last: Challenge) {
+        if let Some(session) = self.all.iter_mut().find(|session| session.peer == peer) {
+            session.asked_after.get_or_insert(last);
+        }
+    }
+
     /// Judges the history that each peer last showed again.
     pub fn compare(&mut self, is_foreign: impl Fn(&History) -> bool) {
         for session in &mut self.all {
@@ -123,6 +132,7 @@ impl PeerSession {
             silent_ticks: 0,
             history: None,
             is_foreign: false,
+            asked_after: None,
         }
     }
 

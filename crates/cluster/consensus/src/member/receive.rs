@@ -48,7 +48,12 @@ impl Member {
         match envelope.body {
             _ if !self.may_receive(from, &envelope.body) => {}
             MessageBody::Hello { .. } => {}
-            MessageBody::Ask { round } => self.report(from, round),
+            MessageBody::Ask { round, wants_attestation } => {
+                if wants_attestation {
+                    self.note_attestation_request(from);
+                }
+                self.report(from, round);
+            }
             MessageBody::Report(report) if report.is_well_formed() => {
                 if let Some(promise) =
                     report.promise.as_ref().filter(|_| !self.rejoin.is_recovered())
@@ -110,6 +115,8 @@ impl Member {
             known_membership,
             promise: self.pairing.held_from(to).cloned(),
             condition: self.log_condition(),
+            is_abstaining: self.is_abstaining,
+            attestation: self.attestation_for(to),
         };
         self.send(to, MessageBody::Report(report.into()));
     }

@@ -71,7 +71,27 @@
 //! all the partners have reported promises, the latest of all those terms is a valid `min_term`, and
 //! the most advanced of all those logs a valid `min_log`.
 //!
-//! **Vouching.** If a member is gone permanently, the first way never ends. An operator may then
+//! **Fourth way: a majority, and a witness.** If two members stop together and one never returns,
+//! none of those ways ends. But a group may have a *witness*, which is outside it and knows what it
+//! relies on: the database has the marks that each shard must reach, and a copy of the map. A member
+//! whose log has all that *attests* to it, and names the entry that completes it (see `witness.rs`).
+//! The first way may then leave out silent members, as long as a majority answers and that entry is
+//! included in both bounds. It may also disregard the log of a member that abstains.
+//!
+//! - If no disk has lost anything, this is plain Raft.
+//! - If one has, no log that lacks anything which the witness relied on gets a vote. What the witness
+//!   did not rely on yet may be lost, and terms may be used again. A silent member that has such
+//!   entries is then of another history, and gives way. Until it has, it counts as having lost its disk.
+//! - A forgotten vote may have elected a silent member, in a later term than any that is reported.
+//!   It would overwrite what the present leader commits from now on. So `min_term` is one higher,
+//!   which forces an election. A log with a proposal of the new term conflicts with that member's.
+//! - A lost entry may have moved the group to other members, which must not go on as a second group.
+//!   The witness knows of every move, so during one at most a single member may be left out, of all
+//!   that are involved.
+//! - This way can end without the report of a partner, and so without inheriting its promise. In such
+//!   a group the third way therefore needs an attestation too.
+//!
+//! **Vouching.** If a member is gone permanently, and no witness can help, an operator may
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
 //!
 //! **When the assumption is known to be false.** A member whose folder was empty, or is a copy, knows
@@ -91,9 +111,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use snapdex_protocol::{MemberId, Membership};
 
-use super::wire::{KnownMembership, LogCondition, LogId, RejoinReport, RejoinRole};
+use super::wire::{Attestation, KnownMembership, LogCondition, LogId, RejoinReport, RejoinRole};
 
-/// After an operator has vouched, a peer is left out when it has been silent for this long.
+/// After an operator has vouched or a member has attested, a peer is left out when it has been silent for this long.
 pub const SILENCE_TICKS: u32 = 30;
 
 /// The state of one boot of a member under the rejoin rule.
@@ -123,6 +143,9 @@ struct RejoinPoll {
     /// Increases whenever one more peer is found to know of this boot. Each request carries it.
     round: u64,
     vouched: bool,
+    has_witness: bool,
+    /// This member's own latest attestation.
+    attestation: Option<Attestation>,
     /// It is `None` if the group does not wait after a loss, or an operator has accepted the loss.
     guarded: Option<GuardedLog>,
     /// The lowest valid bound on the log that has been found so far.
@@ -152,12 +175,20 @@ impl RejoinState {
             responders: BTreeMap::new(),
             round: 0,
             vouched: false,
+            has_witness: false,
+            attestation: None,
             guarded,
             min_log: None,
         };
         let mut rejoin = RejoinState { min_term: None, poll: Some(poll) };
         rejoin.conclude();
         rejoin
+    }
+
+    /// The same state, in a group that may have a witness.
+    pub fn with_witness(mut self, has_witness: bool) -> Self {
+        self.poll.iter_mut().for_each(|poll| poll.has_witness = has_witness);
+        self
     }
 
     /// The term at or below which the member must not vote, once that is known.
@@ -191,18 +222,37 @@ impl RejoinState {
     /// The first round whose reports count for the first way. It is known once every needed peer
     /// knows of this boot.
     pub fn first_valid_round(&self) -> Option<u64> {
-        self.poll.as_ref()?.first_valid_round()
+        let poll = self.poll.as_ref()?;
+        first_valid_round(poll.needed())
     }
 
-    /// The peers that the first way has to ask, as far as is known yet.
+    /// The peers that have to be asked, as far as is known yet.
     pub fn asked(&self) -> BTreeSet<MemberId> {
-        self.poll.as_ref().map(RejoinPoll::asked).unwrap_or_default()
+        let Some(poll) = &self.poll else { return BTreeSet::new() };
+        let attested = poll.attestations().flat_map(|attestation| &attestation.members);
+        attested.copied().filter(|&id| id != poll.me).chain(poll.asked()).collect()
+    }
+
+    /// Whether an attestation could end the wait.
+    pub fn could_use_attestation(&self) -> bool {
+        self.poll.as_ref().filter(|poll| poll.has_witness).is_some_and(|poll| {
+            poll.reports().any(|report| report.promise.is_some() || report.is_abstaining)
+                || poll.responders.values().any(RejoinPollResponder::is_silent)
+        })
+    }
+
+    /// Records this member's own attestation.
+    pub fn attested(&mut self, attestation: Attestation) {
+        if let Some(poll) = &mut self.poll {
+            poll.attestation = Some(attestation);
+        }
+        self.conclude();
     }
 
     /// The peers that the first way is still waiting for.
     pub fn awaited(&self) -> Vec<MemberId> {
         let needed = self.poll.iter().flat_map(RejoinPoll::needed);
-        needed.filter(|(_, w)| w.silent_ticks >= SILENCE_TICKS).map(|(id, _)| id).collect()
+        needed.filter(|(_, responder)| responder.is_silent()).map(|(id, _)| id).collect()
     }
 
     /// Records a message from `peer` that quoted this boot's nonce.
@@ -283,7 +333,7 @@ impl RejoinState {
             poll.responders.entry(peer).or_default();
         }
         let by_all = poll.by_all().filter(|_| !poll.is_majority_lost());
-        let ways = [by_all, poll.by_leader(), poll.by_partners()];
+        let ways = [by_all, poll.by_leader(), poll.by_partners(), poll.by_witness()];
         for (min_term, min_log) in ways.into_iter().flatten() {
             self.min_term.get_or_insert(min_term);
             poll.min_log = Some(poll.min_log.map_or(min_log, |known| known.min(min_log)));
@@ -312,18 +362,20 @@ impl RejoinPoll {
     }
 
     fn needed(&self) -> impl Iterator<Item = (MemberId, &RejoinPollResponder)> {
+        self.counted(self.vouched)
+    }
+
+    /// The peers that are asked, with or without the silent ones.
+    fn counted(
+        &self,
+        leaves_out_silent: bool,
+    ) -> impl Iterator<Item = (MemberId, &RejoinPollResponder)> {
         let asked = self.asked().into_iter().filter_map(|id| Some((id, self.responders.get(&id)?)));
-        asked.filter(|(_, responder)| !self.is_left_out(responder))
+        asked.filter(move |(_, responder)| !(leaves_out_silent && responder.is_silent()))
     }
 
-    fn is_left_out(&self, responder: &RejoinPollResponder) -> bool {
-        self.vouched && responder.silent_ticks >= SILENCE_TICKS
-    }
-
-    fn first_valid_round(&self) -> Option<u64> {
-        self.needed().try_fold(0, |first_valid_round, (_, responder)| {
-            Some(responder.knows_since?.max(first_valid_round))
-        })
+    fn attestations(&self) -> impl Iterator<Item = &Attestation> {
+        self.reports().filter_map(|report| report.attestation.as_ref()).chain(&self.attestation)
     }
 
     /// The logs of this member and of those that the first way needs, if the group waits after a
@@ -360,19 +412,29 @@ impl RejoinPoll {
 
     /// `min_term` and `min_log` by the first way: from all the other members.
     fn by_all(&self) -> Option<(u64, LogId)> {
+        self.by_reports(self.vouched, |report| report.is_voter)
+    }
+
+    /// The bounds from the second round's reports, of which those that `sets_min_log` accepts bound
+    /// the log.
+    fn by_reports(
+        &self,
+        leaves_out_silent: bool,
+        sets_min_log: impl Fn(&RejoinReport) -> bool,
+    ) -> Option<(u64, LogId)> {
         let survives =
-            |id| self.responders.get(&id).is_none_or(|responder| !self.is_left_out(responder));
+            |id| !(leaves_out_silent && self.responders.get(&id).is_some_and(|it| it.is_silent()));
         if !self.memberships().all(|membership| membership.has_majority(survives)) {
             return None;
         }
-        let (first_valid_round, &Membership { term, index, .. }) =
-            (self.first_valid_round()?, &self.known.settled);
-        self.needed().try_fold(
+        let first_valid_round = first_valid_round(self.counted(leaves_out_silent))?;
+        let Membership { term, index, .. } = self.known.settled;
+        self.counted(leaves_out_silent).try_fold(
             (term, LogId { term, index }),
             |(min_term, min_log), (_, responder)| {
                 let report =
                     responder.report.as_ref().filter(|report| report.round >= first_valid_round)?;
-                let last = if report.is_voter { report.last } else { LogId::default() };
+                let last = if sets_min_log(report) { report.last } else { LogId::default() };
                 Some((report.term.max(min_term), last.max(min_log)))
             },
         )
@@ -398,7 +460,7 @@ impl RejoinPoll {
 
     /// `min_term` and `min_log` by the third way: from partners that all hold our promise.
     fn by_partners(&self) -> Option<(u64, LogId)> {
-        self.reports().find_map(|first| {
+        let bounds = self.reports().find_map(|first| {
             let partners = &first.promise.as_ref()?.partners;
             let mut holders = partners.iter().filter(|&&id| id != self.me);
             holders.try_fold((first.term, first.last), |(min_term, min_log), id| {
@@ -409,8 +471,48 @@ impl RejoinPoll {
                     min_log.max(report.last).max(promise.last),
                 ))
             })
-        })
+        })?;
+        if self.has_witness { self.with_attestation(bounds) } else { Some(bounds) }
     }
+
+    /// `min_term` and `min_log` by the fourth way: from a majority and an attestation.
+    fn by_witness(&self) -> Option<(u64, LogId)> {
+        self.attestations().next().filter(|_| self.has_witness)?;
+        let bounds = self.by_reports(true, |report| report.is_voter && !report.is_abstaining)?;
+        self.with_attestation(bounds)
+    }
+
+    /// Raises the bounds to what the witness needs, and to a new term, if an attestation rules out a
+    /// second group.
+    fn with_attestation(&self, (min_term, min_log): (u64, LogId)) -> Option<(u64, LogId)> {
+        let usable = self.attestations().filter(|it| self.rules_out_second_group(&it.members));
+        let needed = usable.map(|attestation| attestation.needed).min()?;
+        Some((min_term.max(needed.term) + 1, min_log.max(needed)))
+    }
+
+    /// Whether those that have not reported are too few to be a majority of any membership that the
+    /// group may have reached, given the `members` that the witness knows of.
+    fn rules_out_second_group(&self, members: &[MemberId]) -> bool {
+        let voters = BTreeSet::from_iter(self.known.settled.voters.iter().copied());
+        let mut involved = BTreeSet::from_iter(members.iter().copied());
+        let is_at_rest = involved == voters;
+        involved.extend(self.memberships().flat_map(Membership::members));
+        let has_reported = |id| self.responders.get(id).is_some_and(|it| it.report.is_some());
+        let unheard = involved.iter().filter(|&id| *id != self.me && !has_reported(id));
+        is_at_rest || unheard.count() <= 1
+    }
+}
+
+impl RejoinPollResponder {
+    fn is_silent(&self) -> bool {
+        self.silent_ticks >= SILENCE_TICKS
+    }
+}
+
+fn first_valid_round<'a>(
+    mut responders: impl Iterator<Item = (MemberId, &'a RejoinPollResponder)>,
+) -> Option<u64> {
+    responders.try_fold(0, |round, (_, responder)| Some(responder.knows_since?.max(round)))
 }
 
 #[cfg(test)]
@@ -440,6 +542,8 @@ mod tests {
             known_membership,
             promise: None,
             condition: LogCondition::Whole,
+            is_abstaining: false,
+            attestation: None,
         }
     }
 

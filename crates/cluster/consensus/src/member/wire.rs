@@ -57,6 +57,7 @@ pub enum MessageBody {
     /// A restarted member asks for a report.
     Ask {
         round: u64,
+        wants_attestation: bool,
     },
     Report(Box<RejoinReport>),
     Pairing(PartnerPromiseMessage),
@@ -128,6 +129,19 @@ pub struct RejoinReport {
     pub promise: Option<ExclusivePartnerPromise>,
     /// What it knows of its log's past.
     pub condition: LogCondition,
+    /// Whether it will neither lead nor send its log for now.
+    pub is_abstaining: bool,
+    /// An attestation that is younger than the boot of the member that asks.
+    pub attestation: Option<Attestation>,
+}
+
+/// What a member has found by comparing its log with what the group's witness knows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The log up to this entry has everything that the witness relies on.
+    pub needed: LogId,
+    /// The members that the group has, or is gaining or losing, as far as the witness knows.
+    pub members: Vec<MemberId>,
 }
 
 /// What a member knows of its log's past. It is kept only in groups that wait after a loss.
@@ -262,6 +276,7 @@ impl RejoinReport {
         self.term < MAX_NUMBER
             && self.last.fits(self.term)
             && self.promise.as_ref().is_none_or(ExclusivePartnerPromise::is_well_formed)
+            && self.attestation.as_ref().is_none_or(|it| it.needed.fits(self.term))
             && pending.iter().chain([settled]).all(|membership| fits(membership, MAX_NUMBER - 1))
     }
 }

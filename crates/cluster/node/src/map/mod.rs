@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
-use snapdex_consensus::{Consensus, Group, GroupId};
+use snapdex_consensus::{Challenge, Consensus, Entry, Group, GroupId};
 use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -39,6 +39,7 @@ pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, follow_seeds, stay_registered};
 use crate::raft_group_helpers;
+use crate::witness::{Testimony, Witness};
 
 /// A leader that no majority has confirmed in this time offers its copy as any other node would.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -121,7 +122,7 @@ impl MapVoter {
     }
 
     /// Joins and leaves the group as the map says. It ends only on an error.
-    pub async fn follow(&self) -> Result<()> {
+    pub async fn follow(&self, witness: &Witness) -> Result<()> {
         let maps = &self.discovery.saved;
         let is_mine = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
         let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
@@ -132,7 +133,7 @@ impl MapVoter {
                 self.consensus.remove(group_id(old));
             }
             if is_mine(&map) {
-                self.keep(&map).await?;
+                self.keep(&map, witness).await?;
             }
             self.consensus.remove(group_id(map.bootstrap_id));
             MapApplier::delete(&self.dir)?;
@@ -142,7 +143,7 @@ impl MapVoter {
 
     /// Runs a member of the group, until the map removes this node, or its replica turns out to be
     /// of an abandoned history.
-    async fn keep(&self, map: &ClusterMap) -> Result<()> {
+    async fn keep(&self, map: &ClusterMap, witness: &Witness) -> Result<()> {
         let has_peers = map.map_voters != [self.me];
         let applier = MapApplier::open(
             &self.dir,
@@ -191,6 +192,7 @@ impl MapVoter {
                 Ok(())
             }
             outcome = applier.run(&group, events) => outcome,
+            () = witness.serve(&group, |challenge, testimony| member.attest(challenge, testimony)) => Ok(()),
             () = allocator::run(&member, self.me) => Ok(()),
             () = raft_group_helpers::follow_target_members(&group, ReplicaGroup::Map, self.me, maps) => Ok(()),
         };
@@ -248,6 +250,22 @@ impl MapGroupMember {
         let mut applied = self.applied.clone();
         let applied = applied.wait_for(|applied| applied.index >= index).await;
         Ok(self.map_of(&*applied.map_err(|_| self.not_leader())?))
+    }
+
+    /// Attests that this voter's replica or its log has a map that is as current as the database's.
+    async fn attest(&self, challenge: Challenge, testimony: Testimony) {
+        let applied = self.applied.borrow().clone();
+        let judge_map = |map: &ClusterMap| {
+            let is_enough = !map.is_placeholder()
+                && testimony.is_current(map)
+                && testimony.generations().all(|it| map.routings.contains_key(&it));
+            is_enough.then(|| map.member_nodes(ReplicaGroup::Map))
+        };
+        let judge = |entry: Option<&Entry>| match entry {
+            None => judge_map(&applied.map),
+            Some(entry) => judge_map(&postcard::from_bytes(&entry.data).ok()?),
+        };
+        self.group.attest(challenge, applied.index, judge).await;
     }
 
     fn map_of(&self, applied: &AppliedMap) -> Arc<ClusterMap> {

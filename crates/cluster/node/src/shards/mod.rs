@@ -41,6 +41,7 @@ pub use self::replica_handle::ReplicaHandle;
 use self::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
 use crate::raft_group_helpers;
+use crate::witness::Witness;
 
 /// A shard's group id is its generation's nonce, followed by this many bits of its number.
 const SHARD_BITS: u32 = 12;
@@ -146,7 +147,12 @@ impl LocalReplicas {
 
     /// Opens and deletes replicas as the map changes, and runs them on `runtime`. It returns only
     /// when a replica fails for a reason other than its disk, and that stops the node.
-    pub async fn follow(self: &Arc<Self>, maps: &CachedMap, runtime: &Handle) -> Result<()> {
+    pub async fn follow(
+        self: &Arc<Self>,
+        maps: &CachedMap,
+        witness: &Witness,
+        runtime: &Handle,
+    ) -> Result<()> {
         let mut running = HashSet::default();
         let mut tasks = JoinSet::new();
         let mut stored = self.stored();
@@ -162,7 +168,8 @@ impl LocalReplicas {
             }
             let shards = map.routings.values().flat_map(|routing| routing.iter());
             for (shard, _) in shards.filter(|&(shard, _)| is_mine(shard) && running.insert(shard)) {
-                let run_replica = self.clone().run_replica(shard, map.clone(), maps.clone());
+                let run_replica =
+                    self.clone().run_replica(shard, map.clone(), maps.clone(), witness.clone());
                 let run_replica = self.disk.clone().run_component(run_replica);
                 let context = move || format!("the replica of shard {shard} failed");
                 let task = async move { run_replica.await.with_context(context).map(|()| shard) };
@@ -182,6 +189,7 @@ impl LocalReplicas {
         shard: ShardId,
         map: Arc<ClusterMap>,
         maps: CachedMap,
+        witness: Witness,
     ) -> Result<()> {
         let routing = &map.routings[&shard.generation];
         let replica_group = ReplicaGroup::Shard(shard);
@@ -222,12 +230,16 @@ impl LocalReplicas {
         let inbox = self.feed.subscribe(shard);
         let (driver, handle) =
             ReplicaDriver::new(services, config, replica, group.clone(), inbox.empty_range.clone());
-        self.open.write().insert(shard, Arc::new(handle));
+        let handle = Arc::new(handle);
+        self.open.write().insert(shard, handle.clone());
         self.opened.send_replace(());
 
         let stop = CancellationToken::new();
+        let attest =
+            |challenge, testimony| handle.attest(challenge, testimony, &self.database, maps.get());
         let following = async {
             tokio::select! {
+                () = witness.serve(&group, attest) => {}
                 () = raft_group_helpers::follow_target_members(&group, replica_group, self.me, &maps) => {}
                 () = raft_group_helpers::wait_to_give_way(&group, replica_group, self.me, &maps, &self.network) => {
                     tracing::warn!("shard {shard} is of another history here, so it starts anew");

@@ -1,23 +1,31 @@
 //! A replica, as the rest of the node sees it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use snapdex_consensus::Group;
-use snapdex_index::{CatchUpError, ReplicaState};
+use snapdex_consensus::{Challenge, Entry, Group};
+use snapdex_index::{CatchUpError, CatchUpForecast, ReplicaState};
 use snapdex_mvcc::{Position, ShardId, Snapshot};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::maintenance::CleanupProgress;
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::ReplicaReport;
+use snapdex_protocol::to_database::FeedReply;
 use snapdex_protocol::to_node::{AppendReply, LogEntryId, NotLeader};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::early_ack::{BatchHeader, EarlyAck};
 use super::feed::EmptyFeedRange;
 use super::input_batching::ReplicaWaker;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
+use crate::database::DatabaseClient;
 use crate::raft_group_helpers;
+use crate::witness::Testimony;
+
+/// Asks the driver for the last entry that the replica has applied, and for a forecast from there.
+pub type ForecastRequest = oneshot::Sender<(u64, CatchUpForecast)>;
 
 /// A handle on an open replica.
 pub struct ReplicaHandle {
@@ -27,6 +35,7 @@ pub struct ReplicaHandle {
     empty_range: EmptyFeedRange,
     waker: ReplicaWaker,
     early_ack: watch::Sender<EarlyAck>,
+    forecasts: mpsc::Sender<ForecastRequest>,
     /// The last position that a search waited for until it timed out.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
@@ -39,6 +48,7 @@ impl ReplicaHandle {
         published: watch::Receiver<PublishedReplicaState>,
         empty_range: EmptyFeedRange,
         waker: ReplicaWaker,
+        forecasts: mpsc::Sender<ForecastRequest>,
     ) -> Self {
         ReplicaHandle {
             shard,
@@ -47,6 +57,7 @@ impl ReplicaHandle {
             empty_range,
             waker,
             early_ack: watch::Sender::default(),
+            forecasts,
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
         }
@@ -98,6 +109,39 @@ impl ReplicaHandle {
     /// Passes on the link's notice that an entry is committed.
     pub fn committed(&self, LogEntryId { index, term }: LogEntryId) {
         self.group.hear_of_commit(term, index);
+    }
+
+    /// Attests that the replica and its log hold all that the database relies on, if they do. `map`
+    /// must be as current as the database's, because it says who else may be in the group.
+    pub async fn attest(
+        &self,
+        challenge: Challenge,
+        testimony: Testimony,
+        database: &DatabaseClient,
+        map: Arc<ClusterMap>,
+    ) -> Option<()> {
+        if !testimony.is_current(&map) {
+            return None;
+        }
+        let (request, forecast) = oneshot::channel();
+        self.forecasts.send(request).await.ok()?;
+        let (applied, mut forecast) = forecast.await.ok()?;
+        // The database relies on nothing of a generation that is still being built.
+        let is_serving = testimony.generations().any(|it| it == self.shard.generation);
+        while is_serving && forecast.cursor().position < testimony.fresh.snapshot.position {
+            let reply = database.read_feed(forecast.cursor(), Some(vec![self.shard])).await;
+            let FeedReply::Batch(batch) = reply else { return None };
+            forecast.feed(&batch).ok()?;
+        }
+        let judge = |entry: Option<&Entry>| {
+            if let Some(batch) = entry.and_then(|entry| postcard::from_bytes(&entry.data).ok()) {
+                forecast.apply(batch);
+            }
+            let is_enough = !is_serving || forecast.is_caught_up();
+            is_enough.then(|| map.member_nodes(ReplicaGroup::Shard(self.shard)))
+        };
+        self.group.attest(challenge, applied, judge).await;
+        Some(())
     }
 
     /// Waits for a state that proves itself caught up to `snapshot`.

@@ -15,8 +15,8 @@ use snapdex_protocol::Membership;
 use super::machine::Disk;
 use super::simulated_group::{GroupBackup, PacketFate, STEPS_PER_SECOND, SimulatedGroup, id};
 use crate::member::wire::{
-    ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageBody, RaftMessage,
-    RejoinReport, RejoinRole,
+    Attestation, ExclusivePartnerPromise, KnownMembership, LogCondition, LogId, MessageBody,
+    RaftMessage, RejoinReport, RejoinRole,
 };
 use crate::member::{Lineage, TermStart};
 use crate::types::{Options, StartMode};
@@ -47,11 +47,12 @@ struct RandomFaultInjector {
 }
 
 impl RandomFaultInjector {
-    fn new(seed: u64, size: usize, spares: usize) -> RandomFaultInjector {
+    fn new(seed: u64, size: usize, spares: usize, has_witness: bool) -> RandomFaultInjector {
         let slack_bytes = if seed.is_multiple_of(2) { 0 } else { 1 << 20 };
         let options = Options {
             return_to_preferred: !seed.is_multiple_of(3),
             slack_bytes,
+            has_witness,
             ..Options::default()
         };
         let origin = if seed.is_multiple_of(5) { StartMode::New } else { StartMode::Unknown };
@@ -183,7 +184,8 @@ impl RandomFaultInjector {
     }
 
     fn damage(&mut self, at: usize) {
-        if self.restored_after.is_some() {
+        // A witness keeps only what it relies on from being lost, and the checker asks for more.
+        if self.restored_after.is_some() || self.world.options.has_witness {
             return;
         }
         if self.damaged.contains(&at) || self.damaged.len() < (self.size - 1) / 2 {
@@ -222,8 +224,8 @@ fn seeds() -> Range<u64> {
 }
 
 /// Runs one seed, and returns how many commits, ReadIndex calls, imports and changes it saw.
-fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
-    let mut chaos = RandomFaultInjector::new(seed, size, spares);
+fn run(seed: u64, size: usize, spares: usize, has_witness: bool) -> [u64; 4] {
+    let mut chaos = RandomFaultInjector::new(seed, size, spares, has_witness);
     (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
     let SimulatedGroup { checker, imports, .. } = &chaos.world;
     let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes()];
@@ -240,8 +242,13 @@ fn run(seed: u64, size: usize, spares: usize) -> [u64; 4] {
 }
 
 fn survives(size: usize, spares: usize) {
-    let outcomes: Vec<_> =
-        seeds().map(|seed| catch_unwind(|| run(seed, size, spares)).map_err(|_| seed)).collect();
+    survives_with(size, spares, false);
+}
+
+fn survives_with(size: usize, spares: usize, has_witness: bool) {
+    let outcomes: Vec<_> = seeds()
+        .map(|seed| catch_unwind(|| run(seed, size, spares, has_witness)).map_err(|_| seed))
+        .collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
     let [commits, read_indexes, imports, changes] =
@@ -309,9 +316,14 @@ fn five_members_survive_moves() {
     survives(5, 2);
 }
 
+#[test]
+fn members_with_a_witness_survive_moves() {
+    survives_with(3, 3, true);
+}
+
 /// Runs one seed with restores, and returns how many logs were given up.
 fn run_with_restores(seed: u64, size: usize) -> u64 {
-    let mut chaos = RandomFaultInjector::new(seed, size, 0);
+    let mut chaos = RandomFaultInjector::new(seed, size, 0, false);
     chaos.restore_points = Some(Vec::new());
     chaos.fury /= 2.0;
     chaos.world.is_irreplaceable = seed % 11 < 5;
@@ -362,14 +374,14 @@ fn restores_catch_members_that_trust_any_log() {
 
 #[test]
 fn a_seed_replays() {
-    assert_eq!(run(1, 5, 2), run(1, 5, 2));
+    assert_eq!(run(1, 5, 2, false), run(1, 5, 2, false));
 }
 
 /// A peer that lies can break the group, so nothing is judged here. It must not cause a panic.
 #[test]
 fn nonsense_from_a_peer_causes_no_panic() {
     for seed in seeds() {
-        let options = Options { slack_bytes: 0, ..Options::default() };
+        let options = Options { slack_bytes: 0, has_witness: seed % 4 == 0, ..Options::default() };
         let mut world = SimulatedGroup::new(seed, 3, options, StartMode::Unknown);
         for _ in 0..5 {
             world.commit();
@@ -389,7 +401,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
             .sessions
             .get(id(victim))
             .unwrap()
-            .wrap(true, MessageBody::Ask { round: 0 });
+            .wrap(true, MessageBody::Ask { round: 0, wants_attestation: false });
         world.tell(victim);
         let machine = &mut world.machines[victim];
         for _ in 0..2000 {
@@ -457,6 +469,8 @@ fn nonsense(random: &mut impl RngExt, term: u64, last: u64) -> MessageBody {
                 is_voter: flag,
                 known_membership,
                 condition: LogCondition::Whole,
+                is_abstaining: flag,
+                attestation: flag.then(|| Attestation { needed: log_id, members: vec![id(4)] }),
                 promise: flag.then_some(promise),
             };
             return MessageBody::Report(report.into());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use crate::member::{Member, Proposal, ReadIndexWaiter};
+use crate::member::{LogId, Member, Proposal, ReadIndexWaiter};
 use crate::types::{Entry, NotLeader, Progress, ProposeError, ReadIndex};
 
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub struct InvariantChecker {
     refused: Vec<Bytes>,
     /// With the highest index committed when each began.
     read_indexes: Vec<(u64, oneshot::Receiver<Result<ReadIndex, NotLeader>>)>,
+    /// The index of the last proposal that was acknowledged.
+    relied_on: u64,
     pub proposed: u64,
     pub acknowledged: u64,
     pub confirmed: u64,
@@ -51,6 +53,11 @@ impl InvariantChecker {
 
     pub fn commit(&self) -> u64 {
         self.terms.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    /// The last proposal that was acknowledged, once its term is known.
+    pub fn relied_on(&self) -> Option<LogId> {
+        self.terms.get(&self.relied_on).map(|&term| LogId { term, index: self.relied_on })
     }
 
     /// The newest committed membership.
@@ -126,6 +133,7 @@ impl InvariantChecker {
                 Ok(Ok(index)) => {
                     self.committed(index, &data);
                     self.acknowledged += 1;
+                    self.relied_on = self.relied_on.max(index);
                 }
                 Ok(Err(ProposeError::NotLeader { .. })) => self.refused.push(data),
                 Ok(Err(ProposeError::Unknown)) | Err(TryRecvError::Closed) => {}

@@ -12,3 +12,4 @@ mod restarts_with_one_member_down;
 mod restores;
 mod scenarios;
 mod simulated_group;
+mod witness;

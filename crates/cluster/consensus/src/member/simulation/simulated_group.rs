@@ -9,7 +9,9 @@ use snapdex_protocol::status::RejoinObstacle;
 
 use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
-use crate::member::{CheckpointRequest, Member, MemberConfig, MessageEnvelope, TICK_MS};
+use crate::member::{
+    Attestation, CheckpointRequest, Member, MemberConfig, MessageEnvelope, TICK_MS,
+};
 use crate::types::{Options, StartMode};
 
 const STEPS_PER_TICK: u64 = 5;
@@ -26,6 +28,7 @@ pub struct SimulatedGroup {
     pub options: Options,
     /// Whether members join as the stores do, from their next start on.
     pub is_irreplaceable: bool,
+    pub is_witness_down: bool,
     pub packets: Vec<Packet>,
     /// Decides what becomes of each packet that is due.
     pub network: Box<dyn Fn(&Packet) -> PacketFate>,
@@ -81,6 +84,7 @@ impl SimulatedGroup {
             target: (0..size).collect(),
             options,
             is_irreplaceable: false,
+            is_witness_down: false,
             packets: Vec::new(),
             network: Box::new(|_| PacketFate::Arrives),
             mishap: 0.0,
@@ -236,6 +240,7 @@ impl SimulatedGroup {
                 self.machines[at].sync(self.random.random_range(1..8));
             }
             self.import(at);
+            self.attest(at);
             self.turn(at);
             if self.obstacle(at) == Some(RejoinObstacle::Foreign) {
                 assert!(self.suspects.remove(&at), "a log of the present history was given up");
@@ -248,7 +253,11 @@ impl SimulatedGroup {
     }
 
     /// The invariant of `partner_promises.rs`. Chance would seldom turn a breach of it into a lost entry.
+    /// A group that has a witness does not rely on it.
     fn check_promises(&self) {
+        if self.options.has_witness {
+            return;
+        }
         let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
         let held = |holder, giver| members().find(|it| it.me() == holder)?.pairing.held_from(giver);
         for giver in members().filter(|giver| giver.rejoin.min_term().is_some()) {
@@ -388,6 +397,22 @@ impl SimulatedGroup {
             self.imports += 1;
         }
         self.member(at).unwrap().imported(index);
+    }
+
+    /// The witness is the client, which relies on every proposal that was acknowledged.
+    fn attest(&mut self, at: usize) {
+        let Some(Process { member, .. }) = &mut self.machines[at].process else { return };
+        if !member.status().needs_attestation || self.is_witness_down {
+            return;
+        }
+        let challenge = member.challenge();
+        let Some(needed) = self.checker.relied_on() else { return };
+        let index = needed.index.max(member.progress().base);
+        if member.read_after(index).is_some_and(|(it, _)| it == needed || index > needed.index) {
+            let membership = self.checker.membership();
+            let members = membership.members().chain(self.target.iter().copied().map(id));
+            member.attest(challenge, Attestation { needed, members: members.collect() });
+        }
     }
 
     fn turn(&mut self, at: usize) {

@@ -25,7 +25,7 @@ use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{CleanupStatus, DiskState};
 use snapdex_protocol::to_database::FeedReply;
 use snapdex_schema::Mapping;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet, block_in_place};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
@@ -36,7 +36,7 @@ use super::feed_silence::FeedSilence;
 use super::input_batching::{LatestSearchedPosition, LingerTimer, ReplicaWaker};
 use super::jobs::{JobPool, JobPools};
 use super::published_state::{CleanupPhase, PublishedReplicaState};
-use super::replica_handle::ReplicaHandle;
+use super::replica_handle::{ForecastRequest, ReplicaHandle};
 use super::tail_budget::TailMemoryBudget;
 use crate::database::DatabaseClient;
 use crate::metrics::Stopwatch;
@@ -95,6 +95,7 @@ pub struct ReplicaDriver {
     /// An operator's request for a full cleanup, once the replica has reached this position.
     cleanup_wanted: watch::Sender<Option<Position>>,
     cleanup_phase: CleanupPhase,
+    forecasts: mpsc::Receiver<ForecastRequest>,
     jobs: JoinSet<Result<FinishedJob>>,
     published: watch::Sender<PublishedReplicaState>,
 }
@@ -117,12 +118,14 @@ impl ReplicaDriver {
         );
         let published = watch::Sender::new(state);
         let waker = ReplicaWaker::new(node.searched.clone());
+        let (forecast_requests, forecasts) = mpsc::channel(1);
         let handle = ReplicaHandle::new(
             config.shard,
             group.clone(),
             published.subscribe(),
             empty_range,
             waker.clone(),
+            forecast_requests,
         );
         let driver = ReplicaDriver {
             node,
@@ -136,6 +139,7 @@ impl ReplicaDriver {
             feed_silence: FeedSilence::begin(),
             cleanup_wanted: handle.cleanup_wanted.clone(),
             cleanup_phase,
+            forecasts,
             jobs: JoinSet::new(),
             published,
         };
@@ -222,6 +226,10 @@ impl ReplicaDriver {
                     self.pass(&mut empty_range);
                     self.start_checkpoint();
                     self.start_merge();
+                }
+                Some(request) = self.forecasts.recv() => {
+                    self.pass(&mut empty_range);
+                    drop(request.send((self.replica.log_index(), self.replica.forecast())));
                 }
                 _ = disk.changed() => self.follow_disk(),
                 found = &mut scrubbing => {

@@ -1,0 +1,122 @@
+//! A group that has a witness goes on without a silent member, but only on a log that is attested.
+
+use super::machine::Disk;
+use super::scenarios::{A, B, C, D, nobody_leads, restart, split};
+use super::simulated_group::{SimulatedGroup, id};
+use crate::types::{Options, StartMode};
+
+fn witnessed(size: usize) -> SimulatedGroup {
+    let options = Options { has_witness: true, ..Options::default() };
+    let mut world = SimulatedGroup::new(0, size, options, StartMode::New);
+    world.commit();
+    world.run(1);
+    world
+}
+
+/// A and B give each other promises, while C is cut off.
+fn pair_up(world: &mut SimulatedGroup) {
+    split(world, &[&[A, B]]);
+    [A, B].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(C)]));
+    world.run(2);
+    assert!(world.member(A).unwrap().progress().holds_promise);
+}
+
+#[test]
+fn a_majority_that_restarts_goes_on_once_the_witness_answers() {
+    for size in [3, 4, 5] {
+        let mut world = witnessed(size);
+        world.machines.iter_mut().for_each(|machine| machine.crash(0));
+        world.is_witness_down = true;
+        (0..=size / 2).for_each(|at| world.start(at));
+        world.run(10);
+        assert!(nobody_leads(&world));
+        world.is_witness_down = false;
+        world.commit();
+        world.recover();
+    }
+}
+
+#[test]
+fn a_member_that_is_behind_or_empty_goes_by_the_attestation_of_its_peer() {
+    for is_emptied in [false, true] {
+        let mut world = witnessed(3);
+        split(&mut world, &[&[A, C]]);
+        world.commit();
+        world.machines[C].crash(0);
+        world.restart_with(B, if is_emptied { Disk::default() } else { world.disk(B) });
+        split(&mut world, &[&[A, B, C]]);
+        world.commit();
+        world.recover();
+    }
+}
+
+#[test]
+fn a_rolled_back_member_and_a_lagging_one_still_wait_for_the_third() {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    // C attests for an earlier boot of B, which says nothing about a later one.
+    split(&mut world, &[&[B, C]]);
+    restart(&mut world, B);
+    world.commit();
+    split(&mut world, &[&[A, B]]);
+    world.run(5);
+    world.commit();
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
+
+#[test]
+fn a_promise_to_a_silent_partner_is_broken_and_that_partner_cannot_answer_alone() {
+    let mut world = witnessed(3);
+    pair_up(&mut world);
+    let yesterday = world.disk(B);
+    split(&mut world, &[&[B, C]]);
+    world.run(3);
+    world.commit();
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[A, B]]);
+    world.run(10);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
+
+#[test]
+fn partners_restart_without_waiting_for_silence() {
+    let mut world = witnessed(3);
+    pair_up(&mut world);
+    world.restart_with(B, Disk::default());
+    assert!(world.run_until(|world| world.member(B).unwrap().rejoin.min_term().is_some()) < 1000);
+    assert!(world.commit() < 3000);
+}
+
+#[test]
+fn an_uncommitted_entry_of_a_member_that_abstains_is_not_waited_for() {
+    let mut world = witnessed(3);
+    [B, C].into_iter().for_each(|at| world.machines[at].crash(0));
+    world.propose(A);
+    world.run(1);
+    world.member(A).unwrap().abstain(true);
+    [B, C].into_iter().for_each(|at| world.start(at));
+    world.commit();
+    world.member(A).unwrap().abstain(false);
+    world.recover();
+}
+
+/// C hears of nothing, and nothing is proposed while the group moves to A, B and D.
+#[test]
+fn a_rolled_back_member_makes_no_second_group_with_one_that_was_removed_unawares() {
+    let mut world = witnessed(3);
+    world.add_spares(1);
+    let yesterday = world.disk(B);
+    split(&mut world, &[&[A, B, D]]);
+    world.set_target_members(&[A, B, D]);
+    world.run_until(|world| world.has_arrived());
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C], &[A, D]]);
+    world.run(10);
+    assert!(!world.leads(B) && !world.leads(C));
+    world.recover();
+}
