@@ -26,6 +26,7 @@ mod nodes;
 mod overload;
 mod postgres;
 mod rebuild;
+mod relays;
 mod restores;
 mod sample_table;
 mod shard_pruning;

@@ -3,6 +3,10 @@
 //! A node that cannot reach that leader may still reach other nodes. So when a snapshot is late, it
 //! also asks one of them to *relay* the request. The other node's call begins after the search did,
 //! so its snapshot is just as fresh.
+//!
+//! The node's lease is renewed in the same way, twice per second, which shows whether the node is cut
+//! off. Other calls are not sent both ways at once, because a pin would then be opened twice. They go
+//! the way that the lease does.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,17 +14,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, HorizonLease, LeaseReply, ListPins,
-    PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES,
-    UnpinSnapshots, token_is_not_open,
+    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, HorizonLease, LEASE, LeaseReply,
+    ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup,
+    TOKEN_BYTES, UnpinSnapshots, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
-    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, essential, requests,
+    Channel, LeaderLookup, Member, MemberId, Network, Request, Router, essential,
 };
 use snapdex_schema::{ErrorKind, Result};
 use tokio::runtime::Handle;
@@ -32,6 +35,8 @@ const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a snapshot may take before another node is asked to get it, and how long that node tries.
 const RELAY_INTERVAL: Duration = Duration::from_millis(300);
+/// How long a node tries to relay any other call. The longest of them waits for a lease to end.
+const RELAY_TIMEOUT: Duration = LEASE.saturating_mul(2);
 const MAX_WAITING: usize = 4096;
 /// Calls that clients ask for share the stores' threads with Raft. So only this many are in flight,
 /// and each is small.
@@ -40,18 +45,6 @@ const MAX_CLIENT_CALLS: usize = 128;
 const MAX_RESOLVING: usize = 8;
 
 type SnapshotWaiter = oneshot::Sender<Result<SearchSnapshot>>;
-
-/// Asks for a snapshot, either of the database or of a node that is to relay the request.
-#[derive(Serialize, Deserialize)]
-enum GetSnapshot {
-    Fresh,
-    Resolve(ResolveToken),
-}
-
-requests! {
-    // The reply is `None` if that node gets no answer either.
-    GetSnapshot = 45 => Option<Result<SearchSnapshot>>;
-}
 
 /// A client of the database. Its calls retry until a leader answers, so callers need their own
 /// deadline.
@@ -72,6 +65,10 @@ struct StoreClient {
     bulk_call: Mutex<()>,
     /// Whether the last snapshot came through another node.
     needs_relay: AtomicBool,
+    /// Whether the lease was last renewed through another node.
+    was_lease_relayed: AtomicBool,
+    /// The node that relays all calls, while this one is cut off.
+    relay: watch::Sender<Option<MemberId>>,
 }
 
 impl DatabaseClient {
@@ -86,6 +83,8 @@ impl DatabaseClient {
             client_calls: Semaphore::new(MAX_CLIENT_CALLS),
             bulk_call: Mutex::new(()),
             needs_relay: AtomicBool::new(false),
+            was_lease_relayed: AtomicBool::new(false),
+            relay: watch::Sender::new(None),
         });
         let (waiting, waiters) = mpsc::channel(MAX_WAITING);
         requests.spawn(essential(fetch_snapshots_in_batches(stores.clone(), waiters)));
@@ -94,9 +93,36 @@ impl DatabaseClient {
 
     /// Adds the answers to nodes that cannot reach the database themselves.
     pub fn routes(&self, router: Router) -> Router {
-        router.request_with(&self.stores, async |stores, request: GetSnapshot| {
-            let _permit = stores.client_calls.try_acquire().ok()?;
-            timeout(RELAY_INTERVAL, stores.snapshot_from_leader(&request)).await.ok()
+        let router = self.relay::<GetFreshSnapshot, _>(router, Channel::Search, RELAY_INTERVAL);
+        let router = self.relay::<ResolveToken, _>(router, Channel::Search, RELAY_INTERVAL);
+        let router = self.relay::<HorizonLease, _>(router, Channel::Control, RELAY_INTERVAL);
+        let router = self.relay::<PinSnapshot, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<UnpinSnapshots, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<ListPins, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
+        let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
+        let router = self.relay::<SetCleanup, _>(router, Channel::Control, RELAY_TIMEOUT);
+        router.request_with(&self.stores, async |stores, request: ReadFeed| {
+            stores.pass_on(Channel::Control, &request, 2 * LONG_POLL, RELAY_TIMEOUT).await
+        })
+    }
+
+    /// Adds a handler that passes `R` on to the database, and tries for `limit`. Calls on the channel
+    /// for searches come from clients, so they count towards this node's limit on those.
+    fn relay<R, T>(&self, router: Router, channel: Channel, limit: Duration) -> Router
+    where
+        R: Request<Reply = Result<T, DatabaseError>> + Sync,
+        T: Send,
+    {
+        let stores = self.stores.clone();
+        router.request(move |request: R| {
+            let stores = stores.clone();
+            async move {
+                let permit =
+                    (channel == Channel::Search).then(|| stores.client_calls.try_acquire());
+                let _permit = permit.transpose().map_err(|_| DatabaseError::NotLeading)?;
+                stores.pass_on(channel, &request, HEDGE_AFTER, limit).await
+            }
         })
     }
 
@@ -117,8 +143,7 @@ impl DatabaseClient {
             return Err(token_is_not_open());
         }
         let _permit = self.stores.client_calls.acquire().await;
-        let request = GetSnapshot::Resolve(ResolveToken { token: token.into(), keep_alive });
-        self.stores.snapshot(&request).await
+        self.stores.snapshot(&ResolveToken { token: token.into(), keep_alive }).await
     }
 
     /// Pins a fresh snapshot, and returns its token.
@@ -158,7 +183,14 @@ impl DatabaseClient {
 
     /// Renews this node's lease.
     pub async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply> {
-        self.stores.call(&lease, HEDGE_AFTER).await
+        let StoreClient { was_lease_relayed, relay, .. } = &*self.stores;
+        let was_relayed = was_lease_relayed.load(Relaxed);
+        let (reply, through) = self.stores.race(Channel::Control, &lease, was_relayed).await;
+        was_lease_relayed.store(through.is_some(), Relaxed);
+        // After an election either way may be the quicker, so one relayed renewal shows nothing.
+        let through = through.filter(|_| was_relayed);
+        relay.send_if_modified(|relay| std::mem::replace(relay, through) != through);
+        reply
     }
 
     /// A position by which the feed has a horizon that is as far on as it can be.
@@ -197,7 +229,7 @@ async fn fetch_snapshots_in_batches(
 ) {
     let mut round = Vec::new();
     while waiters.recv_many(&mut round, MAX_WAITING).await > 0 {
-        let search_snapshot = stores.snapshot(&GetSnapshot::Fresh).await;
+        let search_snapshot = stores.snapshot(&GetFreshSnapshot).await;
         for waiter in round.drain(..) {
             let _ = waiter.send(search_snapshot.clone());
         }
@@ -205,45 +237,82 @@ async fn fetch_snapshots_in_batches(
 }
 
 impl StoreClient {
-    async fn snapshot(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
-        let (search_snapshot, was_relayed) = tokio::select! {
-            biased;
-            search_snapshot = self.snapshot_from_leader(request) => (search_snapshot, false),
-            search_snapshot = self.snapshot_by_relay(request) => (search_snapshot, true),
-        };
-        self.needs_relay.store(was_relayed, Relaxed);
+    async fn snapshot<R>(&self, request: &R) -> Result<SearchSnapshot>
+    where
+        R: Request<Reply = Result<SearchSnapshot, DatabaseError>>,
+    {
+        let needs_relay = self.needs_relay.load(Relaxed);
+        let (search_snapshot, through) = self.race(Channel::Search, request, needs_relay).await;
+        self.needs_relay.store(through.is_some(), Relaxed);
         search_snapshot
     }
 
-    async fn snapshot_from_leader(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
-        match request {
-            GetSnapshot::Fresh => {
-                self.call_on(Channel::Search, &GetFreshSnapshot, HEDGE_AFTER).await
+    /// Calls the leader, and other nodes too if it is late or `needs_relay`. Returns the first reply,
+    /// and the node that relayed it, if any did.
+    async fn race<R, T>(
+        &self,
+        channel: Channel,
+        request: &R,
+        needs_relay: bool,
+    ) -> (Result<T>, Option<MemberId>)
+    where
+        R: Request<Reply = Result<T, DatabaseError>>,
+    {
+        let relayed = async {
+            if !needs_relay {
+                sleep(RELAY_INTERVAL).await;
             }
-            GetSnapshot::Resolve(resolve) => {
-                self.call_on(Channel::Search, resolve, HEDGE_AFTER).await
+            let mut next = *self.relay.borrow();
+            loop {
+                if let Some(relay) = next.take().or_else(|| self.any_other_node(channel))
+                    && let Ok(Some(reply)) =
+                        timeout(2 * RELAY_INTERVAL, self.call_relay(channel, relay, request)).await
+                {
+                    return (reply, Some(relay));
+                }
+                sleep(RETRY_PAUSE).await;
             }
+        };
+        tokio::select! {
+            biased;
+            reply = self.call_leader(channel, request, HEDGE_AFTER) => (reply, None),
+            relayed = relayed => relayed,
         }
     }
 
-    /// Asks nodes at random, until one of them gets an answer from the database.
-    async fn snapshot_by_relay(&self, request: &GetSnapshot) -> Result<SearchSnapshot> {
-        if !self.needs_relay.load(Relaxed) {
-            sleep(RELAY_INTERVAL).await;
-        }
-        let network = self.network.on(Channel::Search);
-        loop {
-            let nodes = network.nodes().into_iter().map(|node| node.id());
-            let others = nodes.filter(|&node| node != self.me && !network.is_down(node));
-            let relay = others.choose(&mut rand::rng());
-            if let Some(relay) = relay
-                && let Ok(Ok(Some(search_snapshot))) =
-                    timeout(2 * RELAY_INTERVAL, network.call(relay, request)).await
-            {
-                return search_snapshot;
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+    fn any_other_node(&self, channel: Channel) -> Option<MemberId> {
+        let network = self.network.on(channel);
+        let nodes = network.nodes().into_iter().map(|node| node.id());
+        nodes.filter(|&node| node != self.me && !network.is_down(node)).choose(&mut rand::rng())
+    }
+
+    /// The database's reply, unless `relay` gets none either.
+    async fn call_relay<R, T>(
+        &self,
+        channel: Channel,
+        relay: MemberId,
+        request: &R,
+    ) -> Option<Result<T>>
+    where
+        R: Request<Reply = Result<T, DatabaseError>>,
+    {
+        classify(self.network.on(channel).call(relay, request).await.ok()?).ok()
+    }
+
+    /// Relays another node's call. It answers as a store that does not lead, if it gets no reply
+    /// within `limit`.
+    async fn pass_on<R, T>(
+        &self,
+        channel: Channel,
+        request: &R,
+        hedge_after: Duration,
+        limit: Duration,
+    ) -> Result<T, DatabaseError>
+    where
+        R: Request<Reply = Result<T, DatabaseError>>,
+    {
+        let reply = timeout(limit, self.call_leader(channel, request, hedge_after)).await;
+        Ok(reply.map_err(|_| DatabaseError::NotLeading)??)
     }
 
     async fn call_for_client<R, T>(&self, request: &R) -> Result<T>
@@ -265,17 +334,49 @@ impl StoreClient {
     where
         R: Request<Reply = Result<T, DatabaseError>>,
     {
+        let mut relays = self.relay.subscribe();
+        loop {
+            let relay = *relays.borrow_and_update();
+            let call = async {
+                match relay {
+                    None => Some(self.call_leader(channel, request, hedge_after).await),
+                    Some(relay) => self.call_relay(channel, relay, request).await,
+                }
+            };
+            tokio::select! {
+                biased;
+                reply = call => match reply {
+                    Some(reply) => return reply,
+                    None => sleep(RETRY_PAUSE).await,
+                },
+                _ = relays.changed() => {}
+            }
+        }
+    }
+
+    async fn call_leader<R, T>(
+        &self,
+        channel: Channel,
+        request: &R,
+        hedge_after: Duration,
+    ) -> Result<T>
+    where
+        R: Request<Reply = Result<T, DatabaseError>>,
+    {
         let guess = *self.guess.borrow();
-        let classify = |reply| match reply {
-            Ok(reply) => Ok(Ok(reply)),
-            Err(DatabaseError::Failed(error)) => Ok(Err(error)),
-            Err(DatabaseError::NotLeading) => Err(NotLeader::default()),
-        };
         let lookup = LeaderLookup { members: &self.members, guess, hedge_after };
         let (leader, reply) = lookup.call(&self.network.on(channel), request, classify).await;
         if leader != guess {
             self.guess.send_if_modified(|guess| std::mem::replace(guess, leader) != leader);
         }
         reply
+    }
+}
+
+fn classify<T>(reply: Result<T, DatabaseError>) -> Result<Result<T>, NotLeader> {
+    match reply {
+        Ok(reply) => Ok(Ok(reply)),
+        Err(DatabaseError::Failed(error)) => Ok(Err(error)),
+        Err(DatabaseError::NotLeading) => Err(NotLeader::default()),
     }
 }
