@@ -1,0 +1,30 @@
+# Two intact stores of three wait for the third, or for an operator
+
+Harm: hang
+State: open
+
+**How it showed.** Everything stops and one store never returns (`power_cut_and_one_store_never_returns`). Or one store is paused for 15 s, a second dies, and the first resumes
+(`long_pause_and_then_a_crash`). The database takes no session until `snapdex vouch`.
+
+**Cause.** Three parties cannot do better. Let the stores be A, B and C.
+
+*The power cut.* In one run, all three stop at time t, and A and B come back intact. In another, A is cut off at t, B's file system is snapshotted, B and C acknowledge a commit, A stops before any of its timers fires, and then
+all stop and B is rolled back in place. A and B start with the same bytes in both runs, and hear nothing from C. If they go on in the first, they lose an acknowledged commit in the second, with only one
+old disk. The second run is ruled out only if no commit may omit A before A has recorded that, which a cut-off A cannot do, or if a fourth party has. So the argument holds. The birth time of
+`log/birthmark` does not help, since it tells a copy from its original but not a rollback in place.
+
+*The pause.* A and B have promised each other. If A may then go on with C while B is silent, then B may not answer for a restarted A while C is silent: B sees the same whether A was rebooting, or was committing with C and then rolled back.
+So either a store may restart while another is silent, or a silent store may return after another has died, and not both. The first is kept, because a machine that has lost its power is silent, and rolling restarts are common.
+
+**Fix.** None. These witnesses were considered.
+
+- *The nodes' place in the feed*, as the database is the shards' witness. The feed reaches them only after a commit is acknowledged, so the last commits could be lost, and they cannot be recomputed.
+- *A counter outside the disk*, under `/run`. It would pass a test that only kills processes, but no power cut. It is also wrong for a store that has run on another machine meanwhile.
+- *Refused connections*, as proof that a promise's holder has died. A firewall refuses them too.
+- *The map*, which is what to try next. A leader would record "A is out" in the map before it acknowledged any commit that A lacks, and "A is in" once A had caught up. Two stores could then go on if the map says that neither was out.
+  The same record would replace the promises. But commits would wait for the slowest store until the map had been changed, and for ever while it had no leader. The map would also have to be as durable as the stores,
+  and it cannot be, since it may be emptied and now has the stores as its own witness. It needs a small durable register of its own on the nodes.
+
+**Test.** `cleanup::operators` shows the wait, and that `vouch` ends it.
+
+**Cost.** None.
