@@ -14,6 +14,7 @@ snapshot. A voter of the map attests that it has what the stores' copies have. S
 The marks come from the feed, so this also works after the database has restarted. In such a group a promise to a silent partner is simply broken, and in return counts only with an attestation.
 
 The model found a hole in the first version. A forgotten vote had elected the silent member, which later overwrote what the old leader had committed since. Going on without a member now forces an election.
+The simulation then found that a member which took that new term just as it was removed kept its move from ending, so placement disregards the term of a recovering member.
 
 **Test.** `lost_majorities` in the suite, and `witness` in the consensus simulation. Both also show that an old or empty disk and a lagging one still wait. The model has the safeguards `Attestation` and `WitnessedMembers`.
 With a lost disk it checks that nothing which the witness relies on is lost, and without one that nothing committed is. Its groups of four and five, and its moves, start from fixed openings.

@@ -115,12 +115,14 @@ impl NodeReports {
         at: Option<Position>,
     ) {
         let has_failed = self.bad_disks.get(&node) == Some(&DiskState::Failed);
+        let is_catching_up = !(part.voting || part.leading) && !self.bad_disks.contains_key(&node);
         let group = self.groups.entry(replica_group).or_default();
         if part.membership.index > group.membership.index {
             group.membership = part.membership.clone();
         }
         // A node whose disk failed as it stood for election keeps a term that nobody else has heard of.
-        if !has_failed {
+        // So may a member that was removed while it recovered, since a witness gives it a new term.
+        if !has_failed && !is_catching_up {
             group.settled = group.settled.max((part.term, part.settled));
         }
         if part.leading {
@@ -148,5 +150,21 @@ mod tests {
         };
         assert!(is_settled(DiskState::Failed));
         assert!(!is_settled(DiskState::Low));
+    }
+
+    #[test]
+    fn nor_does_the_term_of_a_member_that_is_recovering() {
+        let mut reports = NodeReports::default();
+        let leader = GroupReport {
+            term: 1,
+            leading: true,
+            voting: true,
+            settled: true,
+            ..Default::default()
+        };
+        let removed = GroupReport { term: 2, ..Default::default() };
+        reports.note(ReplicaGroup::Map, MemberId::of("leader"), &leader, None);
+        reports.note(ReplicaGroup::Map, MemberId::of("removed"), &removed, None);
+        assert!(reports.is_settled(ReplicaGroup::Map));
     }
 }
