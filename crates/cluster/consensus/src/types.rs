@@ -107,8 +107,8 @@ pub struct Status {
     pub obstacle: Option<RejoinObstacle>,
     /// Whether it has rejoined a group that an operator restored, or told to accept a loss.
     pub went_back: bool,
-    /// Whether its log ends before the caller's checkpoint, or begins after it. The caller can then
-    /// apply nothing until it has a peer's checkpoint.
+    /// Whether its log ends before the caller's checkpoint, or begins after it, or ends before the
+    /// leader's begins. The caller can then not catch up until it has a peer's checkpoint.
     pub needs_checkpoint: bool,
     /// Whether it or a peer waits for [`Group::attest`](crate::Group::attest).
     pub needs_attestation: bool,

@@ -48,6 +48,8 @@ pub struct ApplyProgress {
     /// Every member had the log up to this index when a leader last checked. If a member has lost
     /// it since, the only cost is a checkpoint transfer.
     pub everywhere: u64,
+    /// The base of the last Raft snapshot that had to wait for a checkpoint.
+    awaited_base: u64,
     import: CheckpointImportState,
     /// Whether the import that is running replaces the caller's state whatever its index.
     is_replacing: bool,
@@ -120,6 +122,7 @@ impl ApplyProgress {
             delivered: index,
             checkpointed: index,
             everywhere: 0,
+            awaited_base: 0,
             import: CheckpointImportState::Idle(0),
             is_replacing: false,
             standing,
@@ -227,9 +230,18 @@ impl Member {
         let can = base.index <= self.applied.delivered.max(log.committed)
             || log.match_term(base.index, base.term);
         if !can {
+            self.applied.awaited_base = base.index;
             self.import(leader, base.index);
         }
         can
+    }
+
+    /// Whether the caller can make no progress without a peer's checkpoint.
+    pub(super) fn needs_checkpoint(&self) -> bool {
+        let ApplyProgress { delivered, awaited_base, .. } = self.applied;
+        self.applied.must_be_replaced()
+            || delivered < self.raft.store().base().index
+            || delivered.max(self.raft.raft_log.committed) < awaited_base
     }
 
     pub(super) fn tick_applied(&mut self) {

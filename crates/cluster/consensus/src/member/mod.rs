@@ -230,8 +230,7 @@ impl Member {
             voting: is_active && self.is_voter(self.me()),
             obstacle: self.obstacle(),
             went_back: self.provenance.went_back,
-            needs_checkpoint: self.applied.must_be_replaced()
-                || self.applied.delivered() < self.raft.store().base().index,
+            needs_checkpoint: self.needs_checkpoint(),
             needs_attestation: self.needs_attestation(),
         }
     }

@@ -6,7 +6,7 @@ use snapdex_protocol::status::RejoinObstacle;
 use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
-use crate::member::wire::MessageBody;
+use crate::member::wire::{LogId, MessageBody};
 
 /// A quiet group of three that joins as the stores do.
 fn stores() -> SimulatedGroup {
@@ -302,4 +302,14 @@ fn a_member_says_when_its_checkpoint_is_from_before_its_log_begins() {
     assert!(!member.status().needs_checkpoint);
     member.restart_after(member.progress().base - 1);
     assert!(member.status().needs_checkpoint);
+}
+
+#[test]
+fn a_member_says_when_its_log_ends_before_the_leaders_begins() {
+    let mut world = settled(3);
+    let member = world.member(C).unwrap();
+    let base = LogId { term: member.status().term, index: member.raft.raft_log.last_index() + 5 };
+    assert!(!member.can_skip_to(id(A), base) && member.status().needs_checkpoint);
+    member.imported(Some(base.index));
+    assert!(!member.status().needs_checkpoint);
 }
