@@ -7,7 +7,9 @@
 //!
 //! The cost for a majority is bounded too. A shard whose majority is down or stuck accepts no more
 //! commits. So only the few records that concern it are retained, and the rest of the feed is
-//! trimmed as if the shard did not exist.
+//! trimmed as if the shard did not exist. But a shard that has a leader does accept commits, even if
+//! most of its nodes do not answer us. Those have only lost their links with the database, so the
+//! feed is kept for them as for a minority.
 //!
 //! A replica that is being created, or recreated after the loss of its disk, needs the feed from
 //! the checkpoint that it is copying. It would never finish if that part were trimmed meanwhile. So
@@ -34,13 +36,15 @@ pub struct FeedRetention {
     durable: HashMap<(ShardId, MemberId), Position>,
     /// The nodes that answered last time.
     answered: HashSet<MemberId>,
+    /// The replicas that said last time that they lead.
+    leaders: HashSet<(ShardId, MemberId)>,
     straggler_records: usize,
 }
 
 impl Default for FeedRetention {
     fn default() -> Self {
-        let (durable, answered) = Default::default();
-        FeedRetention { durable, answered, straggler_records: MAX_RECORDS_FOR_STRAGGLERS }
+        let (durable, answered, leaders) = Default::default();
+        FeedRetention { durable, answered, leaders, straggler_records: MAX_RECORDS_FOR_STRAGGLERS }
     }
 }
 
@@ -52,9 +56,12 @@ impl FeedRetention {
                 && map.member_nodes(ReplicaGroup::Shard(*shard)).contains(node)
         });
         self.answered = reports.keys().copied().collect();
+        self.leaders.clear();
         for (node, report) in reports {
-            let replicas = report.replicas.into_iter();
-            self.durable.extend(replicas.map(|r| ((r.shard, node), r.durable_position)));
+            for replica in report.replicas {
+                self.durable.insert((replica.shard, node), replica.durable_position);
+                self.leaders.extend(replica.group.leading.then_some((replica.shard, node)));
+            }
         }
     }
 
@@ -70,13 +77,21 @@ impl FeedRetention {
             for (shard, nodes) in layout.iter() {
                 let durable =
                     |node| *self.durable.get(&(shard, node)).unwrap_or(&layout.start.position);
-                let mut positions: Vec<Position> = nodes.iter().copied().map(durable).collect();
+                let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
+                let is_led_out_of_reach = up <= nodes.len() / 2
+                    && nodes.iter().any(|&node| self.leaders.contains(&(shard, node)));
+                let is_left_behind = |node| {
+                    is_led_out_of_reach
+                        && !self.answered.contains(&node)
+                        && is_far_back(durable(node))
+                };
+                let counted = nodes.iter().copied().filter(|&node| !is_left_behind(node));
+                let mut positions: Vec<Position> = counted.map(durable).collect();
                 positions.sort();
                 let slowest = positions[0];
                 let majority = positions[(positions.len() - 1) / 2];
-                let up = nodes.iter().filter(|node| self.answered.contains(node)).count();
                 // A shard whose majority is down or stuck does not hold back the whole feed.
-                if up <= nodes.len() / 2 || is_far_back(majority) {
+                if up <= positions.len() / 2 || is_far_back(majority) {
                     retained.insert(shard, slowest);
                 } else {
                     // A replica with no checkpoint will copy a peer in any case, so only its own
@@ -230,6 +245,19 @@ mod tests {
             assert_eq!(after(&all), Position(kept_after), "the same while the others answer");
         }
         assert_eq!(retention.unneeded(&ClusterMap::default(), &feed).through, feed.head());
+    }
+
+    #[test]
+    fn the_feed_is_not_kept_without_limit_for_followers_that_only_their_leader_reaches() {
+        let mut retention = FeedRetention { straggler_records: 50, ..FeedRetention::default() };
+        unneeded(&mut retention, &feed(20), &[(1, Some(20)), (2, Some(20)), (3, Some(20))]);
+        for (head, kept_after) in [(60, 20), (100, 100)] {
+            let feed = feed(head);
+            let while_down = unneeded(&mut retention, &feed, &[(1, Some(head))]);
+            assert_eq!(while_down, Position(20), "with no leader it takes no commits");
+            retention.leaders.insert((ShardId { generation: GENERATION, number: 0 }, MemberId(1)));
+            assert_eq!(floor(retention.unneeded(&map(), &feed)), Position(kept_after));
+        }
     }
 
     #[test]
