@@ -7,7 +7,7 @@ State: fixed
 
 **Cause.** A segment's table of keys used xxh3 without a seed, which is easy to invert, and each lookup visits its whole bucket.
 
-**Fix.** The hash is SipHash-1-3, with a random seed that each segment stores. A seed alone would not do, since xxh3 does not claim to resist chosen inputs.
+**Fix.** The hash is SipHash-1-3, with a random seed that each segment stores, and that a merge takes from its first input. A seed alone would not do, since xxh3 does not claim to resist chosen inputs.
 
 **Test.** `keys_that_share_a_bucket_in_one_segment_are_spread_in_the_next`.
 

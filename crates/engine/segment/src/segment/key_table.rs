@@ -6,7 +6,8 @@
 //! only that word.
 //!
 //! Clients choose the keys, and a lookup visits its whole bucket. So the hash is SipHash, with a
-//! random seed for each segment.
+//! random seed that is drawn when a tail is sealed. A merge keeps the seed of its first input, so its
+//! output depends only on its inputs.
 
 use std::hint::black_box;
 use std::io;

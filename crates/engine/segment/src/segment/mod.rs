@@ -140,6 +140,10 @@ impl Segment {
         self.key_table().find(key, |doc| self.keys().get(doc) == key, each);
     }
 
+    pub(crate) fn key_hasher(&self) -> key_table::KeyHasher {
+        self.layout.key_table.hasher
+    }
+
     fn key_table(&self) -> PrimaryKeyHashTable<'_> {
         let layout = &self.layout.key_table;
         let heads = self.ints(layout.heads);

@@ -61,9 +61,9 @@ impl<'a> SegmentMergeInputs<'a> {
     pub(super) fn key_table(
         self,
         out: &mut SegmentFileWriter<'a>,
+        hasher: KeyHasher,
     ) -> io::Result<PrimaryKeyHashTableLayout> {
         let keys = self.each(PartReader::keys);
-        let hasher = KeyHasher::random()?;
         let hash = |keys: &KeyColumn, doc| hasher.hash(keys.get(doc));
         let hashes = self.order.windows().map(|window| window.read(0, &keys, hash));
         let heads = key_table::heads(self.order.docs, hashes.clone());

@@ -36,6 +36,7 @@ use crate::ids::Doc;
 use crate::part::Part;
 use crate::reader::PartReader;
 use crate::segment::Segment;
+use crate::segment::key_table::KeyHasher;
 use crate::segment::layout::{FieldLayout, SegmentLayout};
 
 /// Writes the segments of one shard, and reuses its FSST symbol tables from one to the next.
@@ -87,12 +88,16 @@ impl SegmentWriter {
         let verify_inputs =
             || inputs.iter().filter_map(Part::segment).try_for_each(Segment::expect_intact);
         verify_inputs()?;
+        let hasher = match inputs.iter().find_map(Part::segment) {
+            Some(segment) => segment.key_hasher(),
+            None => KeyHasher::random().map_err(SegmentError::io(path))?,
+        };
         let inputs: Vec<_> = inputs.iter().map(Part::reader).collect();
         let order = DocOrder::new(mapping, &inputs, keep);
         // Unlink an older file, because a segment may still be reading it.
         let _ = fs::remove_file(path);
         let segment = (SegmentMergeInputs { mapping, codecs, inputs: &inputs, order: &order }
-            .write(path))
+            .write(path, hasher))
         .map_err(SegmentError::io(path))
         .and_then(|()| verify_inputs())
         .and_then(|()| Segment::open(path, mapping.clone()))
@@ -102,7 +107,7 @@ impl SegmentWriter {
 }
 
 impl<'a> SegmentMergeInputs<'a> {
-    fn write(self, path: &Path) -> io::Result<()> {
+    fn write(self, path: &Path, hasher: KeyHasher) -> io::Result<()> {
         let mut out = SegmentFileWriter::new(File::create_new(path)?, self.order);
         let fields = self.mapping.iter().map(|(field, _)| self.field(&mut out, field));
         let layout = SegmentLayout {
@@ -110,7 +115,7 @@ impl<'a> SegmentMergeInputs<'a> {
             docs: self.order.docs as u32,
             fields: fields.collect::<io::Result<_>>()?,
             keys: self.keys(&mut out)?,
-            key_table: self.key_table(&mut out)?,
+            key_table: self.key_table(&mut out, hasher)?,
             int_arrays: out.finish_columns()?,
         };
         out.finish(&layout)
