@@ -41,7 +41,11 @@ pub struct Projection {
 
 impl IndexDescriptor {
     pub fn of(table: &Table) -> Option<IndexDescriptor> {
-        postcard::from_bytes(&table.attachment()?.descriptor).ok()
+        let ((generation, answers_since, definition), rest) =
+            postcard::take_from_bytes(&table.attachment()?.descriptor).ok()?;
+        // A descriptor from the previous format of a store's folder ends here.
+        let rebuilt_at = if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+        Some(IndexDescriptor { generation, answers_since, definition, rebuilt_at })
     }
 
     pub fn to_bytes(&self) -> Bytes {
