@@ -44,7 +44,7 @@ fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut CheckResul
     let closed_from = token.and_then(|token| token.closed_from);
     // A restore brings back the pins of its backup, even those that have been released since.
     let closed_from = closed_from.filter(|closed| {
-        let released = token.map_or(*closed, |token| token.open_until);
+        let released = token.map_or(*closed, |token| token.open_until.min(*closed));
         let holds = |moment| histories::has_kept(record, moment, read.span.until);
         !record.is_pinned(read) || (holds(released) && holds(*closed))
     });
