@@ -115,7 +115,7 @@ impl NodeReports {
         at: Option<Position>,
     ) {
         let has_failed = self.bad_disks.get(&node) == Some(&DiskState::Failed);
-        let is_catching_up = !(part.voting || part.leading) && !self.bad_disks.contains_key(&node);
+        let is_catching_up = !part.voting && !part.leading && !self.bad_disks.contains_key(&node);
         let group = self.groups.entry(replica_group).or_default();
         if part.membership.index > group.membership.index {
             group.membership = part.membership.clone();
