@@ -9,6 +9,6 @@ State: partly fixed
 
 **Fix.** On both databases that search is now a serialization failure (40001), like any other conflict at that level, and says what to do. It is still not answered: that would need a backfill with the versions of two snapshots. The build itself is not refused, because it is exact, and a busy table could otherwise never be indexed where REPEATABLE READ is the default.
 
-**Test.** The scenario `indexes/built_after_a_concurrent_write`.
+**Test.** The scenario `indexes/built_after_a_concurrent_write`. What is left is shown by `tests/known-issues/indexes/builder_cannot_search_its_index_on_*`.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ were lost (`full_lock_table_stops_commits`).
 **Fix.** A full lock table counts as a lock that is in the way, so the relay goes on with what it read last. Searches
 still wait if an indexed table changes meanwhile, and a relay still cannot start until there is room.
 
-**Test.** The scenario `postgres/failures/a_full_lock_table`.
+**Test.** The scenario `postgres/failures/a_full_lock_table`. What is left is shown by
+`tests/known-issues/postgres/full_lock_table_keeps_the_relay_down.py`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ State: fixed
 
 **Cause.** PostgreSQL puts a reader behind a command that waits for an exclusive lock, and several commands wait for theirs before they check privileges.
 
-**Fix.** If the lock is only being waited for, a reader locks the TOAST table instead. Whatever replaces or drops the storage needs that too, and asks for it only after its checks. Refusing `CREATE RULE` in a hook was rejected: `ATTACH PARTITION` and others do the same, and it would not help beside a `VACUUM FULL`.
+**Fix.** If the lock is being waited for, [or held](postgres-held-lock-on-the-catalogue.md), a reader locks the TOAST table instead. Whatever replaces or drops the storage needs that too, and asks for it only after its checks. Refusing `CREATE RULE` in a hook was rejected: `ATTACH PARTITION` and others do the same, and it would not help beside a `VACUUM FULL`.
 
 **Test.** The scenario `postgres/failures/a_rule_waits_for_the_catalogue`. `postgres/refusals/a_key_dropped_behind_a_lock` used this fault to keep the relay from checking a table, and now uses a `REINDEX`.
 

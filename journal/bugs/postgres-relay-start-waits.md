@@ -15,11 +15,11 @@ also has to read `snapdex.indexes` before it knows what to capture.
 the commit out of snapshots until it is visible. It cancels a holder that waits for a lock, and
 [passes a queued lock](postgres-queued-lock-on-the-catalogue.md).
 
-It still waits while a commit that changes an index waits for a standby, and while a command holds `snapdex.indexes` or a
-system catalogue exclusively. It cannot know what to capture until then. Writers and searches get an error after
+It still waits while a commit that changes an index waits for a standby, and while a command rewrites or reindexes
+`snapdex.indexes`, or holds a system catalogue exclusively. It cannot know what to capture until then. Writers and searches get an error after
 `snapdex.timeout`.
 
-**Test.** The tests in `postgres::relay_start`.
+**Test.** The tests in `postgres::relay_start`. What is left is shown by `tests/known-issues/postgres/relay_start_waits_for_*`.
 
 **Cost.** Eight bytes of shared memory for each process. A commit that is blocked on a lock for 2 s after the relay
 restarts is aborted.

@@ -5,10 +5,10 @@
 //! is its row's `xmin`. So a row that was restored from a dump, or copied by SQL, describes no
 //! index.
 //!
-//! A reader does not queue behind a command that is only waiting to lock the table. Any role can
-//! make one wait there for good, because `CREATE RULE` and others lock before they check privileges.
-//! Such a reader locks the TOAST table instead. Every command that replaces or drops a table's
-//! storage must lock that too, and does so only after it has checked privileges.
+//! A reader does not queue for the table's lock. Any role can wait for that lock or hold it for good,
+//! because `CREATE RULE` and others take it before they check privileges. A reader that cannot have
+//! it locks the TOAST table instead. Every command that replaces or drops a table's storage must
+//! lock that too, and does so only after it has checked privileges.
 
 use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, Oid};
@@ -152,8 +152,9 @@ fn try_lock_storage(id: TableId) -> Option<TableId> {
         return Some(id);
     }
     let toast = id.toast()?;
-    // If we have the TOAST table already, whoever has got the lock since may be waiting for us.
-    let may_pass = toast.is_locked(LockMode::Read) || !id.is_locked_exclusively_by_another();
+    // `VACUUM (TRUNCATE)` overrides the table's option, and does not lock the TOAST table. But the
+    // relay must not wait once it has been told that it can read.
+    let may_pass = toast.is_locked(LockMode::Read) || !id.is_being_shortened();
     if !(may_pass && toast.try_lock(LockMode::Read)) {
         return None;
     }

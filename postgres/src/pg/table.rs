@@ -134,12 +134,23 @@ impl TableId {
         }
     }
 
-    /// Whether another transaction has a lock that keeps readers out, and is not just waiting for it.
-    pub(super) fn is_locked_exclusively_by_another(self) -> bool {
-        let mut holders = 0;
-        // SAFETY: the list is allocated for us, and only its length is used.
-        unsafe { pg_sys::GetLockConflicts(&self.tag(), LockMode::Read as _, &mut holders) };
-        holders > 0
+    /// Whether a plain `VACUUM` has locked it exclusively, which that does only to shorten its file.
+    pub(super) fn is_being_shortened(self) -> bool {
+        // SAFETY: the list is allocated for us, and has `count` entries. The array has
+        // `allProcCount`, and each field is read in one piece.
+        unsafe {
+            let mut count = 0;
+            let holders = pg_sys::GetLockConflicts(&self.tag(), LockMode::Read as _, &mut count);
+            let holders = std::slice::from_raw_parts(holders, count as usize);
+            let all = pg_sys::ProcGlobal;
+            (0..(*all).allProcCount as usize).any(|at| {
+                let process = (*all).allProcs.add(at);
+                let backend = (&raw const (*process).backendId).read_volatile();
+                let flags = (&raw const (*process).statusFlags).read_volatile();
+                u32::from(flags) & pg_sys::PROC_IN_VACUUM != 0
+                    && holders.iter().any(|holder| holder.backendId == backend)
+            })
+        }
     }
 
     /// The table that has its long values.
