@@ -57,7 +57,7 @@ pub enum DecodedRecord {
     DatabaseDropped(DatabaseId),
 }
 
-/// Follows the WAL as far as it is on disk. It lasts as long as its process.
+/// Follows the WAL as far as it is on disk.
 pub struct WalReader {
     state: *mut pg_sys::XLogReaderState,
     progress: *mut pg_sys::ReadLocalXLogPageNoWaitPrivate,
@@ -255,6 +255,16 @@ impl WalReader {
     }
 }
 
+impl Drop for WalReader {
+    /// Closes its files, which would keep released WAL on the disk.
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            free_reader(self.state);
+            free_reader(self.headers.state);
+        }
+    }
+}
+
 impl WalHeaderReader {
     /// The end of the record at `record`, if it is a long one that does not concern us.
     fn skip(&mut self, record: Lsn, flushed: Lsn) -> Result<Option<Lsn>, IncompleteWalRecord> {
@@ -393,12 +403,21 @@ fn allocate_reader() -> (*mut pg_sys::XLogReaderState, *mut pg_sys::ReadLocalXLo
         segment_open: Some(wal_segment_open),
         segment_close: Some(wal_segment_close),
     };
-    // SAFETY: the routine is copied, and `progress` is never freed.
+    // SAFETY: the routine is copied, and `progress` is freed only with the reader.
     let state = in_top_memory_context(|| unsafe {
         pg_sys::XLogReaderAllocate(pg_sys::wal_segment_size, null(), &mut routine, progress.cast())
     });
     assert!(!state.is_null(), "there is no memory to read the WAL with");
     (state, progress)
+}
+
+fn free_reader(state: *mut pg_sys::XLogReaderState) {
+    // SAFETY: `allocate_reader` made both, and their owner is being dropped.
+    unsafe {
+        let progress = (*state).private_data.cast::<pg_sys::ReadLocalXLogPageNoWaitPrivate>();
+        pg_sys::XLogReaderFree(state);
+        drop(Box::from_raw(progress));
+    }
 }
 
 /// A reader allocates its buffers as it goes, and they must outlive the transaction of the moment.

@@ -105,6 +105,7 @@ impl MainThread {
         while !main_thread.is_current {
             std::thread::sleep(IDLE_POLL_INTERVAL);
             worker::handle_signals();
+            main_thread.log.checkpoint_if_due(&main_thread.relay.runtime);
             main_thread.round([]);
         }
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);

@@ -27,6 +27,7 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -50,7 +51,7 @@ use self::feed_log::DurableFeedLog;
 use self::main_thread::{MainThread, MainThreadJob};
 use self::wal_state::ClusterOwnership;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
-use crate::pg::{Snapshot, transaction, worker};
+use crate::pg::{self, IndexesTable, Snapshot, transaction, worker};
 use crate::xid::Xid;
 use crate::{catalogue, disk_space, settings, spool, wire};
 
@@ -58,6 +59,7 @@ const MAX_THREADS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A relay that fails is started again after a second.
 const STARTS_PER_WAL_RELEASE: u32 = 5;
+const WAL_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const FENCE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const CATALOGUE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -161,7 +163,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     // It has a socket for each backend, and PostgreSQL has allowed for none of them.
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let _ = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files);
-    let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).try_init();
+    let _ = tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).try_init();
     worker::install_signal_handlers();
 
     let shared = shared_memory::get().expect("the library was preloaded");
@@ -171,7 +173,13 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     }
     worker::begin_relay(&settings::database());
     shared.set_incarnation(None);
-    await_fences(shared);
+    await_fences(shared)?;
+    let is_used = await_while_releasing_wal(|| {
+        worker::in_transaction(|| {
+            let can_read = pg::try_lock_system_catalogues() && IndexesTable::try_lock();
+            can_read.then(|| !catalogue::read(&Snapshot::executing()).is_empty())
+        })
+    })?;
     let me = cluster.stores[0].clone();
     let address = settings::listen().unwrap_or(me.address.clone());
     // Looking a name up starts a thread, which this one must not do.
@@ -184,9 +192,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     // id of one of them may not have been handed out again yet.
     let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
-    let log = DurableFeedLog::open(worker::in_transaction(|| {
-        !catalogue::read(&Snapshot::executing()).is_empty()
-    }))?;
+    let log = DurableFeedLog::open(is_used)?;
     // A promoted standby has its primary's address. Its indexes are stale, so it needs no port for
     // their tables to be written. A server that owns the cluster does, and if the port is taken, it
     // may be a copy that must not disturb its original.
@@ -248,20 +254,36 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
 /// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more.
 /// One that has done so may wait for a standby for any time, so it is waited for only while an index
 /// is being changed: the relay would drop a generation whose builder it could not see.
-fn await_fences(shared: &RelaySharedCounters) {
+fn await_fences(shared: &RelaySharedCounters) -> io::Result<()> {
     let began = Instant::now();
-    loop {
+    await_while_releasing_wal(|| {
         let (logged, unlogged): (Vec<_>, Vec<_>) = shared_memory::fence_holders()
             .into_iter()
             .partition(|holder| holder.waits_for_standby || transaction::has_committed(holder.xid));
         let is_editing = shared.edits_ended() != shared.edits_begun();
         if unlogged.is_empty() && (logged.is_empty() || !is_editing) {
-            return;
+            return Some(());
         }
         // PostgreSQL takes some locks after our last hook, and any role can keep one from itself.
         if began.elapsed() >= FENCE_LOCK_TIMEOUT {
             let blocked = unlogged.iter().filter_map(|holder| holder.blocked_pid);
             blocked.for_each(worker::cancel_backend);
+        }
+        None
+    })
+}
+
+/// Repeats `attempt` until it has a result. That can take any time, so the slot must not keep the WAL
+/// meanwhile. Call it before this relay has taken the slot.
+fn await_while_releasing_wal<T>(mut attempt: impl FnMut() -> Option<T>) -> io::Result<T> {
+    let mut released = Instant::now();
+    loop {
+        if let Some(outcome) = attempt() {
+            return Ok(outcome);
+        }
+        if released.elapsed() >= WAL_RELEASE_INTERVAL {
+            DurableFeedLog::release_wal()?;
+            released = Instant::now();
         }
         std::thread::sleep(RETRY_DELAY);
         worker::handle_signals();
