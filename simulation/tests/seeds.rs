@@ -68,9 +68,12 @@ fn commits_resume_when_two_of_three_members_fail() {
 
 #[test]
 fn a_restore_loses_only_what_its_backup_lacks() {
-    let SimulationOutput { has_passed, event_log, summary } =
-        sweep(&["0..16", "--faults", "restore,kill,isolation"]);
-    assert!(has_passed && summary.contains("restores"), "{event_log}{summary}");
+    // These seeds hold the most threads, so only half of them run at once.
+    let [first, second] = ["0..8", "8..16"]
+        .map(|seeds| sweep(&[seeds, "--faults", "restore,kill,blackout,isolation"]));
+    for SimulationOutput { has_passed, event_log, summary } in [first, second] {
+        assert!(has_passed && summary.contains("restores"), "{event_log}{summary}");
+    }
 }
 
 /// An event log ends with a hash of every scheduling decision and every byte that was sent.
