@@ -1,6 +1,6 @@
 # A disk from a copy of the database could overwrite the original's last commit
 
-Harm: lost data
+Harm: lost commit
 State: fixed
 
 **How it showed.** In the simulation of a Raft group. The stores' disks are copied while they run, and the copy is started elsewhere and elects a leader. The original commits exactly one more write. All its stores then restart, and one of them is given the copy's disk. That store is elected, and overwrites the acknowledged entry.

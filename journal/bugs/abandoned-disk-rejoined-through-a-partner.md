@@ -1,6 +1,6 @@
 # A disk from another history could rejoin through a partner that was behind
 
-Harm: lost data
+Harm: lost commit
 State: fixed
 
 **How it showed.** In the simulation of a Raft group. After a restore, A and C commit while B is cut off. A dies, and B and C give each other pairing promises before B has caught up. C then comes back with a disk of the abandoned history. It rejoins on B's word alone, is elected for its higher term, and replaces the acknowledged entries. Only one disk had been lost.

@@ -9,6 +9,6 @@ State: partly fixed
 
 **Fix.** The leader acknowledges up to 8 MiB ahead, which is some 70,000 small commits. A large replay hands its thread's other replicas to another thread. Searches of the shard at later snapshots still wait for the replay. So do commits once those 8 MiB are used, or behind a batch of over 64 KiB from another bulk writer. Ending that needs a replay in steps.
 
-**Test.** `it_runs_ahead_of_the_replica_by_many_small_batches_or_a_few_large_ones`.
+**Test.** `it_runs_ahead_of_the_replica_by_many_small_batches_or_a_few_large_ones`. What remains is shown by `a_large_commit_delays_other_bulk_writes` in `tests/known-issues`.
 
 **Cost.** Under more writes than it can index, a replica may fall up to 8 MiB behind before writers are slowed.

@@ -1,6 +1,6 @@
 # The relay skipped WAL by a header that it had not verified
 
-Harm: stall; a wrong answer if the skip ends where a record begins
+Harm: wrong answer
 State: fixed
 
 **How it showed.** The length of a record in the WAL was changed before the relay read it. The relay waited for that much WAL, and saw no later commit.

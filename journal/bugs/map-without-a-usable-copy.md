@@ -11,6 +11,6 @@ Commits went on, and no answer was wrong. Emptying every node's folder ends it.
 **Fix.** None yet. What to try: when every node of the roster answers, and the map has had no leader for a minute, the first node by name makes a map with a new `bootstrap_id` from the copy that the stores hold, with the same roster and placement.
 That is a new Raft group, so no old disk votes in it, and voters already leave a group whose bootstrap has been replaced. The rule for which hint replaces which would need a row for it.
 
-**Test.** None yet.
+**Test.** `the_map_is_not_made_again_without_a_usable_copy` in `tests/known-issues`, which is expected to fail.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # One wrong bit in the newest file of moved entries dropped them in silence
 
-Harm: lost data
+Harm: lost commit
 State: fixed
 
 **How it showed.** A test flipped a bit at many places in every file of a log. In the newest `.rewrite` file, that made the whole logs of some groups vanish, with no error.

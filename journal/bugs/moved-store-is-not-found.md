@@ -12,6 +12,6 @@ and the others prefer the address that they were configured with, which may be a
 **Fix.** None yet. For the emptied store: keep an announced address as a second candidate, and try it while the configured one is unreachable. That is safe, since the handshake checks the name and the cluster's id.
 For the only store it is not: a node that followed a caller whenever its own database was unreachable would follow a copy during any outage, and the copy's map would delete the original's indexes. That needs an operator's word, such as a flag on the moved store.
 
-**Test.** None yet.
+**Test.** `an_only_store_at_a_new_address_never_meets_its_nodes` and `an_emptied_store_at_a_new_address_never_rejoins` in `tests/known-issues`, which are expected to fail.
 
 **Cost.** None.

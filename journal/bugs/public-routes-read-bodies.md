@@ -1,6 +1,6 @@
 # A client with no key could make a node refuse every search
 
-Harm: stall
+Harm: hang
 State: fixed
 
 **How it showed.** With `--request-memory 256`, 150 connections each sent `GET /` with a few kilobytes of gzip, and left the last bytes out. Searches with the key then got 429.

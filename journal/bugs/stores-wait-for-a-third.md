@@ -25,6 +25,6 @@ So either a store may restart while another is silent, or a silent store may ret
   The same record would replace the promises. But commits would wait for the slowest store until the map had been changed, and for ever while it had no leader. The map would also have to be as durable as the stores,
   and it cannot be, since it may be emptied and now has the stores as its own witness. It needs a small durable register of its own on the nodes.
 
-**Test.** `cleanup::operators` shows the wait, and that `vouch` ends it.
+**Test.** `cleanup::operators` shows the wait, and that `vouch` ends it. Both scripts are in `tests/known-issues/recovery`, and are expected to fail.
 
 **Cost.** None.

@@ -1,0 +1,181 @@
+# Bugs
+
+One page for each bug that has been found since commit `160fd60`: how it showed, its cause, its fix, its test and what the fix cost. They are grouped by
+their harm, worst first. A bug is fixed unless it is marked. A name such as `two_drains_at_once` is that of the script that first showed it, and only the scripts of
+[open bugs](../../README.md#known-issues) are kept, in `tests/known-issues`. [What the fixes cost together](../cost-of-correctness.md) has its own page.
+
+## Lost commits
+
+- [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(partly fixed)**
+- [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)
+- [A disk from another history could rejoin through a partner that was behind](abandoned-disk-rejoined-through-a-partner.md)
+- [Two stores whose backups were copied over their folders lost commits silently](backup-copied-over-a-folder.md)
+- [Stores whose checkpoints were ahead of the group's log skipped new commits](checkpoint-ahead-of-the-log.md)
+- [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
+- [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
+- [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)
+- [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
+- [One wrong bit in the newest file of moved entries dropped them in silence](moved-entries-dropped-in-silence.md)
+- [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
+
+## Wrong answers
+
+- [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
+- [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
+- [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)
+- [A node's disk from before a reload spread its log to healthy replicas](generation-number-used-again.md)
+- [The relay skipped WAL by a header that it had not verified](long-wal-records-were-skipped-unchecked.md)
+- [A date that was given as a JSON number ignored every format after an ISO one](number-as-a-date-ignored-later-formats.md)
+- [The number format `#.##` printed 0.5 as `.5`](number-format-without-a-zero.md)
+- [Paging with a `format` repeated rows for ever, or skipped them](paging-with-a-format.md)
+- [A build between a write and its capture committed a wrong index](postgres-build-before-a-capture.md)
+- [The relay trusted a checkpoint that the WAL no longer matched](postgres-checkpoint-of-another-wal.md)
+- [`INSERT … SELECT` indexed NULL where the table shows a default](postgres-fast-default.md)
+- [SQL at an imported pin lacked rows if the relay exited during the import](postgres-imported-pin-loses-rows.md)
+- [A subscription's commit that waited for a standby was shown after the relay restarted](postgres-subscribed-commit-seen-early.md)
+- [A role that could set `track_counts` could commit a wrong index](postgres-track-counts.md)
+- [A backup taken during a large commit hid that an index was ahead of it](replica-ahead-within-a-reserved-gap.md)
+- [A replica that read the feed of an older copy of the database skipped commits for good](replica-followed-another-feed.md)
+- [When a table held a key twice, deleting one row could remove the other from the index](side-record-of-a-repeated-key.md)
+- [A prepared transaction's changes were verified, and then read again unchecked](spool-was-read-again-unchecked.md)
+- [A `DEFAULT` on the stand-in stored another value than the declared one](stand-in-default-changed-value.md)
+- [Odd spellings and extreme values silently differed from PostgreSQL](stand-in-edges-differed.md)
+- [Seventeen expressions on the stand-in silently gave other values than PostgreSQL](stand-in-expressions-differed.md)
+- [The stand-in accepted `(SELECT …) FOR UPDATE` and locked nothing, so an update was lost](stand-in-ignored-clauses.md)
+- [A script that was cancelled went on, and committed](stand-in-script-not-cancelled.md)
+- [One statement read at two snapshots while a table was reloaded](stand-in-two-snapshots.md)
+- [Wrong bytes from a disk reached answers, caches and merged segments, and aborted a node](wrong-bytes-from-a-disk.md)
+
+## Open doors
+
+- [A stranger could pass a member's handshake on, and take the connection over](handshake-was-passed-on.md) **(partly fixed)**
+- [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)
+- [Any local user could read the rows in a member's folder](data-folders-were-readable-by-all.md)
+- [`dev --postgres` let any local user run commands as the developer](dev-postgres-was-open-to-local-users.md)
+- [Anybody who could connect to a peer port had full control of the cluster](peer-ports-trusted-anybody.md)
+- [A table called "shop.listings" answered for `shop.listings`](postgres-qualified-name.md)
+- [A role with a grant on `snapdex.indexes` could truncate it](postgres-truncate-of-the-catalogue.md)
+- [Commands printed terminal escapes from a table's name](terminal-escapes-in-names.md)
+- [Any web page could use a cluster on its visitor's machine](web-pages-reached-a-dev-cluster.md)
+
+## Crashes
+
+- [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
+- [The feed grew without limit behind two followers that had lost their links with the database](feed-grew-behind-cut-off-followers.md)
+- [One request from a member could stop every node for good, or exhaust a process](members-requests-were-unchecked.md)
+- [Long texts and arrays made every merge take gigabytes, again after each restart](merges-held-every-occurrence.md)
+- [A `multi_match` copied its text for every field, without a limit](multi-match-copied-its-text.md)
+- [One open transaction filled the heap of every replica](open-transaction-filled-the-nodes.md)
+- [Nothing bounded the memory of the relay](postgres-relay-memory.md)
+- [A large transaction filled PostgreSQL's data disk](postgres-spool-fills-the-disk.md)
+- [A terminated backend panicked as it exited](postgres-terminated-backend-panics.md)
+- [A response was printed without a limit, and one that was too large to send was retried until the timeout](responses-were-printed-without-a-limit.md)
+- [A cast to `jsonb` or to an array took gigabytes of a store's memory](stand-in-cast-memory.md)
+- [A commit that did not fit in memory killed all three stores, and again at every start](stand-in-commit-too-large.md)
+- [SQL connections used up a store's files, and it took its disk to have failed](stand-in-connections-used-up-files.md)
+- [`COPY` built gigabytes of rows that nothing counted](stand-in-copy-memory.md)
+- [Printing a deep syntax tree overflowed the leading store's stack](stand-in-deep-tree-printed.md)
+- [Nested statements overflowed the leading store's stack](stand-in-nested-statements.md)
+- [The parameter types of prepared commands filled a store's memory](stand-in-parameter-types.md)
+- [`snapdex.scan` took gigabytes of a store's memory](stand-in-scan-memory.md)
+- [A long script took gigabytes of a store's memory](stand-in-script-memory.md)
+- [Splitting a long text into tokens took gigabytes that were not charged](stand-in-tokenizer-memory.md)
+- [A transaction's tokens, row locks and DDL filled a store's memory](stand-in-transaction-memory.md)
+- [One transaction's tokens were copied by every replica of every index](tokens-filled-the-horizon.md)
+- [An index with 64 or more replicas made every node exit, at every start](too-many-copies.md)
+
+## Hangs
+
+- [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md) **(partly fixed)**
+- [The map elects no leader after most of its voters have lost their folders](map-without-a-usable-copy.md) **(open)**
+- [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(open)**
+- [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
+- [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md) **(partly fixed)**
+- [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
+- [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
+- [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
+- [Keys that were chosen to share a bucket stopped their shard's commits](chosen-keys-shared-a-bucket.md)
+- [Another cluster of the same name, or a copy of the cluster, broke the original's indexes](cluster-has-no-identity.md)
+- [A node that was cut off from the database opened no pin, ended no long search, and made the feed grow](cut-off-node-relayed-only-snapshots.md)
+- [A store with a damaged log waited for a dead store, although its partner had every commit](damaged-log-beside-a-dead-store.md)
+- [A damaged batch at the end of an older log file restarted its member for ever](damaged-older-log-file.md)
+- [A node whose disk failed as it stood for election was never fully replaced](failed-candidate-never-leaves.md)
+- [A group of four could not survive one member down and another restarting](four-voters-made-no-promises.md)
+- [One transaction that updated one row many times stopped other commits and searches](hot-row-stops-commits.md)
+- [An intact majority of a shard or of the map waited for an operator](intact-majority-waited-for-vouch.md)
+- [Nodes that had joined through another node never found a database that had moved](joined-nodes-lost-a-database-that-moved.md)
+- [Large replies reset the connection between members, and were retried until the timeout](large-replies-reset-the-connection.md)
+- [A lost index stopped the commits to its table until an operator rebuilt it](lost-index-is-never-rebuilt.md)
+- [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
+- [After a restore, a map of the abandoned history replaced the live one, and the nodes deleted their indexes](old-map-outranks-the-live-one.md)
+- [One client could use up every other client's pins](one-client-uses-up-pins.md)
+- [A million truncations stopped `TRUNCATE` for everybody](postgres-a-million-truncations.md)
+- [A clock that was once ahead kept a new server from building any index](postgres-clock-was-ahead.md)
+- [`COMMIT PREPARED` needed a privilege, or waited for itself](postgres-commit-prepared-needs-a-view.md)
+- [After a switchover, the old primary's slot kept all WAL](postgres-demoted-primary-keeps-wal.md)
+- [The slot of a dropped database kept all WAL](postgres-dropped-database-keeps-wal.md)
+- [A healthy relay lost its slot, and every index with it](postgres-healthy-relay-loses-its-slot.md)
+- [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
+- [A prepared transaction and a lost index waited for each other](postgres-prepared-beside-a-lost-index.md)
+- [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md)
+- [Any role could stop searches by queueing for the lock on `snapdex.indexes`](postgres-queued-lock-on-the-catalogue.md)
+- [A power cut while the log was being rewritten kept a lone store from ever starting again](power-cut-during-a-log-rewrite.md)
+- [A client with no key could make a node refuse every search](public-routes-read-bodies.md)
+- [A repeated `_source` parameter held a thread for minutes](repeated-source-parameter.md)
+- [After a restore, every replica of a shard could end with a checkpoint that no log continues](replicas-copied-an-older-checkpoint.md)
+- [A survivor that restarted while a dead node was being replaced stopped commits for good](restart-during-a-replacement.md)
+- [A restored database could build no index until every node's folder was emptied](restored-database-fenced-by-its-nodes.md)
+- [Searches ran on after their caller had gone](searches-outlived-their-callers.md)
+- [A store that crashed while it set its files aside restarted for ever](set-aside-cut-short.md)
+- [An index build beside a large commit stopped all other commits](stand-in-build-beside-large-commit.md)
+- [DDL in a large commit, or `CREATE INDEX`, stopped all other commits](stand-in-ddl-stopped-commits.md)
+- [A long JSON path kept a thread of the store for hours](stand-in-json-path.md)
+- [An `INSERT` with many `DEFAULT`s kept its thread for minutes](stand-in-many-defaults.md)
+- [A short valid statement was parsed for ever, and a few stopped all SQL](stand-in-parsed-for-ever.md)
+- [The stand-in had no limit on a transaction's rolled-back ranges](stand-in-rolled-back-ranges.md)
+- [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
+- [One folder from an abandoned history stopped a shard of two copies for good](tied-histories-stopped-a-group-of-two.md)
+- [A shard of an unfinished rebuild could stop other sessions' commits](unfinished-rebuild-stops-commits.md)
+- [A file that gave EIO restarted its process every five seconds, for ever](unreadable-file-restart-loop.md)
+- [A panic in a background task would have stopped commits under green health](unwatched-background-tasks.md)
+- [`snapdex vouch` was refused while a group waited, if every process answered](vouch-refused-while-a-group-waits.md)
+
+## Other broken promises
+
+- [A REPEATABLE READ transaction was told that its own new index did not exist](builder-could-not-search-its-index.md) **(partly fixed)**
+- [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
+- [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
+- [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)
+- [A replica that had failed went on leading, was never repaired, and gave its state to its peers](failed-replica-is-never-repaired.md)
+- [A node at rest sometimes kept 30% more memory than a fresh one](huge-pages-kept-memory.md)
+- [An `_msearch` outlasted its `timeout`, and `_count` ignored the one in its body](msearch-outlasted-its-timeout.md)
+- [An `ALTER TABLE` that was rolled back stopped every writer of its table](postgres-abandoned-build.md)
+- [A build after a search in the same transaction was refused as too old](postgres-build-after-a-search.md)
+- [`COPY` needed `EXECUTE` on `snapdex.capture`](postgres-copy-needs-execute.md)
+- [A first build failed in a migration's transaction](postgres-first-build-in-a-migration.md)
+- [Another extension's internal trigger was taken for ours](postgres-foreign-internal-trigger.md)
+- [An index that committed with the extension could be stale at once](postgres-index-made-with-the-extension.md)
+- [One role could use up every other role's tokens](postgres-one-role-uses-up-tokens.md)
+- [`pg_upgrade` failed beside the relay](postgres-pg-upgrade.md)
+- [A build was falsely refused after a failed first build and a `TRUNCATE`](postgres-reload-after-a-failed-build.md)
+- [A token under READ COMMITTED held back all cleanup](postgres-token-holds-all-cleanup.md)
+- [`snapdex.scan` refused a small page of a `composite` over several long arrays](scan-refused-a-small-page-of-a-composite.md)
+- [A search that panicked on one replica was not tried on another](search-that-panics-is-not-retried.md)
+- [A lone search from SQL failed when a rebuild with another mapping overtook it](sql-search-failed-during-a-rebuild.md)
+- [A dead client with a megabyte of unread input kept its locks](stand-in-dead-client-kept-locks.md)
+- [A reader that dropped its table behind another `DROP` got a needless 40P01](stand-in-false-deadlock.md)
+- [The `snapdex.*` functions ignored `lock_timeout` on the stand-in](stand-in-lock-timeout.md)
+- [A very wide `VALUES` made the stand-in send a malformed message](stand-in-wide-values.md)
+- [A table called `_pins` or `_nodes` could not be verified](table-named-like-an-endpoint.md)
+- [Two drains were both accepted although they left too few nodes](two-drains-accepted.md)
+- [A member that had just restarted reported a perfect disk, so the leader handed over to it](unmeasured-disk-looked-perfect.md)
+- [`snapdex verify` could not reach a table in another schema](verify-compared-the-wrong-table.md)
+- [`snapdex verify` could not check wide rows](verify-failed-on-wide-rows.md)
+
+## Faults of tests
+
+- [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md) **(partly fixed)**
+- [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
+- [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
+- [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
+- [A test ran `verify` while PostgreSQL was still recovering](test-verified-during-recovery.md)
