@@ -5,6 +5,9 @@
 //! log grows, because a log that is behind the fork agrees with both branches. So a foreign log sets
 //! nobody's bounds, gets no vote and is given no entries.
 //!
+//! A group that has a witness can fork while both sides go on running (see `rejoin.rs`). There a
+//! leader is followed only once it has shown a history that reaches its term.
+//!
 //! A member that a majority contradicts is *foreign*. It stops for good, and its caller starts it
 //! again with nothing, which the rejoin rule allows for a minority. Without such a majority, neither
 //! side gives way.
@@ -17,7 +20,7 @@ use snapdex_protocol::status::RejoinObstacle;
 use super::Member;
 use super::history::{self, History, Lineage, TermStart};
 use super::rejoin::SILENCE_TICKS;
-use super::wire::{Greeting, MessageBody};
+use super::wire::{Greeting, MessageBody, RaftMessage};
 
 /// What a comparison depends on, of a member's own log. Entries that only lengthen a term whose
 /// first entry is known to be committed change nothing.
@@ -60,6 +63,28 @@ impl Member {
         let promised = self.pairing.promised_history(to).cloned();
         let greeting = Greeting { history: self.history(), promised };
         self.send(to, MessageBody::Hello { wants_reply, greeting: greeting.into() });
+    }
+
+    /// Greets the followers of a new leader, so that they need not ask for its history.
+    pub(super) fn show_history_as_leader(&mut self) {
+        if self.options.has_witness && self.leadership.is_some() {
+            Vec::from_iter(self.peers()).into_iter().for_each(|peer| self.say_hello(peer, false));
+        }
+    }
+
+    /// Whether `message` is from a leader whose last greeting may be from before a fork.
+    pub(super) fn is_from_uncompared_leader(
+        &self,
+        from: MemberId,
+        term: u64,
+        message: &RaftMessage,
+    ) -> bool {
+        use RaftMessage::{Append, Heartbeat, Snapshot};
+        let shown = self.sessions.get(from).and_then(|session| session.history());
+        self.options.has_witness
+            && matches!(message, Append { .. } | Heartbeat { .. } | Snapshot { .. })
+            && term >= self.raft.term
+            && shown.is_none_or(|history| history.last.term < term)
     }
 
     /// Takes a peer's `Hello`.

@@ -499,6 +499,7 @@ impl Member {
             self.end_leadership();
             self.leadership =
                 leads.map(|_| LeaderState::new(&self.raft, &Vec::from_iter(self.peers())));
+            self.show_history_as_leader();
         }
         self.election.follow(&self.raft);
     }

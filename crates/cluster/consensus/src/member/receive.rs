@@ -144,6 +144,9 @@ impl Member {
         if !message.is_well_formed(term) {
             return;
         }
+        if self.is_from_uncompared_leader(from, term, &message) {
+            return self.say_hello(from, true);
+        }
         if matches!(message, RaftMessage::Heartbeat { .. }) {
             self.send(from, MessageBody::Fitness(self.fitness_report()));
             // The last report may have been lost.

@@ -42,6 +42,8 @@ pub struct SimulatedGroup {
     /// The machines that started on a disk that may be of another history, and have not rejoined.
     /// They may replay it, so the checker leaves them alone.
     pub suspects: BTreeSet<usize>,
+    /// A machine that runs on in an abandoned history, and that the checker leaves alone.
+    pub unjudged: Option<usize>,
     pub now: u64,
 }
 
@@ -92,6 +94,7 @@ impl SimulatedGroup {
             imports: 0,
             abandoned: 0,
             suspects: BTreeSet::new(),
+            unjudged: None,
             now: 0,
         };
         (0..size).for_each(|at| world.start_as(at, origin.clone()));
@@ -424,6 +427,7 @@ impl SimulatedGroup {
         process.unsynced.extend(effects.write);
         process.checkpoint_request = process.checkpoint_request.or(effects.checkpoint_request);
         let is_judged = !self.suspects.contains(&at) || process.member.rejoin.min_term().is_some();
+        let is_judged = is_judged && self.unjudged != Some(at);
         if is_judged {
             self.checker.inspect(&process.member, process.boot);
         }

@@ -120,3 +120,35 @@ fn a_rolled_back_member_makes_no_second_group_with_one_that_was_removed_unawares
     assert!(!world.leads(B) && !world.leads(C));
     world.recover();
 }
+
+/// A and C never restart, so the greetings that they began with are from before the fork.
+#[test]
+fn a_member_that_was_left_out_acknowledges_nothing_for_the_new_history() {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    world.commit();
+    world.run(1);
+    let relied_on = world.checker.backup();
+    split(&mut world, &[&[A, B]]);
+    (0..30).for_each(|_| _ = world.commit());
+    let paused = std::mem::take(&mut world.machines[A]);
+    world.checker.restore(&relied_on);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.commit();
+    world.run_until(|world| !world.checker.is_waiting());
+    assert!(world.leads(C));
+
+    world.machines[B].crash(0);
+    world.packets.clear();
+    world.machines[A] = paused;
+    world.unjudged = Some(A);
+    world.suspects.insert(A);
+    split(&mut world, &[&[A, C]]);
+    let acknowledged = world.checker.acknowledged;
+    (0..50).for_each(|_| world.propose(C));
+    world.run(5);
+    assert_eq!(world.checker.acknowledged, acknowledged);
+    world.recover();
+    assert_eq!(world.abandoned, 1);
+}
