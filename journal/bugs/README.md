@@ -87,10 +87,11 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 ## Hangs
 
 - [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md) **(partly fixed)**
-- [The map elects no leader after most of its voters have lost their folders](map-without-a-usable-copy.md) **(open)**
+- [The map is not made again when no voter has a usable copy](map-without-a-usable-copy.md) **(open)**
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(open)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
 - [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md) **(partly fixed)**
+- [Two stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(open)**
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
@@ -115,10 +116,12 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [After a switchover, the old primary's slot kept all WAL](postgres-demoted-primary-keeps-wal.md)
 - [The slot of a dropped database kept all WAL](postgres-dropped-database-keeps-wal.md)
 - [A healthy relay lost its slot, and every index with it](postgres-healthy-relay-loses-its-slot.md)
+- [Any role could stop searches by holding the lock on `snapdex.indexes`](postgres-held-lock-on-the-catalogue.md)
 - [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
 - [A prepared transaction and a lost index waited for each other](postgres-prepared-beside-a-lost-index.md)
 - [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md)
 - [Any role could stop searches by queueing for the lock on `snapdex.indexes`](postgres-queued-lock-on-the-catalogue.md)
+- [A relay that waited to start kept all WAL](postgres-waiting-relay-keeps-wal.md)
 - [A power cut while the log was being rewritten kept a lone store from ever starting again](power-cut-during-a-log-rewrite.md)
 - [A client with no key could make a node refuse every search](public-routes-read-bodies.md)
 - [A repeated `_source` parameter held a thread for minutes](repeated-source-parameter.md)
@@ -148,6 +151,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)
 - [A replica that had failed went on leading, was never repaired, and gave its state to its peers](failed-replica-is-never-repaired.md)
 - [A node at rest sometimes kept 30% more memory than a fresh one](huge-pages-kept-memory.md)
+- [A member that was left out acknowledged entries of the new history](left-out-member-acknowledged-a-new-history.md)
 - [An `_msearch` outlasted its `timeout`, and `_count` ignored the one in its body](msearch-outlasted-its-timeout.md)
 - [An `ALTER TABLE` that was rolled back stopped every writer of its table](postgres-abandoned-build.md)
 - [A build after a search in the same transaction was refused as too old](postgres-build-after-a-search.md)

@@ -1,6 +1,6 @@
 # A member that was left out acknowledged entries of the new history
 
-Harm: a change to a shard or the map was acknowledged while it was on one disk
+Harm: broken promise
 State: fixed
 
 **How it showed.** A and B commit entries that the database does not rely on yet. A is paused, B comes back with an older disk, and B and C

@@ -16,6 +16,9 @@ old disk. The second run is ruled out only if no commit may omit A before A has 
 *The pause.* A and B have promised each other. If A may then go on with C while B is silent, then B may not answer for a restarted A while C is silent: B sees the same whether A was rebooting, or was committing with C and then rolled back.
 So either a store may restart while another is silent, or a silent store may return after another has died, and not both. The first is kept, because a machine that has lost its power is silent, and rolling restarts are common.
 
+*Five stores.* Since they [make promises too](four-voters-made-no-promises.md), they have the second wait: three are cut off from two, and the cut then moves so that only one of the three
+is in the majority. Before, five stores went on here, but could not survive two down and one restart.
+
 **Fix.** None. These witnesses were considered.
 
 - *The nodes' place in the feed*, as the database is the shards' witness. The feed reaches them only after a commit is acknowledged, so the last commits could be lost, and they cannot be recomputed.
@@ -25,6 +28,6 @@ So either a store may restart while another is silent, or a silent store may ret
   The same record would replace the promises. But commits would wait for the slowest store until the map had been changed, and for ever while it had no leader. The map would also have to be as durable as the stores,
   and it cannot be, since it may be emptied and now has the stores as its own witness. It needs a small durable register of its own on the nodes.
 
-**Test.** `cleanup::operators` shows the wait, and that `vouch` ends it. Both scripts are in `tests/known-issues/recovery`, and are expected to fail.
+**Test.** `cleanup::operators` shows the wait, and that `vouch` ends it. Both scripts are in `tests/known-issues/recovery`, and are expected to fail, as is `three_of_five_that_never_stopped_go_on_when_a_partition_moves` in the consensus simulation.
 
 **Cost.** None.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Two nodes come back empty, and the third with its file of the map damaged. The map could be made again, but it never has a leader."""
+"""Two nodes come back empty, and the third with its file of the map damaged. The map could be made again, but every voter waits for another's copy."""
 import shutil
 import time
 from pathlib import Path
@@ -25,7 +25,7 @@ def check(c):
     try:
         c.wait_green(75)
     except TimeoutError:
-        raise AssertionError(f"every node has been up for 75 s, and: {c.http('GET', '/_cluster/health')[1]['problems']}") from None
+        raise AssertionError(f"every node has been up for 75 s: {c.log(c.nodes[0]).splitlines()[-1]}") from None
 
 
 run(check)

@@ -6,6 +6,7 @@ use super::scenarios::{
 };
 use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
+use crate::{Options, StartMode};
 
 /// Has the failure detectors of A and B say which members are down, and lets them act on it.
 fn observe(world: &mut SimulatedGroup, down: &[usize]) {
@@ -199,4 +200,19 @@ fn a_voter_that_is_silent_only_in_this_group_counts_as_down() {
     restart(&mut world, B);
     world.commit();
     world.recover();
+}
+
+/// This shows an open bug: see `journal/bugs/stores-wait-for-a-third.md`.
+#[test]
+#[should_panic]
+fn three_of_five_that_never_stopped_go_on_when_a_partition_moves() {
+    let mut world = SimulatedGroup::new(0, 5, Options::default(), StartMode::New);
+    world.commit();
+    split(&mut world, &[&[0, 1, 2], &[3, 4]]);
+    (0..3).for_each(|at| world.member(at).unwrap().set_down(&[id(3), id(4)]));
+    world.run(2);
+    split(&mut world, &[&[2, 3, 4]]);
+    (2..5).for_each(|at| world.member(at).unwrap().set_down(&[id(0), id(1)]));
+    world.run(3);
+    world.commit();
 }
