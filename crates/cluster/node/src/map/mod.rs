@@ -14,6 +14,7 @@ mod applier;
 mod bootstrap;
 mod changes;
 mod joining;
+mod pending_proposal;
 mod stalled_copies;
 
 use std::path::{Path, PathBuf};
@@ -38,6 +39,7 @@ use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
 pub use self::joining::{ask_leader, discover_cluster, follow_seeds, stay_registered};
+use self::pending_proposal::PendingProposal;
 use crate::raft_group_helpers;
 use crate::witness::{Testimony, Witness};
 
@@ -73,7 +75,7 @@ pub struct MapGroupMember {
     /// The last term in which this member began an epoch of the map, or 0.
     epoch_term: AtomicU64,
     /// Held from reading the map until the next has been applied.
-    editing: Mutex<()>,
+    editing: Mutex<PendingProposal>,
 }
 
 impl MapVoter {
@@ -217,7 +219,8 @@ impl MapGroupMember {
         &self,
         change: impl FnOnce(&mut ClusterMap) -> T,
     ) -> Result<(T, Arc<ClusterMap>), NotLeader> {
-        let _editing = self.editing.lock().await;
+        let mut pending = self.editing.lock().await;
+        pending.settle().await;
         let held = self.copy.get().id();
         let (before, term) = self.read().await?;
 
@@ -230,7 +233,7 @@ impl MapGroupMember {
         let mut after = before;
         if map != unchanged {
             let entry = postcard::to_stdvec(&map).expect("plain data always encodes");
-            let proposed = self.group.propose(entry.into(), Some(term)).await;
+            let proposed = pending.wait_for(self.group.propose(entry.into(), Some(term))).await;
             after = self.map_at(proposed.map_err(|_| self.not_leader())?).await?;
             self.epoch_term.store(term, Relaxed);
         }

@@ -204,7 +204,7 @@ fn a_voter_that_is_silent_only_in_this_group_counts_as_down() {
 
 /// This shows an open bug: see `journal/bugs/stores-wait-for-a-third.md`.
 #[test]
-#[should_panic]
+#[should_panic(expected = "the group is stuck")]
 fn three_of_five_that_never_stopped_go_on_when_a_partition_moves() {
     let mut world = SimulatedGroup::new(0, 5, Options::default(), StartMode::New);
     world.commit();
