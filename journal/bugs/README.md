@@ -95,6 +95,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
+- [A change that was cancelled forked the map, and its leader never changed it again](cancelled-change-forked-the-map.md)
 - [Keys that were chosen to share a bucket stopped their shard's commits](chosen-keys-shared-a-bucket.md)
 - [Another cluster of the same name, or a copy of the cluster, broke the original's indexes](cluster-has-no-identity.md)
 - [A node that was cut off from the database opened no pin, ended no long search, and made the feed grow](cut-off-node-relayed-only-snapshots.md)
@@ -180,6 +181,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 - [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md) **(partly fixed)**
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
+- [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)
 - [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
 - [A test ran `verify` while PostgreSQL was still recovering](test-verified-during-recovery.md)

@@ -11,6 +11,9 @@ use crate::answer_summaries;
 use crate::command::TABLE;
 use crate::scenario_cluster::ScenarioCluster;
 
+/// How a search that the index cannot answer is printed.
+pub const UNAVAILABLE: &str = "HTTP 503 unavailable_shards_exception";
+
 pub struct Token {
     pub text: String,
     /// For a transaction's token, a scan of each table by the statement that made it. A later scan
@@ -41,20 +44,28 @@ impl ScenarioCluster {
         body: &str,
         at: Option<&Token>,
         with_scores: bool,
+        may_be_refused: bool,
     ) -> Result<String> {
         let request = at.map_or(Ok(body.into()), |token| token.add_to(body))?;
-        self.ask_every_node(&format!("/{table}/_search"), &request, |answer| {
-            expect_same_answer(answer, &self.scan(table, body, at)?)?;
-            Ok(answer_summaries::answer(answer, with_scores))
-        })
+        let mut answers =
+            self.ask_every_node(&format!("/{table}/_search"), &request, |answer| {
+                expect_same_answer(answer, &self.scan(table, body, at)?)?;
+                Ok(answer_summaries::answer(answer, with_scores))
+            })?;
+        // A repair may end between two nodes' answers.
+        if may_be_refused && answers.len() > 1 {
+            answers.remove(UNAVAILABLE);
+        }
+        agreed(answers)
     }
 
     pub fn count(&self) -> Result<String> {
-        self.ask_every_node(&format!("/{TABLE}/_count"), "", |answer| {
+        let answers = self.ask_every_node(&format!("/{TABLE}/_count"), "", |answer| {
             let rows = self.cluster.sql()?.value(&format!("SELECT count(*) FROM {TABLE}"))?;
             ensure!(answer["count"] == rows.parse::<u64>()?, "{answer}, but there are {rows} rows");
             Ok(rows)
-        })
+        })?;
+        agreed(answers)
     }
 
     /// The new token, or the refusal.
@@ -114,7 +125,7 @@ impl ScenarioCluster {
         path: &str,
         body: &str,
         check: impl Fn(&Value) -> Result<String>,
-    ) -> Result<String> {
+    ) -> Result<BTreeSet<String>> {
         let mut answers = BTreeSet::new();
         for node in self.nodes() {
             let response = node.post(path, body)?;
@@ -124,9 +135,13 @@ impl ScenarioCluster {
                 _ => refusal(&response)?,
             });
         }
-        ensure!(answers.len() == 1, "the nodes disagree: {answers:?}");
-        Ok(answers.into_iter().collect())
+        Ok(answers)
     }
+}
+
+fn agreed(answers: BTreeSet<String>) -> Result<String> {
+    ensure!(answers.len() == 1, "the nodes disagree: {answers:?}");
+    Ok(answers.into_iter().collect())
 }
 
 /// The status and the type of an error, which must have OpenSearch's shape.

@@ -13,7 +13,7 @@ use snapdex_tests::{Database, Sql, sqlstate, wait_for};
 
 use crate::answer_summaries;
 use crate::command::{Command, Fault, TABLE, index_body};
-use crate::requests::Token;
+use crate::requests::{Token, UNAVAILABLE};
 use crate::scenario_cluster::ScenarioCluster;
 use crate::session::Session;
 
@@ -72,7 +72,11 @@ impl Scenario {
             Command::Search { body, table, at } => {
                 let table = table.as_deref().unwrap_or(TABLE);
                 let body = body.as_deref();
-                return self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
+                let outcome = self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
+                return match tags.contains("may_be_refused") {
+                    true => self.allow_refusal(outcome),
+                    false => outcome,
+                };
             }
             Command::Count => return self.stage.count(),
             Command::Verify(table) => {
@@ -82,6 +86,7 @@ impl Scenario {
                 let status = self.stage.cluster.status()?;
                 return Ok(status.pointer(path).unwrap_or(&Value::Null).to_string());
             }
+            Command::Says(_) if tags.contains("if_refused") && self.last_error.is_empty() => {}
             Command::Says(words) => ensure!(self.last_error.contains(words), "{}", self.last_error),
             Command::Logged(words) => {
                 let log = self.stage.cluster.dir().join("logs/store-1.log");
@@ -202,13 +207,29 @@ impl Scenario {
         let with_scores = tags.contains("scores");
         if who == SHARED {
             let token = at.map(|name| self.token(name)).transpose()?;
-            return self.stage.search(table, body, token, with_scores);
+            let may_be_refused = tags.contains("may_be_refused");
+            return self.stage.search(table, body, token, with_scores, may_be_refused);
         }
         let table = table.to_owned();
         let body = body.to_owned();
         let answer =
             self.session(who)?.run(move |sql: &mut Sql| sql.checked_search(&table, &body))?;
         Ok(answer_summaries::answer(&answer, with_scores))
+    }
+
+    /// Prints alike an answer, which has been compared with a scan, and "the index is unavailable".
+    fn allow_refusal(&mut self, outcome: Result<String>) -> Result<String> {
+        self.last_error.clear();
+        match outcome {
+            Err(error) if sqlstate(&error) == Some("57014") => {
+                self.last_error = format!("{:?}", error.root_cause());
+            }
+            outcome => {
+                let printed = outcome?;
+                ensure!(printed == UNAVAILABLE || !printed.starts_with("HTTP"), "{printed}");
+            }
+        }
+        Ok("right or refused".into())
     }
 
     fn create_index(&mut self, who: &str, table: &str, body: &Value) -> Result<()> {
