@@ -60,6 +60,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Crashes
 
+- [Two threads panicked in processes that then restarted themselves](panics-before-a-restart.md) **(open)**
 - [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
 - [The feed grew without limit behind two followers that had lost their links with the database](feed-grew-behind-cut-off-followers.md)
 - [One request from a member could stop every node for good, or exhaust a process](members-requests-were-unchecked.md)
