@@ -182,6 +182,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 - [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md) **(partly fixed)**
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
+- [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
 - [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)
 - [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)

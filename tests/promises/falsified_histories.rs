@@ -156,6 +156,22 @@ fn a_row_that_is_lost() {
 }
 
 #[test]
+fn a_commit_acknowledged_by_a_node_that_missed_one_of_its_lane() {
+    expect(Promise::Majority, "", |record| {
+        let missed = seen_commit(record).clone();
+        let mut all = record.transactions.iter();
+        let next = all.find(|it| {
+            it.outcome == TransactionOutcome::Acknowledged
+                && it.began > missed.end.until
+                && it.parents.keys().any(|lane| missed.parents.contains_key(lane))
+        });
+        let Transaction { began, end, .. } = *next.unwrap();
+        record.outages.push(TimeSpan { from: began - 1, until: end.until + 1 });
+        record.lags.insert(began - 1, TimeSpan { from: missed.began, until: missed.end.until });
+    });
+}
+
+#[test]
 fn a_commit_acknowledged_without_a_majority() {
     expect(Promise::Majority, "", |record| {
         let Transaction { began, end, .. } = *seen_commit(record);

@@ -40,6 +40,10 @@ pub struct RunHistory {
     pub errors: Vec<(Micros, RequestKind, RequestError)>,
     /// When every shard, or the database, certainly had no majority.
     pub outages: Vec<TimeSpan>,
+    /// For each outage in which only a lagging node and one with an old disk could meet, by its start:
+    /// when the first was certainly missing commits. The shards that had none then may go on.
+    #[serde(default)]
+    pub lags: BTreeMap<Micros, TimeSpan>,
     /// When the index may have been missing, because it was being built again.
     pub rebuilds: Vec<TimeSpan>,
     /// When a new index may have been taking over from the old, which leaves no gap.
@@ -374,6 +378,22 @@ impl RunHistory {
     /// Whether `read` named a pin.
     pub fn is_pinned(&self, read: &RecordedRead) -> bool {
         read.token.and_then(|token| self.tokens.get(&token)).is_some_and(|it| it.maker.is_none())
+    }
+
+    /// The outage, if any, that should have kept `transaction` from being durable by `at`.
+    pub fn outage_around(&self, transaction: &Transaction, at: Micros) -> Option<&TimeSpan> {
+        // Every transaction changes the heads of its lanes, so two in one lane have a shard in common.
+        let follows_a_commit_in = |lag: &TimeSpan| {
+            self.transactions.iter().any(|missed| {
+                missed.outcome == TransactionOutcome::Acknowledged
+                    && lag.from <= missed.began
+                    && missed.end.until <= lag.until
+                    && missed.parents.keys().any(|lane| transaction.parents.contains_key(lane))
+            })
+        };
+        let mut around =
+            self.outages.iter().filter(|it| it.from < transaction.began && at < it.until);
+        around.find(|it| self.lags.get(&it.from).is_none_or(follows_a_commit_in))
     }
 
     /// The reads that were answered.

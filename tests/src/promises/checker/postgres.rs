@@ -27,9 +27,8 @@ pub fn check(record: &RunHistory, postgres: &PostgresEvents, verdict: &mut Check
     }
     for transaction in &record.transactions {
         let stamp = transaction.stamp;
-        let began = transaction.began;
         let Some(&at) = postgres.prepared.get(&stamp) else { continue };
-        if let Some(outage) = record.outages.iter().find(|it| it.from < began && at < it.until) {
+        if let Some(outage) = record.outage_around(transaction, at) {
             let evidence = format!("{stamp} began, and was prepared, within {outage:?}");
             verdict.broken_at(Promise::Majority, at, evidence);
         }

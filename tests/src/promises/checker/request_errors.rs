@@ -30,8 +30,8 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
             verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
         }
     }
-    for Transaction { stamp, began, end, outcome, .. } in &record.transactions {
-        let within = record.outages.iter().find(|it| it.from < *began && end.until < it.until);
+    for transaction @ Transaction { stamp, end, outcome, .. } in &record.transactions {
+        let within = record.outage_around(transaction, end.until);
         if let (TransactionOutcome::Acknowledged, Some(outage)) = (outcome, within) {
             let evidence = format!("{stamp} began, and was acknowledged, within {outage:?}");
             verdict.broken_at(Promise::Majority, end.until, evidence);

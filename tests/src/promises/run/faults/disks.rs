@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::postgres::ending_the_relay;
 use super::{FaultInjector, copy_folder, names, ways, without};
+use crate::promises::history::Micros;
 use crate::promises::history::ProcessFaultState;
 use crate::promises::run::{Fault, HASTY};
 use crate::{DiskBehavior, Signal};
@@ -72,9 +73,10 @@ impl FaultInjector<'_> {
         let copy = (!empty).then(|| self.older_copy(forgetter)).transpose()?;
         self.note(Fault::StaleDiskElection, &["lagging", laggard]);
         self.cut([ways(&[laggard], all), ways(all, &[laggard])].concat());
+        let lags_from = self.shared.now();
         self.progress(&[laggard])?;
         self.idle(1000);
-        self.forget(laggard, forgetter, keepers, copy, all)
+        self.forget(laggard, lags_from, forgetter, keepers, copy, all)
     }
 
     /// Cuts off the `keepers`, and gives `forgetter` the folder `copy` or else an empty one. It can
@@ -82,11 +84,13 @@ impl FaultInjector<'_> {
     pub(super) fn forget(
         &mut self,
         laggard: &str,
+        lags_from: Micros,
         forgetter: &str,
         keepers: &[&str],
         copy: Option<PathBuf>,
         all: &[&str],
     ) -> Result<()> {
+        let lag = self.shared.since(lags_from);
         let witness = self.witness();
         let rest = without(all, keepers);
         self.note(
@@ -111,7 +115,13 @@ impl FaultInjector<'_> {
             Ok(())
         };
         if keepers.len() == 1 {
-            return self.hold_outage(witness, undo);
+            self.hold_outage(witness, undo)?;
+            if self.nodes().contains(&laggard) {
+                let mut record = self.shared.record();
+                let began = record.outages.last().expect("it has just been recorded").from;
+                record.lags.insert(began, lag);
+            }
+            return Ok(());
         }
         thread::sleep(HASTY);
         undo(self)

@@ -116,6 +116,7 @@ impl<'a> FaultInjector<'a> {
             true => self.kill(absent)?,
             false => self.cut(isolating(absent)),
         }
+        let mut lags_from = self.shared.now();
         self.goes_on_without(absent)?;
 
         self.note(Fault::StalePairingPromise, &["copying", forgetter]);
@@ -138,11 +139,19 @@ impl<'a> FaultInjector<'a> {
             laggard = others[1];
             self.note(Fault::StalePairingPromise, &["lagging", laggard]);
             self.cut(isolating(laggard));
+            lags_from = self.shared.now();
             self.progress(&[laggard])?;
         }
         self.idle(1000);
         let copy = self.rng.random_bool(0.7).then_some(copy);
-        self.forget(laggard, forgetter, &without(&peers, &[laggard, forgetter]), copy, all)
+        self.forget(
+            laggard,
+            lags_from,
+            forgetter,
+            &without(&peers, &[laggard, forgetter]),
+            copy,
+            all,
+        )
     }
 
     /// Often leaves `second`, which has just been killed while `first` is away, down for some seconds:
