@@ -7,7 +7,7 @@ State: fixed
 
 **Cause.** With [the database as a witness](intact-majority-waited-for-vouch.md), those two may go on with a shard of which one provably has every commit. The lag had lasted a quarter of a second, and the checker forbade all commits.
 
-**Fix.** Among nodes, it now forbids a commit if any of its lanes had one while the node lagged. The probe's lane always has, and the probe tries to commit in every such outage. Among stores it still forbids all. The faults and seeds are the same.
+**Fix.** Among nodes, it now forbids a commit if any of its lanes had one that began and was acknowledged while the node lagged. The probe's lane always has, and the probe tries to commit in every such outage. Among stores it still forbids all. The faults and seeds are the same.
 
 **Test.** `a_commit_acknowledged_by_a_node_that_missed_one_of_its_lane` shows that the check can fail.
 

@@ -41,7 +41,7 @@ pub struct RunHistory {
     /// When every shard, or the database, certainly had no majority.
     pub outages: Vec<TimeSpan>,
     /// For each outage in which only a lagging node and one with an old disk could meet, by its start:
-    /// when the first was certainly missing commits. The shards that had none then may go on.
+    /// when both were certainly missing commits. The shards that had none then may go on.
     #[serde(default)]
     pub lags: BTreeMap<Micros, TimeSpan>,
     /// When the index may have been missing, because it was being built again.
@@ -383,6 +383,7 @@ impl RunHistory {
     /// The outage, if any, that should have kept `transaction` from being durable by `at`.
     pub fn outage_around(&self, transaction: &Transaction, at: Micros) -> Option<&TimeSpan> {
         // Every transaction changes the heads of its lanes, so two in one lane have a shard in common.
+        // One that began before the lag may have sent that change in time, so it does not count.
         let follows_a_commit_in = |lag: &TimeSpan| {
             self.transactions.iter().any(|missed| {
                 missed.outcome == TransactionOutcome::Acknowledged

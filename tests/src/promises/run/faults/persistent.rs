@@ -116,7 +116,6 @@ impl<'a> FaultInjector<'a> {
             true => self.kill(absent)?,
             false => self.cut(isolating(absent)),
         }
-        let mut lags_from = self.shared.now();
         self.goes_on_without(absent)?;
 
         self.note(Fault::StalePairingPromise, &["copying", forgetter]);
@@ -124,6 +123,7 @@ impl<'a> FaultInjector<'a> {
         _ = fs::remove_dir_all(&copy);
         self.kill(forgetter)?;
         copy_folder(&self.cluster.process(forgetter)?.dir, &copy)?;
+        let mut lags_from = self.shared.now();
         self.stay_down_beside(absent, forgetter)?;
         self.restart(forgetter)?;
         self.goes_on_without(absent)?;
