@@ -1,21 +1,20 @@
-//! Shows that the checker can fail. Each test takes the history of a real run that kept every promise,
-//! falsifies it, and expects the checker to report the right violation.
+//! Shows that the checker can fail. Each test takes a scripted history that keeps every promise, falsifies
+//! it, and expects the checker to report the right violation.
 
 use std::sync::LazyLock;
 
 use snapdex_tests::promises::history::*;
 use snapdex_tests::promises::table::Row;
-use snapdex_tests::promises::{Fault, Promise, judge, timeline};
+use snapdex_tests::promises::{Promise, judge, scripted};
 
-static RECORD: LazyLock<RunHistory> = LazyLock::new(|| super::check(6, &[Fault::KillLeader]));
+static RECORD: LazyLock<RunHistory> = LazyLock::new(|| blameless(scripted::plain()));
 
-/// Of a run with a large table, and both questions.
-static WIDE: LazyLock<RunHistory> = LazyLock::new(|| super::check(10_018, &[Fault::KillOne]));
-
-/// Of a run with reports, many pins and routing by zone.
-static REPORTS: LazyLock<RunHistory> = LazyLock::new(|| {
-    super::check(200_007, &[Fault::StalePairingPromise, Fault::StalePairingPromise])
-});
+/// Makes sure that every violation which a test finds is due to its falsification.
+pub fn blameless(record: RunHistory) -> RunHistory {
+    let found = judge(&record);
+    assert!(found.is_empty(), "{:#?}", &found[..found.len().min(5)]);
+    record
+}
 
 #[track_caller]
 fn expect(promise: Promise, words: &str, doctor: impl FnOnce(&mut RunHistory)) {
@@ -82,12 +81,6 @@ fn show_abort_as(outcome: TransactionOutcome, record: &mut RunHistory) {
     let lane = *aborted.parents.keys().next().unwrap();
     let stamp = aborted.stamp;
     answer(last(record, is_fresh)).lanes.get_mut(&lane).unwrap().head = stamp;
-}
-
-#[test]
-fn a_record_survives_being_kept() {
-    let kept = serde_json::to_vec(&*RECORD).unwrap();
-    assert!(judge(&serde_json::from_slice(&kept).unwrap()).is_empty());
 }
 
 #[test]
@@ -169,6 +162,21 @@ fn a_commit_acknowledged_by_a_node_that_missed_one_of_its_lane() {
         record.outages.push(TimeSpan { from: began - 1, until: end.until + 1 });
         record.lags.insert(began - 1, TimeSpan { from: missed.began, until: missed.end.until });
     });
+}
+
+#[test]
+fn a_commit_to_a_lane_that_a_lagging_node_has_not_missed_is_allowed() {
+    let mut record = RECORD.clone();
+    let missed = seen_commit(&mut record).clone();
+    let next = record.transactions.iter().find(|it| {
+        it.outcome == TransactionOutcome::Acknowledged
+            && it.began > missed.end.until
+            && it.parents.keys().all(|lane| !missed.parents.contains_key(lane))
+    });
+    let Transaction { began, end, .. } = *next.unwrap();
+    record.outages.push(TimeSpan { from: began - 1, until: end.until + 1 });
+    record.lags.insert(began - 1, TimeSpan { from: missed.began, until: missed.end.until });
+    expect_of(&blameless(record), Promise::Majority, "", |record| record.lags.clear());
 }
 
 #[test]
@@ -344,9 +352,9 @@ fn a_ranked_answer_with_a_wrong_order_score_or_count() {
     fn hits(record: &mut RunHistory) -> &mut [(Row, f64)] {
         &mut ranked(record).page.as_mut().unwrap().hits
     }
-    expect_of(&WIDE, Promise::Exact, "the hits", |it| hits(it).swap(0, 1));
-    expect_of(&WIDE, Promise::Exact, "scores", |it| hits(it)[0].1 += 1e-4);
-    expect_of(&WIDE, Promise::Exact, "lane 7 has", |record| {
+    expect(Promise::Exact, "the hits", |it| hits(it).swap(0, 1));
+    expect(Promise::Exact, "scores", |it| hits(it)[0].1 += 1e-4);
+    expect(Promise::Exact, "lane 7 has", |record| {
         ranked(record).lanes.get_mut(&7).unwrap().rows += 1
     });
 }
@@ -360,9 +368,9 @@ fn a_report_that_is_wrong_in_any_part() {
             .find(|it| it.page.hits.len() > 1 && it.aggregations.contains("doc_count\":"))
             .unwrap()
     }
-    expect_of(&REPORTS, Promise::Exact, "the total", |it| report(it).page.total += 1);
-    expect_of(&REPORTS, Promise::Exact, "the hits", |it| report(it).page.hits.swap(0, 1));
-    expect_of(&REPORTS, Promise::Exact, "the aggregations", |record| {
+    expect(Promise::Exact, "the total", |it| report(it).page.total += 1);
+    expect(Promise::Exact, "the hits", |it| report(it).page.hits.swap(0, 1));
+    expect(Promise::Exact, "the aggregations", |record| {
         let text = &mut report(record).aggregations;
         *text = text.replacen("doc_count\":", "doc_count\":1", 1);
     });
@@ -370,7 +378,7 @@ fn a_report_that_is_wrong_in_any_part() {
 
 #[test]
 fn a_large_run_that_never_reached_the_cache() {
-    expect_of(&WIDE, Promise::Enough, "cache hits", |record| record.cache_hits = 0);
+    expect(Promise::Enough, "cache hits", |record| record.cache_hits = 0);
 }
 
 #[test]
@@ -391,14 +399,4 @@ fn a_disk_that_is_called_full_while_there_is_room() {
             RequestError::Sql("53100".into(), String::new()),
         ));
     });
-}
-
-#[test]
-fn the_timeline_shows_the_fault_and_the_violation() {
-    let mut record = RECORD.clone();
-    last(&mut record, is_fresh).reply = Err(RequestError::Malformed("<html>".into()));
-    let picture = timeline("a run", &record, &judge(&record));
-    for words in ["KillLeader", "store-1", "<title>down", "Errors: Malformed(\"&lt;html>"] {
-        assert!(picture.contains(words), "it lacks {words}");
-    }
 }

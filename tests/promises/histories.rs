@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use snapdex_tests::promises::Fault::{self, *};
 use snapdex_tests::promises::history::*;
-use snapdex_tests::promises::{FaultSchedule, Promise, RunPlan};
+use snapdex_tests::promises::{FaultSchedule, Promise, RunPlan, scripted};
 
-use crate::falsified_histories::{expect_of, is_fresh, last};
+use crate::falsified_histories::{blameless, expect_of, is_fresh, last};
 
 const FAULTS: [Fault; 9] = [
     Backup,
@@ -20,11 +20,11 @@ const FAULTS: [Fault; 9] = [
     KillLeader,
 ];
 
-static RECORD: LazyLock<RunHistory> = LazyLock::new(|| super::check(1, &FAULTS));
+static RECORD: LazyLock<RunHistory> = LazyLock::new(|| blameless(scripted::with_restores()));
 
 #[test]
 fn they_hold_with_the_stand_in() {
-    assert_eq!(RECORD.restores.len(), 2);
+    assert_eq!(super::check(1, &FAULTS).restores.len(), 2);
 }
 
 #[test]

@@ -10,7 +10,12 @@ mod postgres;
 use std::path::Path;
 
 use snapdex_tests::promises::Fault::{self, *};
-use snapdex_tests::promises::{self, FaultSchedule, RunHistory, RunPlan, RunStatistics};
+use snapdex_tests::promises::history::RequestError;
+use snapdex_tests::promises::{
+    self, FaultSchedule, RunHistory, RunPlan, RunStatistics, judge, timeline,
+};
+
+use falsified_histories::{is_fresh, last};
 
 fn check(seed: u64, faults: &[Fault]) -> RunHistory {
     run(RunPlan { seed, schedule: FaultSchedule::Listed(faults.to_vec()), postgres: false })
@@ -21,6 +26,31 @@ fn run(plan: RunPlan) -> RunHistory {
     let record = promises::check(&plan, &keep).unwrap_or_else(|error| panic!("{error:#}"));
     println!("{plan}: {}", RunStatistics::of(&record));
     record
+}
+
+#[test]
+fn a_record_survives_being_kept_and_its_timeline_shows_the_fault_and_a_violation() {
+    let mut record = check(6, &[KillLeader]);
+    let kept = serde_json::to_vec(&record).unwrap();
+    assert!(judge(&serde_json::from_slice(&kept).unwrap()).is_empty());
+
+    last(&mut record, is_fresh).reply = Err(RequestError::Malformed("<html>".into()));
+    let picture = timeline("a run", &record, &judge(&record));
+    for words in ["KillLeader", "store-1", "<title>down", "Errors: Malformed(\"&lt;html>"] {
+        assert!(picture.contains(words), "it lacks {words}");
+    }
+}
+
+#[test]
+fn they_hold_with_a_large_table_and_both_questions() {
+    let record = check(10_018, &[KillOne]);
+    assert!(record.cache_hits_due > 0);
+    assert!(RunStatistics::of(&record).get("ranked answers") > 0);
+}
+
+#[test]
+fn they_hold_with_reports_many_pins_and_stale_pairing_promises() {
+    assert!(check(200_007, &[StalePairingPromise, StalePairingPromise]).reports_due > 0);
 }
 
 #[test]

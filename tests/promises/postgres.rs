@@ -5,14 +5,19 @@ use std::sync::LazyLock;
 use snapdex_tests::promises::Fault::{self, *};
 use snapdex_tests::promises::extra_search::{ExtraSearchAtSnapshot, HitOrder, TextMatchMode};
 use snapdex_tests::promises::history::*;
-use snapdex_tests::promises::{FaultSchedule, Promise, RunPlan, RunStatistics};
+use snapdex_tests::promises::{FaultSchedule, Promise, RunPlan, RunStatistics, scripted};
 
-use crate::falsified_histories::{expect_of, is_fresh, last};
+use crate::falsified_histories::{blameless, expect_of, is_fresh, last};
 
-static RECORD: LazyLock<RunHistory> = LazyLock::new(|| check(30_006, &[StopRelay, KillOne]));
+static RECORD: LazyLock<RunHistory> = LazyLock::new(|| blameless(scripted::with_postgres()));
 
 fn check(seed: u64, faults: &[Fault]) -> RunHistory {
     super::run(RunPlan { seed, schedule: FaultSchedule::Listed(faults.to_vec()), postgres: true })
+}
+
+#[test]
+fn they_hold_when_the_relay_is_stopped() {
+    assert!(check(30_006, &[StopRelay, KillOne]).extra_searches_due > 0);
 }
 
 #[test]

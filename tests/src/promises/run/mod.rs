@@ -17,6 +17,7 @@ mod postgres_maintenance;
 mod raw_pg_client;
 mod read_query;
 mod readers;
+pub mod scripted;
 mod writer;
 
 use std::collections::BTreeSet;
