@@ -123,8 +123,9 @@ fn noise_in_postgres_messages() -> Result<()> {
 #[test]
 fn noise_in_peer_frames() -> Result<()> {
     let frame = |kind: u8, method: u16, key: &mut FrameKey| {
-        let rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], &[0xff; 30]].concat();
-        [&(rest.len() as u32).to_le_bytes()[..], &key.sign(&rest), &rest].concat()
+        let mut rest = [&[kind], &method.to_le_bytes()[..], &[1; 8], &[0xff; 30]].concat();
+        let tag = key.seal(&mut rest);
+        [&(rest.len() as u32).to_le_bytes()[..], tag.as_ref(), &rest].concat()
     };
     survives(|cluster, _| {
         let mut random = Random::new(1);

@@ -1,5 +1,6 @@
 //! The transport, over real sockets.
 
+use std::iter::zip;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -226,8 +227,12 @@ async fn a_stranger_who_passes_a_handshake_on_cannot_speak_on_the_connection() {
     let (_, _caller, callee) = intercept(&cluster, "once").await;
     send_last(callee, &recorded).await;
     let (_, mut caller, callee) = intercept(&cluster, "keep").await;
-    let request = read_frame(&mut caller).await;
-    send_last(callee, &[request.strip_suffix(b"keep").unwrap(), b"drop"].concat()).await;
+    let mut request = read_frame(&mut caller).await;
+    // Under a stream cipher with no tag, this would turn one word into the other.
+    for (byte, (old, new)) in zip(request.last_chunk_mut::<4>().unwrap(), zip(b"keep", b"drop")) {
+        *byte ^= old ^ new;
+    }
+    send_last(callee, &request).await;
     assert!(served.try_recv().is_err());
 
     // It answers the caller with the caller's own frame.
@@ -235,6 +240,24 @@ async fn a_stranger_who_passes_a_handshake_on_cannot_speak_on_the_connection() {
     let request = read_frame(&mut caller).await;
     caller.write_all(&request).await.unwrap();
     assert!(call.await.unwrap().unwrap_err().contains("the wrong signature"));
+}
+
+#[tokio::test]
+async fn a_stranger_who_passes_a_connection_on_cannot_read_it() {
+    let (listener, cluster) = listen().await;
+    tokio::spawn(echoing().serve(listener, &cluster));
+    let secret = "top secret";
+    let (call, mut caller, mut callee) = intercept(&cluster, secret).await;
+    let request = read_frame(&mut caller).await;
+    callee.write_all(&request).await.unwrap();
+    let reply = read_frame(&mut callee).await;
+    caller.write_all(&reply).await.unwrap();
+    for frame in [request, reply] {
+        assert!(!String::from_utf8_lossy(&frame).contains(secret));
+    }
+    // A heartbeat may have come first, so the rest is passed on too.
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await });
+    assert!(call.await.unwrap().is_ok());
 }
 
 /// Whoever holds an address can pass such a caller's connection on to any member.

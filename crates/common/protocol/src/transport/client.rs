@@ -18,11 +18,11 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::encryption::FrameKeys;
 use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
-use super::signing::FrameKeys;
 use super::{Channel, Message, Request, handshake};
 use crate::identity::Sighting;
 use crate::{Cluster, Member, MemberId, essential};

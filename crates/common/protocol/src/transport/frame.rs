@@ -4,8 +4,8 @@
 //! length u32 | tag, 16 bytes | kind u8 | method u16 | call u64 | postcard body
 //! ```
 //!
-//! A frame may be queued before there is a connection, so its [tag](super::signing) is filled in only
-//! when it is written.
+//! A frame may be queued before there is a connection, so it is [encrypted](super::encryption), and its
+//! tag is filled in, only when it is written.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,9 +16,9 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
+use super::encryption::{FrameKey, FrameKeys, TAG_BYTES};
 use super::keepalive::Keepalive;
 use super::outbox::Outbox;
-use super::signing::{FrameKey, FrameKeys, TAG_BYTES};
 
 const PREFIX_BYTES: usize = 4 + TAG_BYTES;
 const HEADER_BYTES: usize = 11;
@@ -83,13 +83,13 @@ pub fn encode(kind: FrameKind, method: u16, call: u64, body: &impl Serialize) ->
     Some(frame)
 }
 
-/// Fills in the tags of some whole frames.
-pub fn sign_all(mut frames: &mut [u8], key: &mut FrameKey) {
+/// Encrypts some whole frames, and fills in their tags.
+pub fn seal_all(mut frames: &mut [u8], key: &mut FrameKey) {
     while let Some((length, rest)) = frames.split_first_chunk_mut() {
         let (tag, rest) = rest.split_at_mut(TAG_BYTES);
         let content;
         (content, frames) = rest.split_at_mut(u32::from_le_bytes(*length) as usize);
-        tag.copy_from_slice(&key.sign(content));
+        tag.copy_from_slice(key.seal(content).as_ref());
     }
 }
 
@@ -106,8 +106,9 @@ fn decode(buffer: &mut BytesMut, key: &mut FrameKey) -> io::Result<Option<Frame>
         return Ok(None);
     }
     buffer.advance(PREFIX_BYTES);
-    let mut body = buffer.split_to(length).freeze();
-    key.verify(&body, &tag)?;
+    let mut body = buffer.split_to(length);
+    key.open(&mut body, tag)?;
+    let mut body = body.freeze();
     let kind = *[
         FrameKind::Heartbeat,
         FrameKind::Message,

@@ -15,8 +15,8 @@
 //! Two clusters may have the same name and secret, so frames also need the same id (see
 //! `identity`). Each side learns the other's even if they differ.
 //!
-//! The frames that follow are [signed](super::signing) with keys that are derived as the proofs are.
-//! They are not encrypted.
+//! The frames that follow are [encrypted](super::encryption), with keys that are derived as the
+//! proofs are.
 
 use std::io;
 
@@ -28,14 +28,14 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Channel;
+use super::encryption::{FrameKey, FrameKeys};
 use super::keepalive::SILENCE_TIMEOUT;
-use super::signing::{FrameKey, FrameKeys};
 use crate::identity::{Affiliation, Role};
 use crate::secret::random_bytes;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 9;
+const VERSION: u16 = 10;
 /// The magic and the version, which begin the greeting of every release.
 const PREAMBLE_BYTES: usize = 10;
 const NONCE_BYTES: usize = 32;
@@ -200,7 +200,7 @@ fn proof(cluster: &Cluster, side: &str, caller: &Greeting, callee: &Greeting) ->
 }
 
 fn frame_keys(sending: Hmac<Sha256>, receiving: Hmac<Sha256>) -> FrameKeys {
-    let key = |mac: Hmac<Sha256>| FrameKey::new(&mac.finalize().into_bytes());
+    let key = |mac: Hmac<Sha256>| FrameKey::new(&mac.finalize().into_bytes().into());
     FrameKeys { sending: key(sending), receiving: key(receiving) }
 }
 

@@ -7,22 +7,22 @@
 
 mod client;
 mod decode;
+mod encryption;
 mod frame;
 mod handshake;
 mod keepalive;
 mod outbox;
 mod replies;
 mod server;
-mod signing;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use client::{CallError, Network, Peer};
 pub use decode::MAX_SEARCH_SCALAR_BYTES;
+pub use encryption::{FrameKey, FrameKeys};
 pub use frame::{RECEIVED, ReceivedFrameTotals};
 pub use server::{BindError, Router, bind};
-pub use signing::{FrameKey, FrameKeys};
 
 /// The kind of traffic that a connection carries.
 ///

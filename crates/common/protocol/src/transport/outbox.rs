@@ -15,8 +15,8 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Channel;
-use super::frame::sign_all;
-use super::signing::FrameKey;
+use super::encryption::FrameKey;
+use super::frame::seal_all;
 
 /// An outbox that holds this much takes no more.
 const MAX_BYTES: usize = 64 << 20;
@@ -35,15 +35,15 @@ pub struct Outbox {
 #[derive(Default)]
 struct SendQueue {
     bytes: Vec<u8>,
-    /// How many of the first bytes are left over from a direct write, and so are signed already.
-    signed_bytes: usize,
+    /// How many of the first bytes are left over from a direct write, and so are sealed already.
+    sealed_bytes: usize,
     /// The connection, while nothing waits and nothing is being written.
-    idle: Option<Arc<SigningWriter>>,
+    idle: Option<Arc<SealingWriter>>,
     has_sent: bool,
 }
 
-/// The task and the direct writers take turns, so frames are signed in the order that they leave.
-struct SigningWriter {
+/// The task and the direct writers take turns, so frames are sealed in the order that they leave.
+struct SealingWriter {
     socket: OwnedWriteHalf,
     key: Mutex<FrameKey>,
 }
@@ -83,11 +83,11 @@ impl Outbox {
         let Some(writer) = queue.idle.as_ref().filter(|_| frame.len() <= MAX_DIRECT_BYTES) else {
             return self.append(&mut queue, frame);
         };
-        let mut signed = frame.to_vec();
-        sign_all(&mut signed, &mut writer.key.lock());
+        let mut sealed = frame.to_vec();
+        seal_all(&mut sealed, &mut writer.key.lock());
         // An error is ignored here, because the writing task will get it too.
-        let rest = &signed[writer.socket.try_write(&signed).unwrap_or(0)..];
-        queue.signed_bytes = rest.len();
+        let rest = &sealed[writer.socket.try_write(&sealed).unwrap_or(0)..];
+        queue.sealed_bytes = rest.len();
         rest.is_empty() || self.append(&mut queue, rest)
     }
 
@@ -132,15 +132,15 @@ impl Outbox {
         socket: OwnedWriteHalf,
         key: FrameKey,
     ) -> io::Result<Infallible> {
-        let writer = Arc::new(SigningWriter { socket, key: Mutex::new(key) });
+        let writer = Arc::new(SealingWriter { socket, key: Mutex::new(key) });
         let _draining = CloseOutboxOnDrop(self);
         let mut writing = Vec::new();
         loop {
-            let signed_bytes = {
+            let sealed_bytes = {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.bytes);
                 queue.idle = writing.is_empty().then(|| writer.clone());
-                std::mem::take(&mut queue.signed_bytes)
+                std::mem::take(&mut queue.sealed_bytes)
             };
             if writing.is_empty() {
                 self.filled.notified().await;
@@ -149,7 +149,7 @@ impl Outbox {
                 tokio::task::yield_now().await;
                 continue;
             }
-            sign_all(&mut writing[signed_bytes..], &mut writer.key.lock());
+            seal_all(&mut writing[sealed_bytes..], &mut writer.key.lock());
             self.write_all(&writer.socket, &writing).await?;
             writing.clear();
             writing.shrink_to(RETAINED_CAPACITY_BYTES);
@@ -196,7 +196,7 @@ mod tests {
         let encode = |body: &[u8]| frame::encode(FrameKind::Message, 0, 0, &body).unwrap();
         let frames = Vec::from_iter(bodies.chunks(10_001).map(encode));
         let mut sent = frames.concat();
-        sign_all(&mut sent, &mut FrameKey::new(b"key"));
+        seal_all(&mut sent, &mut FrameKey::new(&[7; 32]));
         let mut received = vec![0; sent.len()];
         let exchange = async {
             for (number, frame) in frames.iter().enumerate() {
@@ -208,7 +208,7 @@ mod tests {
             peer.read_exact(&mut received).await.unwrap();
         };
         tokio::select! {
-            Err(error) = outbox.drain_into(stream.into_split().1, FrameKey::new(b"key")) => panic!("{error}"),
+            Err(error) = outbox.drain_into(stream.into_split().1, FrameKey::new(&[7; 32])) => panic!("{error}"),
             () = exchange => assert!(received == sent),
         }
     }

@@ -21,10 +21,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::decode::{MAX_SCALAR_BYTES, decode};
+use super::encryption::FrameKeys;
 use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
 use super::replies::Replies;
-use super::signing::FrameKeys;
 use super::{Channel, Message, Request, handshake};
 use crate::{Cluster, MemberId};
 
