@@ -113,13 +113,14 @@ fn snapshot() -> String {
 /// The condition of the row triggers. It is never met, so they never fire.
 #[pg_extern]
 fn capture(
-    table: pg_sys::Oid,
+    table: Option<pg_sys::Oid>,
     old: Option<ItemPointerData>,
     new: Option<ItemPointerData>,
     call: FunctionCallInfo,
 ) -> bool {
     // SAFETY: it is this call's own.
     unsafe { FunctionCall::new(call) }.expect_trigger_condition();
+    let table = table.expect("a trigger's condition names its table");
     backend::capture::stored(TableId(table.to_u32()), old, new);
     false
 }

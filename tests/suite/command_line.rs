@@ -236,6 +236,19 @@ fn verify_reaches_a_table_that_is_named_like_an_endpoint() -> Result<()> {
 }
 
 #[test]
+fn verify_does_not_call_an_index_equal_whose_values_it_cannot_read() -> Result<()> {
+    let cluster = Cluster::start()?;
+    cluster.sql()?.run(
+        r#"CREATE TABLE items (id bigint PRIMARY KEY, n bigint);
+           INSERT INTO items VALUES (1, 1);
+           SELECT snapdex.create_index('items',
+             '{"mappings": {"_source": {"enabled": false}, "properties": {"n": {"type": "long"}}}}')"#,
+    )?;
+    assert_refused(cluster.command(&["verify", "items"])?, "values cannot be compared");
+    Ok(())
+}
+
+#[test]
 fn verify_compares_every_type_to_the_last_digit() -> Result<()> {
     let cluster = cluster_with_every_type()?;
     cluster.verify("things")?;

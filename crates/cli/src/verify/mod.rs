@@ -10,14 +10,14 @@ mod table_value;
 use std::collections::VecDeque;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::Value;
 use snapdex_protocol::status::ClusterStatus;
 
 use self::readers::{Hit, TableAndIndex, TableRow};
 use crate::cluster_location::ClusterLocation;
-use crate::terminal::{count, row_bar, say, warn};
+use crate::terminal::{count, row_bar, say};
 
 const DIFFERENCES_SHOWN: usize = 20;
 
@@ -45,8 +45,13 @@ struct RowDifferences {
 pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
     let client = location.client()?;
     let compared = async {
-        let mut findings = compare(&TableAndIndex::open(&client, &table).await?).await?;
+        let sides = TableAndIndex::open(&client, &table).await?;
+        let mut findings = compare(&sides).await?;
         findings.note_orphans(&serde_json::from_value(client.get("/_status").await?)?, &table);
+        ensure!(
+            sides.has_source() || findings.differences > 0,
+            "the index has the table's keys, but it keeps no _source, so its values cannot be compared"
+        );
         anyhow::Ok(findings)
     };
     let findings = compared.await.with_context(|| format!("cannot verify {table}"))?;
@@ -64,9 +69,6 @@ pub async fn run(Arguments { table, location }: Arguments) -> Result<ExitCode> {
 }
 
 async fn compare(sides: &TableAndIndex<'_>) -> Result<RowDifferences> {
-    if !sides.has_source() {
-        warn("The index keeps no _source, so only its keys can be compared.");
-    }
     let index_rows = sides.count_index().await?;
     let bar = row_bar("Comparing", index_rows);
     let mut findings = RowDifferences::default();
