@@ -357,6 +357,13 @@ impl TimeSpan {
     }
 }
 
+impl PostgresEvents {
+    /// Whether a relay was certainly ended between two moments.
+    pub fn has_restarted_between(&self, from: Micros, until: Micros) -> bool {
+        self.restarts.iter().any(|it| from < it.began && it.gone < until)
+    }
+}
+
 impl RequestError {
     /// Whether this is the error with that SQLSTATE.
     pub fn is(&self, sqlstate: &str) -> bool {

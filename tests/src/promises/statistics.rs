@@ -79,11 +79,18 @@ impl RunStatistics {
         tally
     }
 
-    /// What there is too little of.
-    pub fn shortfalls(&self) -> Vec<String> {
-        let had = |name: &str| self.get(name);
-        let counted = ENOUGH_OF_POSTGRES.iter().filter(|_| self.0.contains_key("relay restarts"));
-        let short = ENOUGH.iter().chain(counted).filter(|(name, least)| had(name) < *least);
+    /// What a record has too little of.
+    pub fn shortfalls(record: &RunHistory) -> Vec<String> {
+        let tally = RunStatistics::of(record);
+        let had = |name: &str| tally.get(name);
+        let of_postgres = ENOUGH_OF_POSTGRES.iter().filter(|_| record.postgres.is_some());
+        let of_plan = [
+            ("asides", record.extra_searches_due),
+            ("reports", record.reports_due),
+            ("cache hits", record.cache_hits_due as usize),
+        ];
+        let due = ENOUGH.iter().chain(of_postgres).chain(&of_plan);
+        let short = due.filter(|(name, least)| had(name) < *least);
         short.map(|(name, least)| format!("{name}: {}, not {least}", had(name))).collect()
     }
 
@@ -101,8 +108,7 @@ impl RunStatistics {
             let sent = transaction.end.from;
             let committed = transaction.outcome == TransactionOutcome::Acknowledged;
             let prepared = postgres.prepared.get(&stamp);
-            let outlived = |at| postgres.restarts.iter().any(|it| at < it.began && it.gone < sent);
-            let outlived = prepared.copied().is_some_and(outlived);
+            let outlived = prepared.is_some_and(|at| postgres.has_restarted_between(*at, sent));
             self.count("prepared commits", prepared.is_some() && committed);
             self.count("prepared rollbacks", prepared.is_some() && !committed);
             self.count("prepared commits across a restart", outlived && committed);

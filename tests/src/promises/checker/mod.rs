@@ -81,16 +81,8 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     request_errors::check(record, &mut verdict);
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));
-    let tally = RunStatistics::of(record);
-    for (name, due) in [("asides", record.extra_searches_due), ("reports", record.reports_due)] {
-        if tally.get(name) < due {
-            verdict.broken(Promise::Enough, format!("{name}: {}, not {due}", tally.get(name)));
-        }
-    }
-    tally.shortfalls().iter().for_each(|shortfall| verdict.broken(Promise::Enough, shortfall));
-    if record.cache_hits < record.cache_hits_due {
-        let evidence = format!("cache hits: {}, not {}", record.cache_hits, record.cache_hits_due);
-        verdict.broken(Promise::Enough, evidence);
+    for shortfall in RunStatistics::shortfalls(record) {
+        verdict.broken(Promise::Enough, shortfall);
     }
     verdict.0.sort_by_key(|violation| violation.promise);
     verdict.0

@@ -280,16 +280,26 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
         }
     }
     // If it never is enough, the judge will say so.
-    _ = wait_for("enough to happen", || {
-        shared.note_cache_hits();
-        let record = shared.record();
-        ensure!(record.cache_hits >= record.cache_hits_due);
-        let tally = RunStatistics::of(&record);
-        ensure!(tally.shortfalls().is_empty() && tally.get("asides") >= record.extra_searches_due);
-        ensure!(tally.get("reports") >= record.reports_due);
-        Ok(())
-    });
+    _ = wait_for_enough(shared);
     shared.command(&["verify", "items"]).context("verify, under load")
+}
+
+/// Goes on for as long as the run gains something that it lacks, however slow the machine is.
+fn wait_for_enough(shared: &SharedRunState) -> Result<()> {
+    let mut holder = Client::new(shared, 0, TIMEOUT);
+    let mut shortfalls = RunStatistics::shortfalls(&shared.record());
+    while !shortfalls.is_empty() {
+        shortfalls = wait_for("more to happen", || {
+            if shortfalls.iter().any(|it| it.contains("across a")) {
+                holder.read_across_a_cleanup();
+            }
+            shared.note_cache_hits();
+            let remaining = RunStatistics::shortfalls(&shared.record());
+            ensure!(remaining != shortfalls);
+            Ok(remaining)
+        })?;
+    }
+    Ok(())
 }
 
 /// With the clients gone, reads the last rows, and asks every node again, afresh and at each pin.

@@ -1,5 +1,6 @@
 //! The read-only clients. They read at fresh snapshots, at other clients' tokens, and at their own pins.
 
+use anyhow::ensure;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -7,8 +8,9 @@ use serde_json::json;
 use super::client::{Client, HeldToken};
 use super::read_query;
 use crate::promises::history::{
-    Micros, ReadChannel, RequestError, RequestKind, Snapshot, TokenLifetime,
+    Micros, ReadChannel, RequestError, RequestKind, Snapshot, TimeSpan, TokenLifetime,
 };
+use crate::wait_for;
 
 /// More pins than a node caches the views of.
 const MANY_PINS: usize = 100;
@@ -70,6 +72,27 @@ impl Client<'_> {
         if self.shared.command(&["cleanup"]).is_ok() {
             self.shared.record().cleanups.push(self.shared.since(from));
         }
+    }
+
+    /// Holds a pin and a transaction until a whole cleanup has passed, and a vacuum if there are any, and then
+    /// reads at both. On a slow machine, a cleanup takes longer than the other clients hold theirs.
+    pub fn read_across_a_cleanup(&mut self) {
+        let Some(pin) = self.pin() else { return };
+        let snapshot = self.connect().then(|| self.begin_repeatable()).flatten();
+        let taken = self.shared.now();
+        let has_passed = |spans: &[TimeSpan]| spans.last().is_some_and(|it| taken < it.from);
+        _ = wait_for("a cleanup", || {
+            let record = self.shared.record();
+            ensure!(has_passed(&record.cleanups));
+            ensure!(record.postgres.iter().all(|it| has_passed(&it.vacuums)));
+            Ok(())
+        });
+        for _ in 0..3 {
+            snapshot.inspect(|snapshot| _ = self.read_both_ways(*snapshot));
+        }
+        self.roll_back();
+        (0..10).for_each(|_| self.read_somehow(&pin));
+        self.release(&pin);
     }
 
     /// Uses the token of some writer, which may be open, ending or long gone.

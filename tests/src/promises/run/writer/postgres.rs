@@ -13,9 +13,10 @@ use anyhow::{bail, ensure};
 use rand::RngExt;
 
 use super::Writer;
-use crate::promises::history::{Micros, RequestError, RequestKind, TransactionOutcome};
+use crate::promises::history::{Micros, RequestError, RequestKind, RunHistory, TransactionOutcome};
 use crate::promises::run::PATIENT;
 use crate::promises::run::client::Client;
+use crate::promises::statistics::RunStatistics;
 use crate::wait_for;
 
 impl Writer<'_, '_> {
@@ -113,7 +114,13 @@ impl Writer<'_, '_> {
         while shared.doubting.load(Ordering::SeqCst) && !shared.stopping.load(Ordering::SeqCst) {
             self.client.think(50);
         }
-        let (verb, outcome) = match self.client.rng.random_bool(0.8) {
+        // Only a few outlive a restart, and a run should see one of those commit.
+        let is_needed = |record: &RunHistory| {
+            record.postgres.iter().any(|it| it.has_restarted_between(prepared, shared.now()))
+                && RunStatistics::of(record).get("prepared commits across a restart") == 0
+        };
+        let commits = self.client.rng.random_bool(0.8) || is_needed(&shared.record());
+        let (verb, outcome) = match commits {
             true => ("COMMIT", TransactionOutcome::Acknowledged),
             false => ("ROLLBACK", TransactionOutcome::Aborted),
         };
