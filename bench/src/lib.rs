@@ -30,7 +30,7 @@ mod usage;
 mod varied;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -48,6 +48,9 @@ use crate::system::{
     SystemUnderTest, Table,
 };
 use crate::traffic::Traffic;
+
+/// In a test, a run that takes this long has hung.
+const TEST_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// Starts a system, runs a scenario against it, and removes it again.
 pub fn run(options: &Options) -> Result<BenchmarkReport> {
@@ -209,6 +212,9 @@ fn drive(
             played = playing => played.inspect_err(|_| eprintln!("{}", logs())),
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
+            () = tokio::time::sleep(TEST_TIMEOUT), if cfg!(test) => {
+                bail!("the run has not ended after {TEST_TIMEOUT:?}\n{}", logs())
+            }
         }
     })
 }

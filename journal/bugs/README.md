@@ -180,7 +180,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Faults of tests
 
-- [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md) **(partly fixed)**
+- [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
 - [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md) **(partly fixed)**
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)

@@ -39,9 +39,6 @@ const SESSIONS: usize = 8;
 const SEARCHES_PER_BATCH: usize = 25;
 const SCANS_PER_SNAPSHOT: usize = 2;
 const DISK_READING_INTERVAL: Duration = Duration::from_millis(500);
-/// A node hears of the cleanup setting within a second, and does not show when it has. Until then it
-/// would remove what the pins held.
-const CLEANUP_SETTING_DELAY: Duration = Duration::from_secs(4);
 
 struct CleanAndDirtyClusters {
     clean: Snapdex,
@@ -116,7 +113,8 @@ impl CleanAndDirtyClusters {
 
         self.say("searching, with cleanup off and the pins released");
         self.dirty.set_cleanup(false).await?;
-        sleep(CLEANUP_SETTING_DELAY).await;
+        // Until the node has heard of that, it would remove what the pins hold.
+        super::wait_until_cleanup_is_off(&self.dirty).await?;
         try_join_all(pins.iter().map(|pin| self.dirty.release(pin))).await?;
         self.wait_until(|index| index.removable_versions == dead).await?;
         self.rest().await?;

@@ -32,3 +32,13 @@ async fn wait_until(system: &Snapdex, is_done: impl Fn(&ReplicaTotals) -> bool) 
         sleep(POLL_INTERVAL).await;
     }
 }
+
+/// Waits until every node has heard that automatic cleanup is off.
+async fn wait_until_cleanup_is_off(system: &Snapdex) -> Result<()> {
+    let began = Instant::now();
+    while !system.is_cleanup_off().await? {
+        ensure!(began.elapsed() < TIMEOUT, "after {TIMEOUT:?} a node still has cleanup on");
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}

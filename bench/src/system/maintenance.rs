@@ -88,6 +88,14 @@ impl Snapdex {
         self.http.ask(Method::PUT, "/_cleanup", json!({"automatic": automatic})).await.map(drop)
     }
 
+    /// Whether every node has heard that automatic cleanup is off.
+    pub async fn is_cleanup_off(&self) -> Result<bool> {
+        let says_so = |metrics: &Bytes| {
+            String::from_utf8_lossy(metrics).lines().any(|it| it == "snapdex_cleanup_automatic 0")
+        };
+        Ok(self.http.get_from_all("/metrics").await?.iter().all(says_so))
+    }
+
     /// Has everything removable removed now, as `snapdex cleanup` does.
     pub async fn clean_up(&self) -> Result<()> {
         while self.http.ask(Method::POST, "/_cleanup", Value::Null).await?["done"] != true {}
