@@ -19,6 +19,8 @@ use crate::session::Session;
 
 /// The session of the commands that have no prefix.
 const SHARED: &str = "";
+/// What a statement's error says if the relay ends while it runs.
+const RELAY_LOST: &str = "has lost its connection to the Snapdex relay";
 
 pub struct Scenario {
     sessions: BTreeMap<String, Session>,
@@ -71,12 +73,17 @@ impl Scenario {
             }
             Command::Search { body, table, at } => {
                 let table = table.as_deref().unwrap_or(TABLE);
-                let body = body.as_deref();
-                let outcome = self.search(who, table, body.unwrap_or("{}"), at.as_deref(), tags);
-                return match tags.contains("may_be_refused") {
-                    true => self.allow_refusal(outcome),
-                    false => outcome,
+                let body = body.as_deref().unwrap_or("{}");
+                let mut search = || self.search(who, table, body, at.as_deref(), tags);
+                if !tags.contains("may_be_refused") {
+                    return search();
+                }
+                // The relay of a restored database may start again once, to repair its incarnation.
+                let outcome = match search() {
+                    Err(error) if format!("{error:#}").contains(RELAY_LOST) => search(),
+                    outcome => outcome,
                 };
+                return self.allow_refusal(outcome);
             }
             Command::Count => return self.stage.count(),
             Command::Verify(table) => {

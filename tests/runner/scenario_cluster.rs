@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, Database, Http, Sql, TIMEOUT};
+use snapdex_tests::{Cluster, Database, Http, Sql, wait_for};
 
 use crate::command::Fault;
 
@@ -78,10 +78,12 @@ impl ScenarioCluster {
             }),
             Fault::StopRelay => {
                 let pid = self.cluster.relay_pid()?;
-                let time_limit = TIMEOUT.as_millis();
-                let stop = format!("SELECT pg_terminate_backend({pid}, {time_limit})");
-                ensure!(self.cluster.sql()?.value(&stop)? == "t", "the relay does not stop");
-                self.cluster.relay_pid().map(drop)
+                // After a restore it may have just ended by itself.
+                self.cluster.sql()?.run(&format!("SELECT pg_terminate_backend({pid})"))?;
+                wait_for("the next relay", || {
+                    ensure!(self.cluster.relay_pid()? != pid, "the relay does not stop");
+                    Ok(())
+                })
             }
             Fault::Revive => {
                 take(&mut self.paused).iter().try_for_each(|name| self.cluster.resume(name))?;
