@@ -44,6 +44,17 @@ fn loses_its_index(cluster: Cluster) -> Result<()> {
     expect_recovery(&cluster, 2)
 }
 
+/// `dev` writes `cluster.json` only once health is green, so no operator could start this rebuild.
+#[test]
+fn dev_starts_although_its_only_node_has_been_emptied() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.kill_all()?;
+    cluster.wipe("node-1")?;
+    cluster.restart_all()?;
+    expect_recovery(&cluster, 0)
+}
+
 /// The one replica that is left waits for changes which no later incarnation can send.
 #[test]
 fn a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt() -> Result<()> {
