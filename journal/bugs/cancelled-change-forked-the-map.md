@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** A change first waits for the outcome of the last proposal, whoever made it (`node/map/pending_proposal.rs`).
 
-**Test.** `the_next_change_waits_for_a_proposal_whose_caller_has_given_up` tests that wait. No test forces the race in a cluster.
+**Test.** `the_next_change_waits_for_a_proposal_whose_caller_has_given_up` tests that wait, and `a_change_is_made_to_the_map_of_one_that_was_proposed_and_given_up` runs the race in a real Raft group.
 
-**Cost.** None.
+**Cost.** None. A request that gives up does not note that the epoch has begun, so the next begins another. That is harmless, and ends with the leader's first round of placement, which never gives up.

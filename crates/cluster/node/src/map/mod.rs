@@ -289,3 +289,6 @@ impl MapGroupMember {
         raft_group_helpers::not_leader(&self.group)
     }
 }
+
+#[cfg(test)]
+mod tests;

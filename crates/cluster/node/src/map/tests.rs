@@ -1,0 +1,84 @@
+//! The leader's changes to the map, in a real Raft group of one member.
+
+use snapdex_consensus::{Event, Events, StartMode};
+use snapdex_protocol::{Cluster, Member};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Starts the only voter of a map, and waits until it leads.
+async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> MapGroupMember {
+    let (group, events) = consensus.join(group_id(0), &[me], 0, StartMode::Unknown).unwrap();
+    let (applier, applied) = watch::channel(AppliedMap { index: 0, map: Arc::default() });
+    tokio::spawn(apply(events, applier));
+    let member = MapGroupMember {
+        group,
+        network,
+        copy: CachedMap::default(),
+        applied,
+        first: Arc::new(ClusterMap { version: 1, map_voters: vec![me], ..ClusterMap::default() }),
+        epoch_term: AtomicU64::new(0),
+        editing: Mutex::default(),
+    };
+    while member.confirm().await.is_err() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    member
+}
+
+async fn apply(mut events: Events, applied: watch::Sender<AppliedMap>) {
+    while let Some(Event::Committed(entries)) = events.next().await {
+        for entry in entries {
+            applied.send_modify(|applied| {
+                applied.index = entry.index;
+                if let Ok(map) = postcard::from_bytes(&entry.data) {
+                    applied.map = map;
+                }
+            });
+        }
+    }
+}
+
+/// Each round races with the write to the log. If the second change read the map before that had
+/// ended, it would make another map of the same version, and undo the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_is_made_to_the_map_of_one_that_was_proposed_and_given_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Member { name: "a".into(), address: "127.0.0.1:1".into() };
+    let me = node.id();
+    let network = Network::new(&Cluster {
+        name: "shop".into(),
+        secret: [7; 32].into(),
+        identity: Default::default(),
+        nodes: vec![node],
+        stores: vec![],
+    });
+    let consensus = Consensus::open(&dir.path().join("log"), me, network.clone()).unwrap();
+    let rounds = async {
+        let member = only_voter(&consensus, network, me).await;
+        let count = |map: &mut ClusterMap| map.settings.replace_after_seconds += 1;
+        for _ in 0..50 {
+            let before = member.confirm().await.unwrap();
+            // A change is proposed in the same poll as it is made.
+            let (made, is_made) = oneshot::channel();
+            let given_up = member.edit(|map| {
+                count(map);
+                made.send(()).unwrap();
+            });
+            tokio::select! {
+                _ = is_made => {}
+                outcome = given_up => assert!(outcome.is_ok()),
+            }
+            let ((), after) = member.edit(count).await.unwrap();
+            assert_eq!(after.version, before.version + 2);
+            assert_eq!(
+                after.settings.replace_after_seconds,
+                before.settings.replace_after_seconds + 2
+            );
+        }
+    };
+    timeout(TIMEOUT, rounds).await.unwrap();
+}
