@@ -7,8 +7,9 @@ State: fixed
 
 **Cause.** After a crash PostgreSQL syncs every file, which can take longer than `verify` waits.
 
-**Fix.** The test waits for a session and for green health, and then verifies as before.
+**Fix.** The test waits for a session and for green health, and then verifies as before. Two scenarios had the same race with a search and a cleanup, and now wait too.
+`recovery_init_sync_method = syncfs` would not help: on a busy disk, one `syncfs` took over five minutes.
 
-**Test.** That test.
+**Test.** That test, `a_backend_dies` and `across_restarts`.
 
 **Cost.** None.
