@@ -108,6 +108,8 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [An intact majority of a shard or of the map waited for an operator](intact-majority-waited-for-vouch.md)
 - [Nodes that had joined through another node never found a database that had moved](joined-nodes-lost-a-database-that-moved.md)
 - [Large replies reset the connection between members, and were retried until the timeout](large-replies-reset-the-connection.md)
+- [`dev` waited for ever for a rebuild that no operator could start](dev-waited-for-a-rebuild.md)
+- [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md)
 - [A lost index stopped the commits to its table until an operator rebuilt it](lost-index-is-never-rebuilt.md)
 - [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
 - [After a restore, a map of the abandoned history replaced the live one, and the nodes deleted their indexes](old-map-outranks-the-live-one.md)

@@ -1,0 +1,15 @@
+# Two disks from before a move left their shard broken
+
+Harm: hang
+State: partly fixed
+
+**How it showed.** Two of a shard's three nodes came back with folders from before the third was replaced, and so did the node that had been replaced. The others were paused for 6 s.
+The old three formed the shard again, and it took no commit even after the intact replica was back (`backups_from_before_a_move`). No answer was wrong.
+
+**Cause.** Those three cannot tell that the group has moved on. Their leader lacks changes that the database can no longer send.
+
+**Fix.** Such a shard is given up, and its index is [rebuilt with no operator](lost-index-is-never-rebuilt.md). The old three can still form a group, as the [limits](../../docs/limits.md#durability) say.
+
+**Test.** No test has this very fault. `a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt` tests that a shard which lacks changes is given up and rebuilt.
+
+**Cost.** A rebuild, although one replica was intact.
