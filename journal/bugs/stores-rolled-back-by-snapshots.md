@@ -5,17 +5,30 @@ State: partly fixed
 
 **How it showed.** A majority of the stores is rolled back by snapshots of their file systems or disks, and any other store was behind. The nodes restart too, or had not read the later commits. The database goes on without those commits, and health is green.
 
-**Cause.** A snapshot restores every byte and every birth time, so a store cannot tell. The nodes are the only witnesses, and a node that had no replica forgot at each restart how far it had read the feed.
+**Cause.** A snapshot restores every byte and every birth time, so a store cannot tell. The nodes are the only witnesses, and a node that had no replica forgot at each restart how far it had read the feed. A first fix made it
+save its place, but a place in an incarnation that began after the snapshots was ignored, since a disk from an abandoned history or from a copy of the cluster shows the same.
 
-**Fix.** A node saves its place in the feed every 2 s, and shows it to the database when it starts. These cases remain:
+**Fix.** A node keeps a bookmark from the database, which says whose place it is. A copy of the cluster has another id, and a history that was abandoned lacks the nonce of the restore that abandoned it. Any other place that the database
+lacks stops commits until `snapdex accept-loss`, even if a single node shows it. A node gives up its bookmark only after the leader has checked it and has logged any loss. The stores remember their incarnations, so
+a node that comes back much later is still understood. After a start, commits wait up to 5 s for half of the nodes. A node saves a new bookmark at once after a quiet time, and otherwise every 0.5 s, where it was 2 s.
 
-- No node has a trace of the commits: the nodes were down or cut off, restarted within those 2 s, or were rolled back too. Every disk is then as it would be had the commits never been made, so no
+A file by file copy of a running store, written over its folder, also passed for the original if the store had stopped within 2 s of the copy. Now `cp -a` replaces the birthmark because it has a second name, and `rsync` because each write changes its modification time.
+
+These cases remain:
+
+- No node has a trace of the commits: the nodes were down or cut off, stopped within 0.5 s, or were rolled back too. Every disk is then as it would be had the commits never been made, so no
   rule that reads the disks can refuse this and allow an ordinary restart. Only waiting for more disks before each acknowledgement would help. Commits would then stop while the nodes are down, and those disks can be rolled back too.
-- The stores began another incarnation after the snapshots, and no index that the database still has was read beyond them. A node's place is then in an incarnation of which the database has never heard, as it would be on a disk from a copy
-  of the cluster. Comparing the places of several nodes, and the incarnations that led to them, could narrow this. That has not been tried.
-- The database takes commits until a node that has the evidence is up.
-- A file by file copy of a running store is written over its folder, and the store had stopped within 2 s of the copy, before it replaced `reach`. Such a copy is no backup. Replacing `reach` with every write would close this, for two more fsyncs each time.
+  A node has no clean stop at which to save, since SIGTERM ends it as a crash does.
+- Commits are taken from 5 s after a start until a node that has the evidence is up. The loss is then reported, and further commits are refused. To wait without limit would make tables that have no index depend on the nodes.
+- The snapshots are started at other addresses. That is also how a copy of the cluster is made, so the database takes a new id, and goes on as a copy does.
+- Such a copy of a running store, which is no backup, is written back by a tool that overwrites every file in place, such as `cp -r`, `rsync --inplace` or `rsync --checksum`. It then counts as a snapshot, which the nodes notice.
+  To notice it in the store, some file would have to be made anew or renamed before each acknowledgement. That was rejected without being built: with fsyncs it triples those of a commit, and either way a name keeps vanishing under `du`, `tar` and `chown -R`.
 
-**Test.** `a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index`. The first remaining case is shown by `tests/known-issues/histories/snapshots_roll_back_a_commit_that_no_node_has_read.py`, which is expected to fail.
+Where the evidence cannot be told from a loss, commits are refused: a node's disk from a clone that ran at the same addresses on another network, or the folders from before a restore being put back.
 
-**Cost.** Two fsyncs on each node every 2 s while the feed moves, for which nothing waits, and one more read of the feed at a start.
+**Test.** In `tests/suite/store_histories.rs`: `a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index`, `a_node_shows_a_rollback_to_before_the_incarnation_that_it_has_read`,
+`commits_wait_a_while_for_the_nodes_and_one_that_comes_later_still_shows_the_loss` and `a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit`. The unit tests of `ancestry.rs` and `folder_id.rs`.
+The first remaining case is shown by `tests/known-issues/histories/snapshots_roll_back_a_commit_that_no_node_has_read.py`, which is expected to fail.
+
+**Cost.** One request and two fsyncs on each node every 0.5 s while the feed moves, for which nothing waits, and one request a second otherwise. The first commit after the stores have started waits for half of the nodes, for up to 5 s.
+Two system calls for each batch of a store's log. A new request, and up to 60 kB more in a store's checkpoint.

@@ -4,6 +4,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
@@ -152,17 +153,87 @@ fn a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index() -> 
     cluster.resume("store-1")?;
     insert(&cluster, 1)?;
 
-    // A node that starts reads from the present, so whatever it saves next is after that commit.
-    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
-    let is_saved = || Ok(bookmark.metadata().map(drop)?);
-    wait_for("the node to save its place", is_saved)?;
-    restart(&cluster, &["node-1"], |_| Ok(fs::remove_file(&bookmark)?))?;
-    wait_for("the node to save its place again", is_saved)?;
-
-    cluster.kill("node-1")?;
+    stop_node_with_bookmark(&cluster)?;
     restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
     cluster.restart("node-1")?;
     expect_commits_to_be_refused(&cluster)
+}
+
+#[test]
+fn a_node_shows_a_rollback_to_before_the_incarnation_that_it_has_read() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    // The second time, the node's bookmark and the database have both been through an acceptance.
+    for key in [2, 3] {
+        restart(&cluster, &["store-1"], |name| take_snapshot(&cluster, name))?;
+        insert(&cluster, key)?;
+        stop_node_with_bookmark(&cluster)?;
+        restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+        cluster.restart("node-1")?;
+        expect_commits_to_be_refused(&cluster)?;
+        wait_for("the loss to be accepted", || {
+            cluster.command(&["accept-loss"])?;
+            cluster.sql()?.run("INSERT INTO orders VALUES (10) ON CONFLICT DO NOTHING")
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn commits_wait_a_while_for_the_nodes_and_one_that_comes_later_still_shows_the_loss() -> Result<()>
+{
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    restart(&cluster, &["store-1"], |name| take_snapshot(&cluster, name))?;
+    insert(&cluster, 2)?;
+    stop_node_with_bookmark(&cluster)?;
+    let start = Instant::now();
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    insert(&cluster, 3)?;
+    ensure!(start.elapsed() >= Duration::from_secs(5), "the commit did not wait for the node");
+
+    // The database goes past the node's place, and through another incarnation.
+    (4..12).try_for_each(|key| insert(&cluster, key))?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)
+}
+
+#[test]
+fn a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    let create = "CREATE TABLE IF NOT EXISTS orders (id bigint PRIMARY KEY, note text)";
+    cluster.sql()?.run(create)?;
+    restart(&cluster, &["store-1"], |name| back_up(&cluster, name, "monday"))?;
+    (1..5).try_for_each(|key| insert(&cluster, key))?;
+    stop_node_with_bookmark(&cluster)?;
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    let old = fs::read(&bookmark)?;
+    cluster.restart("node-1")?;
+
+    for is_restored in [true, false] {
+        restart(&cluster, &["store-1", "node-1"], |name| match name {
+            "store-1" if is_restored => put_back(&cluster, name, "monday"),
+            "store-1" => cluster.wipe(name),
+            _ => Ok(fs::write(&bookmark, &old)?),
+        })?;
+        wait_for("the bookmark to be checked and replaced", || {
+            ensure!(fs::read(&bookmark)? != old);
+            cluster.sql()?.run(create)
+        })?;
+        insert(&cluster, 1)?;
+    }
+    Ok(())
+}
+
+/// Stops the first node once it has saved a bookmark from after every commit so far.
+fn stop_node_with_bookmark(cluster: &Cluster) -> Result<()> {
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    let is_saved = || Ok(bookmark.metadata().map(drop)?);
+    wait_for("the node to save its place", is_saved)?;
+    restart(cluster, &["node-1"], |_| Ok(fs::remove_file(&bookmark)?))?;
+    wait_for("the node to save its place again", is_saved)?;
+    cluster.kill("node-1")
 }
 
 /// Loses a commit that the nodes have seen. A snapshot of a file system keeps birth times, so the

@@ -10,9 +10,9 @@ use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, GetStoreReport, HorizonLease,
-    LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot,
-    SetCleanup, UnpinSnapshots,
+    AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
+    GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin,
+    ResolveToken, SearchSnapshot, SetCleanup, UnpinSnapshots,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
@@ -56,6 +56,16 @@ pub trait Database: Send + Sync + 'static {
 
     /// Records a node's lease in the database's [`HorizonLeases`](crate::HorizonLeases).
     async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError>;
+
+    /// Checks a node's bookmark for commits that have been lost, and gives it a later one. A
+    /// database that does not rely on the nodes for that gives out none.
+    async fn exchange_bookmark(
+        &self,
+        _: ExchangeBookmark,
+    ) -> Result<Option<FeedBookmark>, DatabaseError> {
+        tokio::time::sleep(LONG_POLL).await;
+        Ok(None)
+    }
 
     /// Advances the horizon as far as possible. Returns a position at which the feed contains it.
     async fn settle_horizon(&self) -> Result<Position, DatabaseError>;
@@ -101,6 +111,9 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request_with(&database, async |db, ListPins| db.list_pins().await)
         .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)
         .request_with(&database, async |db, lease: HorizonLease| db.renew(lease).await)
+        .request_with(&database, async |db, shown: ExchangeBookmark| {
+            db.exchange_bookmark(shown).await
+        })
         .request_with(&database, async |db, AdvanceHorizon| db.settle_horizon().await)
         .request_with(&database, async |db, SetCleanup { automatic }| {
             db.set_cleanup(automatic).await

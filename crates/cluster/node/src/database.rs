@@ -17,9 +17,9 @@ use rand::seq::IteratorRandom;
 use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
-    AdvanceHorizon, DatabaseError, FeedReply, GetFreshSnapshot, HorizonLease, LEASE, LeaseReply,
-    ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken, SearchSnapshot, SetCleanup,
-    TOKEN_BYTES, UnpinSnapshots, token_is_not_open,
+    AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
+    HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken,
+    SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots, token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
@@ -102,6 +102,10 @@ impl DatabaseClient {
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<SetCleanup, _>(router, Channel::Control, RELAY_TIMEOUT);
+        let router =
+            router.request_with(&self.stores, async |stores, request: ExchangeBookmark| {
+                stores.pass_on(Channel::Control, &request, 2 * LONG_POLL, RELAY_TIMEOUT).await
+            });
         router.request_with(&self.stores, async |stores, request: ReadFeed| {
             stores.pass_on(Channel::Control, &request, 2 * LONG_POLL, RELAY_TIMEOUT).await
         })
@@ -205,13 +209,24 @@ impl DatabaseClient {
 
     /// The feed after a cursor. If there is nothing yet, it waits a while for something.
     pub async fn read_feed(&self, after: FeedCursor, shards: Option<Vec<ShardId>>) -> FeedReply {
-        let request = ReadFeed { after, shards };
+        self.long_poll(&ReadFeed { after, shards }).await
+    }
+
+    /// Shows the database this node's bookmark, and returns the one to keep in its place, if any.
+    pub async fn exchange_bookmark(&self, bookmark: Option<FeedBookmark>) -> Option<FeedBookmark> {
+        self.long_poll(&ExchangeBookmark { node: self.stores.me, bookmark }).await
+    }
+
+    async fn long_poll<R, T>(&self, request: &R) -> T
+    where
+        R: Request<Reply = Result<T, DatabaseError>>,
+    {
         loop {
             // A long poll looks like a paused leader, so this relies on other calls to notice a
             // change of leader.
             let mut guess = self.stores.guess.subscribe();
             tokio::select! {
-                reply = self.stores.call(&request, 2 * LONG_POLL) => match reply {
+                reply = self.stores.call(request, 2 * LONG_POLL) => match reply {
                     Ok(reply) => return reply,
                     Err(_) => sleep(RETRY_PAUSE).await,
                 },

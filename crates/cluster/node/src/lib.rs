@@ -228,12 +228,8 @@ async fn serve(
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let keeping = node.clone();
-    let (bookmark, bookmarked) = (folder.path().join(feed_bookmark::FILE), shards.clone());
-    let witnessed = database.clone();
-    parts.spawn(async move {
-        feed_bookmark::keep(bookmark, &witnessed, || bookmarked.feed.dispatched()).await;
-        Ok(())
-    });
+    let bookmark = folder.path().join(feed_bookmark::FILE);
+    parts.spawn(feed_bookmark::keep(bookmark, database.clone()).map(Ok));
     let shards_witness = witness.clone();
     parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
     let serving_http = async move {

@@ -12,7 +12,7 @@ use snapdex_schema::{Error, ErrorKind, Result};
 
 pub use crate::search_snapshot::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
-use crate::{MemberId, requests};
+use crate::{ClusterId, MemberId, requests};
 
 /// How long a [`HorizonLease`] holds the horizon back, unless it is renewed.
 pub const LEASE: Duration = Duration::from_secs(5);
@@ -24,6 +24,7 @@ requests! {
     UnpinSnapshots = 4 => Result<(), DatabaseError>;
     ReadFeed = 5 => Result<FeedReply, DatabaseError>;
     GetStoreReport = 6 => StoreReport;
+    ExchangeBookmark = 7 => Result<Option<FeedBookmark>, DatabaseError>;
     HorizonLease = 10 => Result<LeaseReply, DatabaseError>;
     AdvanceHorizon = 11 => Result<Position, DatabaseError>;
     SetCleanup = 12 => Result<(), DatabaseError>;
@@ -82,6 +83,27 @@ pub struct ReadFeed {
     pub after: FeedCursor,
     /// The shards that it reads for, unless it wants every record. Commits to others are left out.
     pub shards: Option<Vec<ShardId>>,
+}
+
+/// A place that the database has reached. The nodes keep it, in case the stores forget.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeedBookmark {
+    /// The database's id.
+    pub cluster: Option<ClusterId>,
+    /// A nonce for each restore or loss that an operator had accepted by then, oldest first.
+    pub accepted_losses: Vec<u64>,
+    /// The end of the feed.
+    pub cursor: FeedCursor,
+}
+
+/// Shows the database a node's bookmark, and waits for a later one, up to
+/// [`crate::to_node::LONG_POLL`]. The reply is empty if the node should keep the one that it has.
+#[derive(Serialize, Deserialize)]
+pub struct ExchangeBookmark {
+    /// The node.
+    pub node: MemberId,
+    /// The last that it was given, in any run.
+    pub bookmark: Option<FeedBookmark>,
 }
 
 /// Asks any store, leader or not, for its status.

@@ -15,6 +15,7 @@ mod index_descriptor;
 mod leader;
 mod low_disk;
 mod replica;
+mod roll_call;
 mod session_threads;
 mod store;
 mod table_budget;
@@ -34,6 +35,7 @@ use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Member, Network, Ro
 use tokio::net::TcpListener;
 
 use crate::replica::{StoreReplica, abandoned};
+use crate::roll_call::RollCall;
 use crate::session_threads::SqlListener;
 pub use crate::session_threads::workers;
 use crate::store::{MemoryBudgets, Store};
@@ -120,7 +122,8 @@ async fn serve(
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
     let group = replica.group.clone();
-    let store = Arc::new(Store::new(member.id(), replica, network, memory.clone()));
+    let roll_call = RollCall::new(directory.clone());
+    let store = Arc::new(Store::new(member.id(), replica, network, memory.clone(), roll_call));
     let router = snapdex_link::routes(
         consensus.routes(directory.routes(Router::of(member.id()), None)),
         store.clone(),

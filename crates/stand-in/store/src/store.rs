@@ -16,7 +16,8 @@ use snapdex_protocol::status::{
     GroupReport, OpenSnapshot, PinStatus, RejoinObstacle, StoreReport, TableVersionCounts,
 };
 use snapdex_protocol::to_database::{
-    DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
+    DatabaseError, ExchangeBookmark, FeedBookmark, HorizonLease, LeaseReply, PinSnapshot,
+    SearchSnapshot,
 };
 use snapdex_protocol::{MemberId, Network};
 use snapdex_rows::{self as rows, SqlState, VersionCounts};
@@ -24,6 +25,7 @@ use snapdex_runtime::memory::MemoryBudget;
 
 use crate::leader::{Leader, LeadershipLost, describe};
 use crate::replica::{LogOperation, RowVersionCleaner, StoreReplica};
+use crate::roll_call::RollCall;
 use crate::table_budget::TableMemoryBudget;
 use crate::transaction::StoreTransaction;
 use crate::write_budget::WriteMemoryBudget;
@@ -46,6 +48,7 @@ pub struct Store {
     /// database may just have been restored.
     has_been_served: AtomicBool,
     acceptance: Mutex<LossAcceptance>,
+    roll_call: RollCall,
 }
 
 /// An operator's decision to go on without lost commits, which was made while there was no leader
@@ -78,10 +81,21 @@ impl Store {
         replica: StoreReplica,
         network: Network,
         budgets: Arc<MemoryBudgets>,
+        roll_call: RollCall,
     ) -> Store {
         let cleaner = RowVersionCleaner::new(replica.state.clone());
         let (leader, has_been_served, acceptance) = Default::default();
-        Store { me, replica, cleaner, network, budgets, leader, has_been_served, acceptance }
+        Store {
+            me,
+            replica,
+            cleaner,
+            network,
+            budgets,
+            leader,
+            has_been_served,
+            acceptance,
+            roll_call,
+        }
     }
 
     /// Cleans this store's rows, for ever.
@@ -97,6 +111,9 @@ impl Store {
             let follows = status.leader.is_some_and(|leader| leader != self.me);
             self.has_been_served.fetch_or(follows, Relaxed);
             self.acceptance.lock().follow(status);
+            if status.leader.is_some() {
+                self.roll_call.begin();
+            }
             term_led(status).is_some()
         };
         let mut above = Incarnation::default();
@@ -160,9 +177,15 @@ impl Store {
         self.budgets.tables.forget_size();
         leader.link.limit_changes(self.budgets.changes.limit_bytes());
         *self.leader.write() = Some(leader.clone());
+        let calling_roll = async {
+            self.roll_call.wait().await;
+            leader.end_roll_call();
+            std::future::pending().await
+        };
         tokio::select! {
             () = leader.run() => Err(LeadershipLost),
             later = leader.outranked() => Ok(later),
+            never = calling_roll => never,
         }
     }
 
@@ -297,6 +320,21 @@ impl snapdex_link::Database for Store {
 
     async fn renew(&self, lease: HorizonLease) -> Result<LeaseReply, DatabaseError> {
         Ok(self.leader()?.horizons().renew(lease))
+    }
+
+    async fn exchange_bookmark(
+        &self,
+        ExchangeBookmark { node, bookmark }: ExchangeBookmark,
+    ) -> Result<Option<FeedBookmark>, DatabaseError> {
+        let leader = self.leader()?;
+        let cluster = self.network.cluster().identity.id();
+        // A disk from a copy of the cluster, or from before it was loaded again, has another id.
+        let bookmark = bookmark.filter(|bookmark| bookmark.cluster == cluster);
+        if let Some(bookmark) = &bookmark {
+            leader.check_bookmark(bookmark).await?;
+        }
+        self.roll_call.note_checked(node);
+        Ok(leader.next_bookmark(cluster, bookmark.as_ref()).await?)
     }
 
     async fn settle_horizon(&self) -> Result<Position, DatabaseError> {

@@ -115,11 +115,6 @@ impl FeedDispatcher {
         }
     }
 
-    /// How far the subscription has read.
-    pub fn dispatched(&self) -> FeedCursor {
-        *self.dispatched.borrow()
-    }
-
     fn shards_to_read(&self) -> Option<Vec<ShardId>> {
         let subscribers = self.subscribers.lock();
         (subscribers.len() <= MAX_NAMED_SHARDS).then(|| subscribers.keys().copied().collect())

@@ -11,6 +11,7 @@
 
 mod change_capture;
 mod horizons;
+mod losses;
 mod pins;
 mod proposal_queue;
 
@@ -20,18 +21,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{ForeignHistory, Link, PinDeadlines, Token};
+use snapdex_link::{Link, PinDeadlines, Token};
 use snapdex_mvcc::{
     self as mvcc, Generation, Incarnation, IncarnationNonce, IncarnationStart, OwnChanges, Position,
 };
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::Network;
 use snapdex_protocol::latency::CommitStage;
-use snapdex_protocol::status::RejoinObstacle;
 use snapdex_protocol::to_database::{
     DatabaseError, IndexCatalogueEntry, NO_GENERATION, SearchSnapshot,
 };
 use snapdex_rows::{self as rows, Database, Snapshot, SqlState};
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 pub use self::change_capture::{ChangeCapture, ChangeCaptureOwner, ChangeCaptureRegistry};
@@ -59,6 +60,7 @@ pub struct Leader {
     last_writer: AtomicU64,
     /// Cancelled once the nodes have been looked at, and nothing there ends this incarnation.
     surveyed: CancellationToken,
+    roll_call_ended: SetOnce<()>,
     ended: CancellationToken,
 }
 
@@ -113,6 +115,7 @@ impl Leader {
             nonce,
             last_writer: AtomicU64::new(0),
             surveyed: CancellationToken::new(),
+            roll_call_ended: SetOnce::new(),
             ended: CancellationToken::new(),
         };
         for (table, IndexDescriptor { generation, definition, .. }) in indexed() {
@@ -145,7 +148,7 @@ impl Leader {
         loop {
             if let Some(history) = found {
                 tracing::warn!("the nodes know a history that this database lacks: {history:?}");
-                self.note_loss(history).await;
+                self.check_history(history).await;
                 if let Some(later) = history.later {
                     return later;
                 }
@@ -153,31 +156,6 @@ impl Leader {
             self.surveyed.cancel();
             found = Some(self.link.foreign_history().await);
         }
-    }
-
-    /// Stops commits if `history` proves a loss that no operator has accepted, as when the stores'
-    /// file systems have been rolled back.
-    async fn note_loss(&self, history: ForeignHistory) {
-        // One node's abandoned disk can show almost any history. But it cannot show that the
-        // incarnation before ours went further than our log says.
-        let IncarnationStart { incarnation, follows, .. } = self.replica.state.incarnation_start();
-        let previous = history.diverged_at.filter(|cursor| cursor.nonce == follows);
-        let previous = previous.map(|_| incarnation.number() - 1);
-        let since = previous.max(history.diverged_since.map(Incarnation::number));
-        if let Some(since) = since.filter(|&since| !self.replica.state.loss().explains(since)) {
-            tracing::error!("{}", RejoinObstacle::CommitsMissing.advice_for_stores());
-            let _ = self.queue.push(LogOperation::NoteLoss { since }).await;
-        }
-    }
-
-    /// Lets commits go on without those that have been lost.
-    pub async fn accept_loss(&self) {
-        let _ = self.queue.push(LogOperation::AcceptLoss { term: self.term }).await;
-    }
-
-    /// Whether commits are refused until an operator accepts the loss of earlier ones.
-    pub fn are_commits_missing(&self) -> bool {
-        self.replica.state.loss().are_commits_missing
     }
 
     /// Waits until a first look at the nodes has found nothing that ends this incarnation.

@@ -5,6 +5,7 @@
 //! replaced.
 
 pub mod abandoned;
+mod ancestry;
 mod checkpoints;
 mod cleaner;
 mod large_commits;

@@ -25,6 +25,7 @@ use snapdex_rows::{
 };
 use tokio::sync::watch;
 
+use super::ancestry::Ancestry;
 use super::large_commits::{ReservedPosition, ReservedPositions};
 use crate::index_descriptor::stale_marking;
 
@@ -143,7 +144,7 @@ pub struct LossState {
     /// The term in which a loss was last accepted.
     pub accepted_in_term: u64,
     /// The number of the incarnation in which it was.
-    accepted_in_incarnation: u64,
+    pub accepted_in_incarnation: u64,
 }
 
 impl LossState {
@@ -173,6 +174,7 @@ pub struct ReplicatedState {
     /// The terms of the entries that have been applied.
     lineage: Mutex<Lineage>,
     loss: Mutex<LossState>,
+    pub ancestry: Mutex<Ancestry>,
 }
 
 /// The state after one log entry. It can be written to a file while later entries are applied.
@@ -206,6 +208,7 @@ struct CheckpointMetadata {
     reservations: ReservedPositions,
     lineage: Lineage,
     loss: LossState,
+    ancestry: Ancestry,
 }
 
 impl LogOperation {
@@ -450,6 +453,7 @@ impl ReplicatedState {
         let mut last = self.incarnation_start.lock();
         let incarnation = last.incarnation.max(above).next(nonce.random);
         *last = IncarnationStart { incarnation, nonce, follows: last.nonce };
+        self.ancestry.lock().begin_incarnation(*last);
         *last
     }
 
@@ -491,10 +495,12 @@ impl ReplicatedState {
                 loss.are_commits_missing |= !loss.explains(since);
             }
             LogOperation::AcceptLoss { term } => {
+                let IncarnationStart { incarnation, nonce, .. } = self.incarnation_start();
+                self.ancestry.lock().accept_loss(nonce);
                 *self.loss.lock() = LossState {
                     are_commits_missing: false,
                     accepted_in_term: term,
-                    accepted_in_incarnation: self.incarnation_start().incarnation.number(),
+                    accepted_in_incarnation: incarnation.number(),
                 };
             }
             LogOperation::SetCleanup { automatic } => self.cleanup.lock().is_off = !automatic,
@@ -527,6 +533,7 @@ impl ReplicatedState {
             reservations: self.reservations.lock().clone(),
             lineage: self.lineage(),
             loss: self.loss(),
+            ancestry: self.ancestry.lock().clone(),
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -565,6 +572,7 @@ impl ReplicatedState {
         *self.staged.lock() = staged;
         *self.lineage.lock() = metadata.lineage;
         *self.loss.lock() = metadata.loss;
+        *self.ancestry.lock() = metadata.ancestry;
         *self.incarnation_start.lock() = metadata.incarnation_start;
         self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
@@ -614,7 +622,7 @@ impl LoadedCheckpoint {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
         // The metadata of format 6 ends before the lineage, and zeros give the default values.
-        let metadata = [metadata, &[0; 5][..]].concat();
+        let metadata = [metadata, &[0; 7][..]].concat();
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(&metadata)?,

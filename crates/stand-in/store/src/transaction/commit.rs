@@ -70,7 +70,7 @@ pub async fn commit(
     forwarder: ChangeForwarder,
     transaction: Transaction,
 ) -> Result<()> {
-    if leader.are_commits_missing() {
+    if leader.are_commits_missing().await? {
         return Err(SqlState("25006").because(RejoinObstacle::CommitsMissing.advice_for_stores()));
     }
     if leader.is_low_on_disk() && transaction.makes_rows() {

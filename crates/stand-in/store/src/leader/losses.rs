@@ -1,0 +1,97 @@
+//! Finds out from the nodes that the stores have lost commits, as when their file systems have been
+//! rolled back. Commits are then refused until an operator accepts the loss.
+
+use snapdex_link::ForeignHistory;
+use snapdex_mvcc::{Incarnation, Position};
+use snapdex_protocol::ClusterId;
+use snapdex_protocol::status::RejoinObstacle;
+use snapdex_protocol::to_database::FeedBookmark;
+use snapdex_protocol::to_node::LONG_POLL;
+use tokio::time::{sleep, timeout};
+
+use super::{Leader, LeadershipLost};
+use crate::replica::LogOperation;
+
+impl Leader {
+    /// Stops commits if `history` proves a loss that no operator has accepted.
+    pub(super) async fn check_history(&self, history: ForeignHistory) {
+        let state = &self.replica.state;
+        let accepted_in = state.loss().accepted_in_incarnation;
+        // One node's abandoned disk can show almost any history. But it cannot show that an
+        // incarnation of ours went further than our log says.
+        let cut_short = history.diverged_at.filter(|&at| state.ancestry.lock().has_cut_short(at));
+        let in_indexes = history.diverged_since.map(Incarnation::number);
+        if let Some(since) = cut_short.map(|_| accepted_in).max(in_indexes) {
+            let _ = self.note_loss(since).await;
+        }
+    }
+
+    /// Stops commits if a node's `bookmark`, which is of this cluster, proves such a loss.
+    pub async fn check_bookmark(&self, bookmark: &FeedBookmark) -> Result<(), LeadershipLost> {
+        let state = &self.replica.state;
+        let accepted_in = state.loss().accepted_in_incarnation;
+        let head = state.feed.head();
+        if state.ancestry.lock().has_lost(bookmark, head) {
+            // A deposed leader lacks the later part of its own history.
+            self.confirm().await?;
+            self.note_loss(accepted_in).await?;
+        }
+        Ok(())
+    }
+
+    /// A bookmark to replace one that has been checked. It waits a while for the feed to move on.
+    pub async fn next_bookmark(
+        &self,
+        cluster: Option<ClusterId>,
+        checked: Option<&FeedBookmark>,
+    ) -> Result<Option<FeedBookmark>, LeadershipLost> {
+        let state = &self.replica.state;
+        // The nodes keep their evidence, since the operator may yet find the right folders.
+        if state.loss().are_commits_missing {
+            sleep(LONG_POLL).await;
+            return Ok(None);
+        }
+        let present = || {
+            let accepted_losses = state.ancestry.lock().accepted_losses.clone();
+            FeedBookmark { cluster, accepted_losses, cursor: state.feed.end() }
+        };
+        if let Some(checked) = checked.filter(|&checked| *checked == present()) {
+            let next = Position(checked.cursor.position.0 + 1);
+            let _ = timeout(LONG_POLL, state.reaches_position(next)).await;
+        }
+        // A deposed leader may apply its successor's entries sooner than the successor does, which
+        // would take a bookmark from among them for a loss.
+        let bookmark = present();
+        if bookmark.cursor.nonce == self.nonce { Ok(Some(bookmark)) } else { Err(LeadershipLost) }
+    }
+
+    /// Logs that commits are missing since the incarnation with this number, if that is news.
+    async fn note_loss(&self, since: u64) -> Result<(), LeadershipLost> {
+        let loss = self.replica.state.loss();
+        if loss.are_commits_missing || loss.explains(since) {
+            return Ok(());
+        }
+        tracing::error!("{}", RejoinObstacle::CommitsMissing.advice_for_stores());
+        self.queue.push(LogOperation::NoteLoss { since }).await
+    }
+
+    /// Lets commits go on without those that have been lost.
+    pub async fn accept_loss(&self) {
+        let _ = self.queue.push(LogOperation::AcceptLoss { term: self.term }).await;
+    }
+
+    /// Says that the nodes have had their chance to show a loss.
+    pub fn end_roll_call(&self) {
+        let _ = self.roll_call_ended.set(());
+    }
+
+    /// Whether commits are refused until an operator accepts the loss of earlier ones. It first waits
+    /// for [`Leader::end_roll_call`].
+    pub async fn are_commits_missing(&self) -> Result<bool, LeadershipLost> {
+        if !self.roll_call_ended.initialized() {
+            let ended = self.ended.run_until_cancelled(self.roll_call_ended.wait());
+            ended.await.ok_or(LeadershipLost)?;
+        }
+        Ok(self.replica.state.loss().are_commits_missing)
+    }
+}
