@@ -1,17 +1,24 @@
 # The only store at a new address, or an emptied store at a new address, is not found
 
 Harm: hang
-State: open
+State: partly fixed
 
 **How it showed.** The only store restarted at a new peer address while its nodes ran on, and they never met. One of five stores came back at a new address with an empty folder, and stayed down.
-Both work once every member is given the new address, as operations.md says.
+Both worked once every member was given the new address.
 
-**Cause.** An only store that has moved cannot be told from a copy, so it takes a new cluster id, and its nodes go on calling the old address. An emptied store cannot know that it has moved, so it does not say so,
+**Cause.** An only store that has moved may be a copy, so it takes a new cluster id, and its nodes went on calling the old address. An emptied store cannot know that it has moved, so it did not say so,
 and the others prefer the address that they were configured with, which may be a proxy's.
 
-**Fix.** None yet. For the emptied store: keep an announced address as a second candidate, and try it while the configured one is unreachable. That is safe, since the handshake checks the name and the cluster's id.
-For the only store it is not: a node that followed a caller whenever its own database was unreachable would follow a copy during any outage, and the copy's map would delete the original's indexes. That needs an operator's word, such as a flag on the moved store.
+**Fix.** Each member saves the address that each store first announced, and tries any other that it announces later. Trying every announced address would have bypassed the proxies.
 
-**Test.** `an_only_store_at_a_new_address_never_meets_its_nodes` and `an_emptied_store_at_a_new_address_never_rejoins` in `tests/known-issues`, which are expected to fail.
+A store that has moved sends its address to the nodes that have its former id, if it can prove that it is no copy: it runs in the same folder, at the same path, and the kernel has not restarted. It holds that folder's lock, so its last run has ended.
+This serves for stores that all move at once too, and for PostgreSQL's relay.
 
-**Cost.** None.
+What remains is a store that has also changed its machine or its folder, or whose machine has restarted. The folder's birthmark would tell that from a copy that was made file by file, but not from a clone of the disk, which is the usual way to refresh a
+staging cluster. A clone that starts while its original is down or cut off has the same bytes as a moved original, and gets the same answers from every node. If the nodes followed it, the original would lose them and its indexes. So no rule is safe for both,
+and the operator says which it is by giving the nodes the address. A host name that follows the store avoids the question.
+
+**Test.** In `tests/suite/addresses.rs`: `an_emptied_store_at_a_new_address_rejoins`, `the_nodes_follow_the_only_store_to_a_new_address`, `the_nodes_follow_stores_that_all_move_at_once` and `the_nodes_do_not_follow_a_copy_while_its_original_is_down`.
+What remains is shown by `an_only_store_on_another_machine_never_meets_its_nodes` in `tests/known-issues`, which is expected to fail.
+
+**Cost.** A new request, a small file in each member's folder, and two more fields in `cluster-id`.

@@ -1,9 +1,12 @@
 //! Members that come back at other addresses, and addresses that pass to other members.
 
+use std::fs;
+use std::time::UNIX_EPOCH;
+
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
-use crate::map_histories::{expect_service, restart};
+use crate::map_histories::{copy, expect_service, restart};
 use crate::sample_table;
 
 /// What is added to a port to get one that no process uses.
@@ -30,6 +33,92 @@ fn a_store_at_a_new_address_rejoins() -> Result<()> {
     for raised in 1..=2 {
         restart(&cluster, &["store-3", "store-1"], |_| Ok(()))?;
         expect_service(&cluster, raised)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_emptied_store_at_a_new_address_rejoins() -> Result<()> {
+    let mut cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    wait_for("every member to have heard from the store", || {
+        for process in cluster.processes().iter().filter(|process| process.name != "store-3") {
+            let heard = fs::read(process.dir.join("store-addresses"))?;
+            ensure!(String::from_utf8_lossy(&heard).contains("store-3"));
+        }
+        Ok(())
+    })?;
+    move_store(&mut cluster, "store-3", |name| name == "store-3")?;
+    restart(&cluster, &["store-3"], |name| cluster.wipe(name))?;
+    cluster.wait_for_green()?;
+    // The others' commands are still the old ones.
+    restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
+    cluster.wait_for_green()?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn the_nodes_follow_the_only_store_to_a_new_address() -> Result<()> {
+    if !can_tell_folders_apart()? {
+        return Ok(());
+    }
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let generation = cluster.status()?["indexes"][0]["generation"].clone();
+    cluster.kill("node-3")?;
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(0), 0))?;
+
+    // One node has missed the move, and another restarts with the old address.
+    restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
+    cluster.restart("node-3")?;
+    expect_service(&cluster, 1)?;
+    assert_eq!(cluster.status()?["indexes"][0]["generation"], generation);
+    Ok(())
+}
+
+#[test]
+fn the_nodes_follow_stores_that_all_move_at_once() -> Result<()> {
+    if !can_tell_folders_apart()? {
+        return Ok(());
+    }
+    let mut cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let stores = ["store-1", "store-2", "store-3"];
+    for store in stores {
+        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
+    }
+    restart(&cluster, &stores, |_| Ok(()))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn the_nodes_do_not_follow_a_copy_while_its_original_is_down() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let original = cluster.process("store-1")?.clone();
+    let aside = cluster.dir().join("original");
+
+    // The copy even has the original's path.
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| {
+        fs::rename(&original.dir, &aside)?;
+        copy(&aside, &original.dir)
+    })?;
+    // This commit waits for the nodes until it gives up on them.
+    wait_for("a commit", || {
+        cluster.sql()?.run("CREATE TABLE IF NOT EXISTS other (id bigint PRIMARY KEY)")
+    })?;
+    let id =
+        |node| fs::read(cluster.process(node)?.dir.join("cluster-id")).map_err(anyhow::Error::from);
+    let original_id = fs::read(aside.join("cluster-id"))?;
+    for node in ["node-1", "node-2", "node-3"] {
+        ensure!(id(node)?[..16] == original_id[..16], "{node} has followed the copy");
     }
     Ok(())
 }
@@ -91,6 +180,12 @@ fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Resul
 
     restart(&cluster, &[&survivor], |_| Ok(()))?;
     wait_until_listed(&cluster, &survivor)
+}
+
+/// Whether this system lets a store prove that it is no copy.
+fn can_tell_folders_apart() -> Result<bool> {
+    let born = tempfile::tempdir()?.path().metadata()?.created();
+    Ok(born.is_ok_and(|born| born > UNIX_EPOCH) && fs::exists("/proc/sys/kernel/random/boot_id")?)
 }
 
 fn join(cluster: &mut Cluster) -> Result<String> {

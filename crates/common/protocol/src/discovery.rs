@@ -18,7 +18,9 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::identity::forwarding;
 use crate::map::{ClusterMap, MapId, NodeInfo};
+use crate::store_addresses::StoreAddresses;
 use crate::{
     CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
     state_file,
@@ -83,6 +85,7 @@ pub struct NodeDiscovery {
     path: PathBuf,
     /// The last address that each node of the roster has announced, if that is not the roster's.
     moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
+    store_addresses: StoreAddresses,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
 }
@@ -98,6 +101,7 @@ impl NodeDiscovery {
         let keeping = network.cluster().identity.clone().keep(network.clone(), map.clone());
         let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
         NodeDiscovery {
+            store_addresses: StoreAddresses::open(dir, &network.cluster().stores),
             network,
             map,
             saved,
@@ -118,6 +122,8 @@ impl NodeDiscovery {
     pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {
         let discovery = self.clone();
         let listener = self.clone();
+        let router =
+            if node.is_some() { forwarding::routes(router, &self.network) } else { router };
         router
             .allow_by_address::<DescribeCluster>()
             .request(move |DescribeCluster| {
@@ -134,6 +140,8 @@ impl NodeDiscovery {
             self.map.follow(&self.network),
             self.keep_peers_updated(),
             self.keep_saving(),
+            self.store_addresses.keep_saving(),
+            forwarding::keep_forwarding(&self.network, &me),
             self.announce(&me)
         );
     }
@@ -159,9 +167,12 @@ impl NodeDiscovery {
     }
 
     fn hear(&self, AddressAnnouncement { member, has_moved, moved_nodes }: AddressAnnouncement) {
-        // A node with an empty folder cannot know that it has moved.
+        // A member with an empty folder cannot know that it has moved.
+        let store = self.network.cluster().stores.iter().find(|store| store.name == member.name);
+        let is_moved_store =
+            store.is_some_and(|store| self.store_addresses.has_moved(store, &member.address));
         let is_elsewhere = is_listed_elsewhere(&self.map.get(), &member);
-        learn(&self.network, &member, has_moved || is_elsewhere);
+        learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
         moved_nodes.iter().for_each(|node| self.network.learn(node));
         let mut moved = self.moved_nodes.lock();
         if is_elsewhere {

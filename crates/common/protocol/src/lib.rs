@@ -24,6 +24,7 @@ mod search_snapshot;
 mod secret;
 pub mod state_file;
 pub mod status;
+mod store_addresses;
 pub mod to_database;
 pub mod to_node;
 mod transport;

@@ -10,6 +10,7 @@
 //! talks to. What becomes of its data is for the rules on maps and on Raft logs to say.
 
 mod choice;
+pub(crate) mod forwarding;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use self::choice::{Choice, Evidence};
+use self::forwarding::FolderFingerprint;
 use crate::secret::random_bytes;
 use crate::{CachedMap, Cluster, Member, MemberId, Network, state_file};
 
@@ -33,6 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Stores that have moved wait this long for the others, before a majority goes on without them.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that was down for more of a store's moves than this must be given its address.
+const MAX_FORMER_IDS: usize = 16;
 
 /// A cluster's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +73,9 @@ struct MemberIdentity {
     /// What the folder held at the start.
     saved: Option<SavedIdentity>,
     location: Location,
+    fingerprint: Option<FolderFingerprint>,
+    /// For a store, the ids that it had before it moved, as far as it is certain to be no copy.
+    former_ids: Mutex<Vec<ClusterId>>,
     id: watch::Sender<Option<ClusterId>>,
     claims_nodes: AtomicBool,
     /// The last database of another cluster that has called this member by its name.
@@ -81,6 +88,8 @@ struct SavedIdentity {
     id: ClusterId,
     location: Location,
     has_changed_address: bool,
+    fingerprint: Option<FolderFingerprint>,
+    former_ids: Vec<ClusterId>,
 }
 
 /// Where a member was told that it and its cluster are.
@@ -96,6 +105,17 @@ impl Location {
     fn has_moved_from(&self, earlier: &Location) -> bool {
         self.address != earlier.address
             || !self.contacts.iter().any(|contact| earlier.contacts.contains(contact))
+    }
+}
+
+impl SavedIdentity {
+    /// The former ids of a store that has moved, and now runs in the folder with this `fingerprint`.
+    fn former_ids_after_move(&self, fingerprint: Option<FolderFingerprint>) -> Vec<ClusterId> {
+        if fingerprint.is_none() || fingerprint != self.fingerprint {
+            return Vec::new();
+        }
+        let earlier = self.former_ids.iter().copied().filter(|&id| id != self.id);
+        [self.id].into_iter().chain(earlier).take(MAX_FORMER_IDS).collect()
     }
 }
 
@@ -120,12 +140,20 @@ impl ClusterIdentity {
         let saved = saved.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
         let has_moved = saved.as_ref().is_some_and(|it| location.has_moved_from(&it.location));
         let id = saved.as_ref().filter(|_| !has_moved).map(|saved| saved.id);
+        let fingerprint = is_store.then(|| FolderFingerprint::of(dir)).flatten();
+        let former_ids = match &saved {
+            Some(saved) if has_moved => saved.former_ids_after_move(fingerprint),
+            Some(saved) => saved.former_ids.clone(),
+            None => Vec::new(),
+        };
         ClusterIdentity(Some(Arc::new(MemberIdentity {
             me: me.id(),
             is_store,
             path,
             saved,
             location,
+            fingerprint,
+            former_ids: Mutex::new(former_ids),
             id: watch::Sender::new(id),
             claims_nodes: AtomicBool::new(has_moved),
             caller: Mutex::default(),
@@ -233,6 +261,8 @@ impl MemberIdentity {
             id: (*self.id.borrow())?,
             location: self.location.clone(),
             has_changed_address: self.has_changed_address(),
+            fingerprint: self.fingerprint,
+            former_ids: self.former_ids.lock().clone(),
         })
     }
 

@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""The only store restarts at another address while its nodes run on. It cannot be told from a copy, so they do not follow it."""
+"""The only store's folder is taken to another machine, with another address, while its nodes run on. It cannot be told from a copy, so they do not follow it."""
+import os
+import shutil
+
 from harness import run
 
 
@@ -7,6 +10,8 @@ def check(c):
     c.wait_green()
     [store] = c.stores
     c.kill(store)
+    os.rename(store["dir"], f"{store['dir']}.old")
+    shutil.copytree(f"{store['dir']}.old", store["dir"])
     store["command"] = [word.replace("store-1=127.0.0.1:9650", "store-1=127.0.0.1:9690") for word in store["command"]]
     c.start(store)
     try:
