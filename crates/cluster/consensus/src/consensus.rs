@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use crate::driver::{
     self, DriverInbox, DriverInput, GroupJoinId, RaftDriverResources, RunningMember,
 };
 use crate::events;
-use crate::folder_id;
+use crate::folder_id::{self, Birthmark};
 use crate::group::{Events, Group};
 use crate::log_store::{LogFailure, LogStore};
 use crate::member::{Lineage, Member, MemberConfig, StoredLog, TICK_MS};
@@ -45,6 +45,8 @@ struct SharedRaftResources {
     me: MemberId,
     options: Options,
     dir: PathBuf,
+    /// Only a folder whose data cannot be recomputed has one.
+    birthmark: Arc<OnceLock<Birthmark>>,
     disk: LogStore,
     groups: Mutex<BTreeMap<GroupId, GroupState>>,
     inbox: DriverInbox,
@@ -102,12 +104,16 @@ impl Consensus {
         let written = disk.clone();
         let purged = disk.clone();
         let synced = inbox.clone();
+        let birthmark = Arc::new(OnceLock::<Birthmark>::new());
+        let marked = birthmark.clone();
         // The threads end in order: the driver, then the writer, then the purger.
         let threads = [
             spawn("raft", &disk, move || driver::run(&context, &inputs)),
             spawn("raft-writer", &disk, move || {
-                written
-                    .keep_writing(&changes, |join_ids| synced.send(DriverInput::Synced(join_ids)));
+                written.keep_writing(&changes, |join_ids| {
+                    marked.get().inspect(|birthmark| birthmark.note_write());
+                    synced.send(DriverInput::Synced(join_ids));
+                });
                 drop(writing);
             }),
             spawn("raft-purger", &disk, move || purged.keep_purging(&writer_ended)),
@@ -119,6 +125,7 @@ impl Consensus {
             me,
             options,
             dir,
+            birthmark,
             disk,
             groups,
             inbox,
@@ -165,8 +172,9 @@ impl Consensus {
         lineage: Lineage,
     ) -> Result<(Group, Events), Error> {
         let dir = &self.0.dir;
-        let folder =
-            folder_id::read(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        let birthmark =
+            Birthmark::open(dir).map_err(|source| Error::Log { dir: dir.clone(), source })?;
+        let folder = self.0.birthmark.get_or_init(|| birthmark).id;
         // An empty folder may mean that the data was lost, so it never claims to be a new member.
         self.join_with(group, members, applied, StartMode::Unknown, Some((lineage, folder)))
     }
