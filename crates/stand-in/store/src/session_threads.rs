@@ -7,6 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -125,9 +126,33 @@ async fn sample_queue() {
 
 impl Drop for SessionThreads {
     fn drop(&mut self) {
-        // Tokio does not allow waiting for a runtime on a thread of another runtime.
         for runtime in self.runtimes.take().into_iter().flatten() {
-            let _ = std::thread::spawn(|| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT)).join();
+            shut_down(runtime, thread::Builder::new());
         }
+    }
+}
+
+/// Waits for `runtime` on a `helper` thread, since Tokio does not allow that on a thread of another
+/// runtime. It does not wait if no thread can be started, as while the process is replacing itself.
+fn shut_down(runtime: Runtime, helper: thread::Builder) {
+    let mut runtime = Some(runtime);
+    thread::scope(|scope| {
+        let wait = || runtime.take().map(|runtime| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT));
+        let _ = helper.spawn_scoped(scope, wait);
+    });
+    if let Some(runtime) = runtime {
+        runtime.shutdown_background();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_runtime_shuts_down_although_no_thread_can_be_started() {
+        let impossible = || thread::Builder::new().stack_size(1 << 60);
+        assert!(impossible().spawn(|| ()).is_err());
+        shut_down(Builder::new_multi_thread().worker_threads(1).build().unwrap(), impossible());
     }
 }

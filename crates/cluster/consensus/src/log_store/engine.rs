@@ -185,7 +185,11 @@ impl FileSystem for ErrorTrackingFileSystem {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.track(Call::Other, DefaultFileSystem.delete(path))
+        // The engine has no more use for the file, so nothing is lost if it has gone already.
+        match DefaultFileSystem.delete(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            deleted => self.track(Call::Other, deleted),
+        }
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {

@@ -114,6 +114,28 @@ fn read_back(tidy: fn(&LogStore, usize)) {
 }
 
 #[test]
+fn shrinking_saves_the_entries_of_a_file_that_was_deleted_while_it_was_open() {
+    let dir = tempfile::tempdir().unwrap();
+    let group = GroupId(1);
+    let disk = LogStore::open(dir.path()).unwrap();
+    let mut log = GroupLog::new(StoredLog::default(), disk.log_reader(group));
+    let entries: Vec<_> =
+        (1..10).map(|index| Entry { index, term: 1, ..Entry::default() }).collect();
+    log.append(&entries);
+    log.hard.term = 1;
+    let meta = log.take_meta();
+    let write = log.write(false, entries.clone(), meta);
+    disk.write(vec![(group, LogChange::Write(write), ())], drop).unwrap();
+    disk.rewrite();
+
+    let (oldest, _) = disk.engine.file_span(raft_engine::internals::LogQueue::Rewrite);
+    fs::remove_file(dir.path().join(format!("{oldest:016}.rewrite"))).unwrap();
+    disk.rewrite();
+    drop((log, disk));
+    Model::load(&LogStore::open(dir.path()).unwrap(), group, entries);
+}
+
+#[test]
 fn entries_that_were_moved_and_then_overwritten_never_come_back() {
     let dir = tempfile::tempdir().unwrap();
     let group = GroupId(1);
