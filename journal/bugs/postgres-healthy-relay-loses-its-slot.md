@@ -11,7 +11,7 @@ index stale, although the relay had read all the WAL (`healthy_relay_loses_its_s
 **Fix.** A checkpoint is also due after a quarter of that limit, and the slot advances as soon as the file has been
 written.
 
-**Test.** `relay::feed_log::tests::a_burst_is_checkpointed_long_before_the_slot_would_be_lost`. It tests the rule alone,
-since a test of the whole server would have to assert speed.
+**Test.** `relay::feed_log::tests::a_burst_is_checkpointed_long_before_the_slot_would_be_lost`, and
+`postgres::wal::a_burst_advances_the_slot_before_the_next_checkpoint_is_due`.
 
 **Cost.** More checkpoints during a burst, if the limit is set.

@@ -14,6 +14,7 @@ error, and was deleted only by a running relay.
 reserve, or at an error. Only `PREPARE` then fails. A starting relay deletes the files of ended transactions before it
 writes anything.
 
-**Test.** The scenario `postgres/two_phase/too_large_to_keep`, for the limit.
+**Test.** The scenario `postgres/two_phase/too_large_to_keep`, for the limit, and
+`postgres::health::a_large_writer_keeps_no_file_on_a_disk_that_is_nearly_full`.
 
 **Cost.** A transaction whose changes exceed `temp_file_limit` can no longer be prepared.

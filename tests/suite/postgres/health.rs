@@ -1,7 +1,9 @@
-//! Health tells the truth about PostgreSQL's own disk.
+//! Health tells the truth about PostgreSQL's own disk, and the extension does not fill that.
 
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, DiskBehavior, FaultShim, wait_for};
+
+use super::{assert_fails, create_index};
 
 #[test]
 fn health_is_not_green_while_postgres_has_no_room() -> Result<()> {
@@ -18,4 +20,24 @@ fn health_is_not_green_while_postgres_has_no_room() -> Result<()> {
     assert_ne!(health["status"], "green");
     machines.set_disk(store, DiskBehavior::Sound)?;
     cluster.wait_for_green()
+}
+
+/// A writer keeps a copy of its changes in case it is prepared, and in a file once they are large.
+#[test]
+fn a_large_writer_keeps_no_file_on_a_disk_that_is_nearly_full() -> Result<()> {
+    const INSERT: &str =
+        "INSERT INTO items SELECT n, repeat('apple ', 10000) FROM generate_series(1, 40) n";
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().postgres()).start()?;
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE TABLE items (id bigint PRIMARY KEY, name text, price bigint)")?;
+    create_index(&mut sql)?;
+    machines.set_disk(&cluster.stores()[0].name, DiskBehavior::Low)?;
+
+    sql.run(&format!("BEGIN; {INSERT}"))?;
+    assert_eq!(sql.value("SELECT count(*) FROM pg_ls_dir('snapdex/prepared')")?, "0");
+    assert_fails(sql.run("PREPARE TRANSACTION 'large'"), "58030", "nearly full");
+    sql.run(INSERT)?;
+    assert_eq!(sql.checked_search("items", r#"{"size": 0}"#)?["hits"]["total"]["value"], 40);
+    Ok(())
 }
