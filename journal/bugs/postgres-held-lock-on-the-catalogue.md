@@ -12,3 +12,4 @@ State: fixed
 **Test.** The scenario `postgres/failures/a_rule_holds_the_catalogue`.
 
 **Cost.** `LOCK TABLE snapdex.indexes` no longer keeps Snapdex from reading it. Commands that change an index still wait for the holder.
+If the holder ends during such a read, and the database's owner shortens the table with `VACUUM (TRUNCATE)` before the read is over, the read fails, and a relay then restarts. That was shown only by stopping the relay in a debugger.

@@ -1,10 +1,15 @@
 //! The extension's own WAL records. Together with PostgreSQL's commit records, they determine the
 //! feed.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{Commit, Generation, Horizon, Incarnation};
+use snapdex_schema::IndexDefinition;
 
-use crate::pg::DatabaseId;
+use crate::pg::transaction::RoleId;
+use crate::pg::{DatabaseId, TableId};
+use crate::projection::Projection;
 use crate::xid::Xid;
 
 /// A WAL record that the extension writes.
@@ -26,8 +31,8 @@ pub enum WalRecord {
     Adopted,
     /// A superuser has given this feed up.
     StartOver,
-    /// Changes to a table of this database are captured for a new generation from now on.
-    CaptureStarted(Generation, DatabaseId),
+    /// Changes to a table are captured for a new generation from now on.
+    CaptureStarted(Generation, Capture),
     /// These generations get no more changes, and so must never serve again.
     CaptureStopped(Vec<Generation>),
     /// The checkpoint with this nonce was made from the WAL before here.
@@ -36,4 +41,16 @@ pub enum WalRecord {
     },
     /// The cluster has lost this generation, so its index is to be rebuilt.
     Lost(Generation),
+}
+
+/// All that a relay must know to send a generation its changes, without reading any catalogue.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Capture {
+    pub database: DatabaseId,
+    pub table: TableId,
+    /// The table's owner at the build.
+    pub owner: RoleId,
+    pub builder: Xid,
+    pub definition: Arc<IndexDefinition>,
+    pub projection: Projection,
 }

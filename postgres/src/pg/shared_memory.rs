@@ -41,8 +41,8 @@ pub(super) struct ProcessSlot {
 pub struct FenceHolder {
     /// The transaction that it is committing or preparing.
     pub xid: Xid,
-    /// Its pid, if it is waiting for a lock.
-    pub blocked_pid: Option<i32>,
+    pub pid: i32,
+    pub waits_for_lock: bool,
     /// If so, its commit or its `PREPARE` is on disk.
     pub waits_for_standby: bool,
 }
@@ -141,10 +141,10 @@ pub fn fence_holders() -> Vec<FenceHolder> {
         // piece.
         unsafe {
             let process = (*pg_sys::ProcGlobal).allProcs.add(number);
-            let is_blocked = !(&raw const (*process).waitLock).read_volatile().is_null();
-            let blocked_pid = is_blocked.then(|| (&raw const (*process).pid).read_volatile());
+            let waits_for_lock = !(&raw const (*process).waitLock).read_volatile().is_null();
+            let pid = (&raw const (*process).pid).read_volatile();
             let waits_for_standby = (&raw const (*process).syncRepState).read_volatile() != 0;
-            Some(FenceHolder { xid, blocked_pid, waits_for_standby })
+            Some(FenceHolder { xid, pid, waits_for_lock, waits_for_standby })
         }
     };
     slots().iter().enumerate().filter_map(describe).collect()

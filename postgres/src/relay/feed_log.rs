@@ -45,12 +45,12 @@ pub struct DurableFeedLog {
 }
 
 impl DurableFeedLog {
-    /// Recovers the state of earlier incarnations, and begins the next one. `is_used` says whether
-    /// the catalogue shows that there has been an earlier one.
-    pub fn open(is_used: bool) -> io::Result<DurableFeedLog> {
+    /// Recovers the state of earlier incarnations, and begins the next one. `may_be_used` is
+    /// false if the catalogue shows no sign of an earlier one.
+    pub fn open(may_be_used: bool) -> io::Result<DurableFeedLog> {
         let feed = Arc::new(CommitFeed::default());
         let slot = ReplicationSlot::acquire();
-        let is_new = slot.is_none() && !Path::new(FILE).exists() && !is_used;
+        let is_new = slot.is_none() && !Path::new(FILE).exists() && !may_be_used;
         let recovered = recover(slot.as_ref(), &feed)?;
         let (wal_state, reader, slot) = match (recovered, slot) {
             (Ok((wal_state, reader)), Some(slot)) => (wal_state, reader, slot),

@@ -3,8 +3,12 @@
 //! This follows the catalogue, as of the main thread's latest snapshot. A generation captures from
 //! before its backfill is scanned until no row names it and its builder has ended, or until its
 //! table no longer has the identity that the row records.
+//!
+//! A new relay may be unable to read the catalogue, or to see a builder whose commit waits for a
+//! standby. So it takes over every capture that the WAL lists, as a build that is committing. Sending
+//! a generation too much is harmless, since it serves only once the catalogue has been checked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use snapdex_link::failed_build_error;
@@ -15,8 +19,9 @@ use snapdex_schema::{ErrorKind, Result};
 use crate::catalogue::{CatalogueRow, IndexDescriptor};
 use crate::error::{no_index, stale, too_early};
 use crate::pg::transaction::RoleId;
-use crate::pg::{Snapshot, TableId};
+use crate::pg::{DatabaseId, Snapshot, TableId};
 use crate::projection::Projection;
+use crate::wal_record::Capture;
 use crate::wire::{CaptureTarget, NewMapping};
 use crate::xid::{PgSnapshot, Xid};
 
@@ -30,15 +35,15 @@ pub struct GenerationRegistry {
     builds: Vec<PendingBuild>,
 }
 
-/// A generation that an open transaction has made.
+/// A generation whose builder had not ended when the catalogue was last read, if it has been.
 pub struct PendingBuild {
-    pub builder: Xid,
-    pub table: TableId,
-    pub owner: RoleId,
-    pub name: String,
-    pub capture: CaptureTarget,
-    pub backfill: BackfillSnapshot,
-    pub stage: BuildStage,
+    builder: Xid,
+    table: TableId,
+    owner: RoleId,
+    name: String,
+    capture: CaptureTarget,
+    backfill: BackfillSnapshot,
+    stage: BuildStage,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,11 +63,45 @@ pub enum BackfillSnapshot {
     After { position: Position, xmin: Xid },
     /// Its snapshot has this span.
     At(RangeInclusive<Position>),
+    /// Its builder committed in an earlier incarnation, and searches no more.
+    Released,
+}
+
+impl PendingBuild {
+    pub fn new(
+        generation: Generation,
+        capture: &Capture,
+        backfill: BackfillSnapshot,
+        stage: BuildStage,
+    ) -> PendingBuild {
+        PendingBuild {
+            builder: capture.builder,
+            table: capture.table,
+            owner: capture.owner,
+            name: capture.definition.name.clone(),
+            capture: CaptureTarget { generation, projection: capture.projection.clone() },
+            backfill,
+            stage,
+        }
+    }
 }
 
 impl GenerationRegistry {
-    pub fn served(&self) -> &[IndexDescriptor] {
-        &self.served
+    /// Takes over from earlier incarnations, whose builders have all logged their commits.
+    pub fn inherit(
+        capturing: &BTreeMap<Generation, Capture>,
+        lost: &BTreeMap<Generation, Capture>,
+    ) -> GenerationRegistry {
+        let is_ours = |capture: &Capture| capture.database == DatabaseId::current();
+        let builds = capturing.iter().filter(|(_, it)| is_ours(it)).map(|(&generation, it)| {
+            PendingBuild::new(generation, it, BackfillSnapshot::Released, BuildStage::Committing)
+        });
+        let lost = lost.values().filter(|it| is_ours(it));
+        GenerationRegistry {
+            builds: builds.collect(),
+            lost: lost.map(|it| (it.table, it.projection.clone())).collect(),
+            ..GenerationRegistry::default()
+        }
     }
 
     /// Whether some builder has ended, so that the catalogue must be read again.
@@ -78,12 +117,12 @@ impl GenerationRegistry {
         entries: Vec<CatalogueRow>,
         latest: &PgSnapshot,
         has_every_change: impl Fn(&IndexDescriptor) -> bool,
-        lost: &mut BTreeSet<Generation>,
+        lost: &mut BTreeMap<Generation, Capture>,
     ) {
         let descriptors = entries.iter().filter_map(|entry| entry.descriptor.as_ref());
         (self.lost, *lost) = descriptors
-            .filter(|it| lost.contains(&it.generation))
-            .map(|it| ((it.table, it.projection.clone()), it.generation))
+            .filter_map(|it| lost.remove_entry(&it.generation))
+            .map(|(generation, it)| ((it.table, it.projection.clone()), (generation, it)))
             .unzip();
         self.served.clear();
         self.stale.clear();
@@ -105,12 +144,23 @@ impl GenerationRegistry {
         }
     }
 
-    /// Stops serving a generation that the cluster has lost.
-    pub fn mark_stale(&mut self, generation: Generation) {
-        for it in self.served.extract_if(.., |it| it.generation == generation) {
+    /// Gives up a generation that the cluster has lost, and returns whether there was one whose
+    /// builder has ended.
+    pub fn mark_stale(&mut self, generation: Generation, latest: &PgSnapshot) -> bool {
+        let has_ended = |build: &mut PendingBuild| {
+            build.capture.generation == generation
+                && build.stage == BuildStage::Committing
+                && latest.includes(build.builder)
+        };
+        if let Some(it) = self.served.extract_if(.., |it| it.generation == generation).next() {
             self.stale.push((it.table, it.definition.name.clone()));
             self.lost.insert(it.table, it.projection);
+        } else if let Some(build) = self.builds.extract_if(.., has_ended).next() {
+            self.lost.insert(build.table, build.capture.projection);
+        } else {
+            return false;
         }
+        true
     }
 
     /// The tables whose indexes the cluster has lost, with their names.
@@ -177,7 +227,7 @@ impl GenerationRegistry {
     pub fn floor(&self) -> Option<Position> {
         let floor = |build: &PendingBuild| match build.backfill {
             BackfillSnapshot::After { position, .. } => Some(position),
-            BackfillSnapshot::At(_) => None,
+            BackfillSnapshot::At(_) | BackfillSnapshot::Released => None,
         };
         self.builds.iter().filter_map(floor).min()
     }
@@ -187,7 +237,7 @@ impl GenerationRegistry {
     pub fn xmin(&self) -> Option<Xid> {
         let xmin = |build: &PendingBuild| match build.backfill {
             BackfillSnapshot::After { xmin, .. } => Some(xmin),
-            BackfillSnapshot::At(_) => None,
+            BackfillSnapshot::At(_) | BackfillSnapshot::Released => None,
         };
         self.builds.iter().filter_map(xmin).min()
     }
@@ -195,7 +245,7 @@ impl GenerationRegistry {
     /// The spans of the other backfills whose builders are still open.
     pub fn spans(&self) -> impl Iterator<Item = RangeInclusive<Position>> {
         self.builds.iter().filter_map(|build| match &build.backfill {
-            BackfillSnapshot::After { .. } => None,
+            BackfillSnapshot::After { .. } | BackfillSnapshot::Released => None,
             BackfillSnapshot::At(span) => Some(span.clone()),
         })
     }

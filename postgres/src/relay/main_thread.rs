@@ -12,7 +12,8 @@
 //!
 //! Every search and every commit depends on this thread, so it never queues for a lock. If it
 //! cannot read the catalogue at once, it goes on with what it read last. Only if that is known to
-//! be out of date do searches wait, and commits go on even then.
+//! be out of date do searches wait, and commits go on even then. A new relay has read nothing, so it
+//! goes on with the captures that the WAL lists.
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -74,7 +75,7 @@ pub struct MainThread {
 }
 
 impl MainThread {
-    /// Reads the catalogue, and starts the link if this server may have one.
+    /// Reads the catalogue if it can, and starts the link if this server may have one.
     pub fn new(relay: Arc<Relay>, mut log: DurableFeedLog) -> MainThread {
         let latest = worker::in_transaction(|| pg::Snapshot::executing().to_pg_snapshot());
         log.wal_state.record_visible(&latest);
@@ -84,7 +85,9 @@ impl MainThread {
             log.wal_state.unseen_commits.clone(),
             transaction::has_committed,
         );
-        let (generations, holds, backends, held_by) = Default::default();
+        let generations =
+            GenerationRegistry::inherit(&log.wal_state.capturing, &log.wal_state.lost);
+        let (holds, backends, held_by) = Default::default();
         let mut main_thread = MainThread {
             relay,
             log,
@@ -100,14 +103,8 @@ impl MainThread {
             is_current: false,
             rebuilder: None,
         };
+        main_thread.drop_unwanted_generations();
         main_thread.round([]);
-        // A link removes from the cluster whatever it is not told of.
-        while !main_thread.is_current {
-            std::thread::sleep(IDLE_POLL_INTERVAL);
-            worker::handle_signals();
-            main_thread.log.checkpoint_if_due(&main_thread.relay.runtime);
-            main_thread.round([]);
-        }
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);
         if main_thread.log.wal_state.ownership == ClusterOwnership::Adopted {
             main_thread.start_link();
@@ -242,9 +239,8 @@ impl MainThread {
 
     /// Makes the index stale that `generation` serves, and then lets commits go on without it.
     pub fn mark_stale(&mut self, generation: Generation) {
-        if self.generations.served().iter().any(|it| it.generation == generation) {
+        if self.generations.mark_stale(generation, &self.latest) {
             self.write_record(&WalRecord::Lost(generation));
-            self.generations.mark_stale(generation);
             self.drop_generations(&[generation]);
         }
     }
@@ -253,8 +249,9 @@ impl MainThread {
         let start = || {
             let relay = self.relay.clone();
             let _within = self.relay.runtime.enter();
-            let indexes =
-                self.generations.served().iter().map(|it| (it.generation, it.definition.clone()));
+            // A link removes from the cluster whatever it is not told of.
+            let capturing = self.log.wal_state.capturing.iter();
+            let indexes = capturing.map(|(&generation, it)| (generation, it.definition.clone()));
             let incarnation = relay.incarnation_start.incarnation;
             let link = Link::start(incarnation, relay.clone(), relay.network.clone(), indexes);
             tokio::spawn(restart_when_outranked(relay, link.clone()));
@@ -307,12 +304,15 @@ impl MainThread {
         self.generations.verify(snapshot);
         self.wants_catalogue = false;
         self.must_verify = false;
+        self.drop_unwanted_generations();
+        true
+    }
 
-        // Generations that were dropped or have become stale stop capturing, for good.
+    /// Generations that were dropped or have become stale stop capturing, for good.
+    fn drop_unwanted_generations(&mut self) {
         let capturing = self.log.wal_state.capturing.keys().copied();
         let unwanted: Vec<_> = capturing.filter(|&it| !self.generations.wants(it)).collect();
         self.drop_generations(&unwanted);
-        true
     }
 
     fn read_wal(&mut self) -> bool {

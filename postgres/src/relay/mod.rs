@@ -125,8 +125,8 @@ impl Relay {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         Err(ErrorKind::Unavailable.because(
-            "an indexed table has changed, and a lock on snapdex.indexes or a system catalogue \
-             keeps the Snapdex relay from checking it; see pg_locks",
+            "an indexed table may have changed, and a lock on snapdex.indexes or a system \
+             catalogue, or a full lock table, keeps the Snapdex relay from checking it; see pg_locks",
         ))
     }
 }
@@ -173,13 +173,11 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     }
     worker::begin_relay(&settings::database());
     shared.set_incarnation(None);
-    await_fences(shared)?;
-    let is_used = await_while_releasing_wal(|| {
-        worker::in_transaction(|| {
-            let can_read = pg::try_lock_system_catalogues() && IndexesTable::try_lock();
-            can_read.then(|| !catalogue::read(&Snapshot::executing()).is_empty())
-        })
-    })?;
+    await_fences()?;
+    let may_be_used = worker::in_transaction(|| {
+        let can_read = pg::try_lock_system_catalogues() && IndexesTable::try_lock();
+        !can_read || !catalogue::read(&Snapshot::executing()).is_empty()
+    });
     let me = cluster.stores[0].clone();
     let address = settings::listen().unwrap_or(me.address.clone());
     // Looking a name up starts a thread, which this one must not do.
@@ -192,7 +190,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     // id of one of them may not have been handed out again yet.
     let latest = worker::in_transaction(|| Snapshot::executing().to_pg_snapshot());
     spool::sweep(|xid| latest.includes(xid) || xid >= transaction::next_xid());
-    let log = DurableFeedLog::open(is_used)?;
+    let log = DurableFeedLog::open(may_be_used)?;
     // A promoted standby has its primary's address. Its indexes are stale, so it needs no port for
     // their tables to be written. A server that owns the cluster does, and if the port is taken, it
     // may be a copy that must not disturb its original.
@@ -251,37 +249,30 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
     main_thread.run(&queue)
 }
 
-/// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more.
-/// One that has done so may wait for a standby for any time, so it is waited for only while an index
-/// is being changed: the relay would drop a generation whose builder it could not see.
-fn await_fences(shared: &RelaySharedCounters) -> io::Result<()> {
+/// Waits until no writer of an earlier incarnation can log a commit or a `PREPARE` any more. One that
+/// has done so may go on waiting for a standby.
+///
+/// A process that is stopped or hangs can make this take any time, so the slot must not keep the WAL
+/// meanwhile. Call it before this relay has taken the slot.
+fn await_fences() -> io::Result<()> {
     let began = Instant::now();
-    await_while_releasing_wal(|| {
-        let (logged, unlogged): (Vec<_>, Vec<_>) = shared_memory::fence_holders()
-            .into_iter()
-            .partition(|holder| holder.waits_for_standby || transaction::has_committed(holder.xid));
-        let is_editing = shared.edits_ended() != shared.edits_begun();
-        if unlogged.is_empty() && (logged.is_empty() || !is_editing) {
-            return Some(());
-        }
+    let mut released = began;
+    loop {
+        let mut unlogged = shared_memory::fence_holders();
+        unlogged.retain(|it| !it.waits_for_standby && !transaction::has_committed(it.xid));
+        let Some(first) = unlogged.first() else { return Ok(()) };
         // PostgreSQL takes some locks after our last hook, and any role can keep one from itself.
         if began.elapsed() >= FENCE_LOCK_TIMEOUT {
-            let blocked = unlogged.iter().filter_map(|holder| holder.blocked_pid);
-            blocked.for_each(worker::cancel_backend);
-        }
-        None
-    })
-}
-
-/// Repeats `attempt` until it has a result. That can take any time, so the slot must not keep the WAL
-/// meanwhile. Call it before this relay has taken the slot.
-fn await_while_releasing_wal<T>(mut attempt: impl FnMut() -> Option<T>) -> io::Result<T> {
-    let mut released = Instant::now();
-    loop {
-        if let Some(outcome) = attempt() {
-            return Ok(outcome);
+            let blocked = unlogged.iter().filter(|holder| holder.waits_for_lock);
+            blocked.for_each(|holder| worker::cancel_backend(holder.pid));
         }
         if released.elapsed() >= WAL_RELEASE_INTERVAL {
+            pgrx::warning!(
+                "the Snapdex relay cannot start until process {} has committed or aborted \
+                 transaction {}",
+                first.pid,
+                first.xid.0
+            );
             DurableFeedLog::release_wal()?;
             released = Instant::now();
         }

@@ -26,8 +26,8 @@ use crate::catalogue::FeedId;
 use crate::pg::transaction::RoleId;
 use crate::pg::{BackendTransaction, DatabaseId, TableId};
 use crate::projection::Projection;
-use crate::wal_record::WalRecord;
-use crate::wire::{self, Call, CaptureTarget, Request, SearchTarget, StatementSnapshot};
+use crate::wal_record::{Capture, WalRecord};
+use crate::wire::{self, Call, Request, SearchTarget, StatementSnapshot};
 use crate::xid::{PgSnapshot, Xid};
 
 const MAX_TOKENS: usize = 10_000;
@@ -360,28 +360,22 @@ impl RelaySession {
             (main_thread.adopt(is_superuser), main_thread.generations.names_of(owner, &owned))
         };
         let (link, owned) = relay.ask(look).await;
-        let name = definition.name.clone();
         let index = link?.create_generation(definition, (!is_superuser).then_some(&owned)).await?;
         let generation = index.generation();
         self.backfill = Ok(Some((index.clone(), BackfillSender::new(index.clone()))));
         let builder = *self.builder.insert(self.xid);
-        let capture = CaptureTarget { generation, projection };
+        let definition = index.definition().clone();
         let begin = move |main_thread: &mut MainThread| {
             let backfill = BackfillSnapshot::After {
                 position: main_thread.settled(),
                 xmin: main_thread.latest.xmin,
             };
-            let begun = main_thread.generations.begin(PendingBuild {
-                builder,
-                table,
-                owner,
-                name,
-                capture,
-                backfill,
-                stage: BuildStage::Open,
-            });
+            let database = DatabaseId::current();
+            let capture = Capture { database, table, owner, builder, definition, projection };
+            let build = PendingBuild::new(generation, &capture, backfill, BuildStage::Open);
+            let begun = main_thread.generations.begin(build);
             begun.inspect_err(|_| main_thread.drop_generations(&[generation]))?;
-            main_thread.write_record(&WalRecord::CaptureStarted(generation, DatabaseId::current()));
+            main_thread.write_record(&WalRecord::CaptureStarted(generation, capture));
             main_thread.relay.shared.captures_changed();
             Ok((generation, main_thread.log.wal_state.feed_id))
         };

@@ -7,7 +7,7 @@
 //!
 //! A checkpoint, in the file `snapdex/feed`, says where to begin.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -18,9 +18,8 @@ use snapdex_mvcc::{
 };
 
 use crate::catalogue::FeedId;
-use crate::pg::DatabaseId;
 use crate::pg::wal::{DecodedRecord, Lsn, Timeline};
-use crate::wal_record::WalRecord;
+use crate::wal_record::{Capture, WalRecord};
 use crate::xid::{PgSnapshot, Xid};
 
 /// The state that the WAL has produced so far, apart from the feed's records.
@@ -39,9 +38,11 @@ pub struct WalReplayState {
     pub unseen_commits: BTreeMap<Xid, (Writer, Position)>,
     /// The generations that have received every change since they were created. No other may serve,
     /// whatever the catalogue says, because its rows can come back from a copy of the database.
-    pub capturing: BTreeMap<Generation, DatabaseId>,
+    pub capturing: BTreeMap<Generation, Capture>,
     /// The generations that the cluster has lost. They are kept while the catalogue names them.
-    pub lost: BTreeSet<Generation>,
+    pub lost: BTreeMap<Generation, Capture>,
+    /// The capturing generations whose builders have not logged a commit.
+    uncommitted_builds: BTreeMap<Generation, Xid>,
     head: Position,
     pending_commits: BTreeMap<Xid, PendingCommit>,
 }
@@ -134,7 +135,7 @@ impl WalReplayState {
             DecodedRecord::Aborted(xid) => self.pending_commits.remove(&xid).and(None),
             // Another database can take its name, and even its OID.
             DecodedRecord::DatabaseDropped(dropped) => {
-                self.capturing.retain(|_, database| *database != dropped);
+                self.capturing.retain(|_, capture| capture.database != dropped);
                 None
             }
         };
@@ -154,6 +155,10 @@ impl WalReplayState {
             }
             WalRecord::Incarnation { random, above } => {
                 self.pending_commits.retain(|_, pending_commits| pending_commits.is_prepared);
+                // A builder cannot be prepared, so these can never commit.
+                for generation in std::mem::take(&mut self.uncommitted_builds).keys() {
+                    self.capturing.remove(generation);
+                }
                 self.incarnation_start = IncarnationStart {
                     incarnation: self.incarnation_start.incarnation.max(above).next(random),
                     nonce: IncarnationNonce { since: self.next(), random },
@@ -167,16 +172,19 @@ impl WalReplayState {
             }
             WalRecord::SetCleanup { automatic } => self.is_cleanup_off = !automatic,
             WalRecord::Adopted => self.ownership = ClusterOwnership::Adopted,
-            WalRecord::CaptureStarted(generation, database) => {
-                self.capturing.insert(generation, database);
+            WalRecord::CaptureStarted(generation, capture) => {
+                self.uncommitted_builds.insert(generation, capture.builder);
+                self.capturing.insert(generation, capture);
             }
             WalRecord::CaptureStopped(stopped) => {
-                self.capturing.retain(|it, _| !stopped.contains(it))
+                for generation in &stopped {
+                    self.capturing.remove(generation);
+                    self.uncommitted_builds.remove(generation);
+                }
             }
             WalRecord::Checkpoint { .. } => {}
             WalRecord::Lost(generation) => {
-                self.capturing.remove(&generation);
-                self.lost.insert(generation);
+                self.lost.extend(self.capturing.remove_entry(&generation))
             }
             WalRecord::StartOver => return Err("snapdex.start_over was called".into()),
         }
@@ -184,6 +192,7 @@ impl WalReplayState {
     }
 
     fn commit(&mut self, xid: Xid) -> Result<Option<FeedEvent>, String> {
+        self.uncommitted_builds.retain(|_, builder| *builder != xid);
         let Some(PendingCommit { commit, .. }) = self.pending_commits.remove(&xid) else {
             return Ok(None);
         };

@@ -1,11 +1,20 @@
-//! A relay that starts beside commits of its predecessor that cannot finish.
+//! A relay that starts beside commits of its predecessor that cannot finish, or while it cannot read
+//! the catalogue.
 
-use std::thread;
+use std::fs;
+use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
-use snapdex_tests::Sql;
+use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use snapdex_tests::{Cluster, Sql, wait_for};
 
-use super::{assert_fails, create_index, restart_relay, restart_with, wait_until, with_items};
+use super::{
+    BODY, assert_fails, create_index, restart_relay, restart_with, wait_until, with_items,
+};
+
+/// A relay syncs several files as it starts, which can be slow on a busy disk.
+const LONG_TIMEOUT: &str = "SET snapdex.timeout = '100s'";
 
 #[test]
 fn it_serves_without_a_commit_that_waits_for_a_standby() -> Result<()> {
@@ -35,25 +44,11 @@ fn it_serves_without_a_commit_that_waits_for_a_standby() -> Result<()> {
     cluster.verify("items")
 }
 
-/// PostgreSQL empties such a temporary table after the extension's last hook, and waits for its lock.
 #[test]
 fn it_cancels_a_commit_that_waits_for_a_lock() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
-    let mut writer = cluster.sql()?;
-    writer.run("CREATE TEMP TABLE scratch (id bigint) ON COMMIT DELETE ROWS")?;
-    let scratch = writer.value("SELECT 'scratch'::regclass::oid")?;
-    // `currval` locks any relation until the transaction ends, before it finds that it is no sequence.
-    let mut blocker = cluster.sql()?;
-    blocker.run(&format!(
-        "BEGIN; DO $$ BEGIN PERFORM currval({scratch}); EXCEPTION WHEN OTHERS THEN END $$"
-    ))?;
-    let commit =
-        thread::spawn(move || writer.run("DELETE FROM items; INSERT INTO scratch VALUES (1)"));
-    wait_until(
-        &mut sql,
-        "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'relation'",
-    )?;
+    let (_, _blocker, commit) = block_a_commit(&cluster, &mut sql)?;
 
     restart_relay(&mut sql)?;
     assert_fails(commit.join().expect("the writer panicked"), "57014", "");
@@ -87,39 +82,139 @@ fn it_serves_beside_a_prepare_that_waits_for_a_standby() -> Result<()> {
 }
 
 #[test]
-fn it_releases_the_wal_while_it_waits_for_a_build_that_awaits_a_standby() -> Result<()> {
+fn it_serves_beside_builds_that_wait_for_a_standby() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
     create_index(&mut sql)?;
+    sql.run(
+        "CREATE TABLE others (LIKE items INCLUDING ALL); INSERT INTO others SELECT * FROM items;
+         CREATE SCHEMA shop; CREATE TABLE shop.others (LIKE items INCLUDING ALL)",
+    )?;
     sql.run("ALTER SYSTEM SET synchronous_commit = local")?;
     restart_with(&cluster, "synchronous_standby_names = 'away'")?;
+    cluster.wait_for_green()?;
     let mut builder = cluster.sql()?;
     builder.run("SET synchronous_commit = on")?;
-    let commit = thread::spawn(move || builder.run("TRUNCATE items"));
+    let commit = thread::spawn(move || {
+        builder.run(&format!(
+            "SELECT snapdex.create_index('others', '{BODY}'); DELETE FROM others WHERE id = 10;
+             TRUNCATE items; INSERT INTO items VALUES (1)"
+        ))
+    });
     let mut sql = cluster.sql()?;
     wait_until(&mut sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")?;
 
-    expect_wal_released_after_a_stop(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    // The second relay learns of those builds from the first one's checkpoint.
+    for id in [1, 2] {
+        restart_relay(&mut sql)?;
+        sql.run(&format!("DELETE FROM others WHERE id = {id}"))?;
+        assert!(cluster.command(&["cleanup"])?.status.success());
+        assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], 10);
+        assert_fails(sql.search("others", "{}"), "42P01", "");
+    }
+    let rival = sql.run(&format!("SELECT snapdex.create_index('shop.others', '{BODY}')"));
+    assert_fails(rival, "22023", "is being built");
 
     sql.run("ALTER SYSTEM RESET synchronous_standby_names")?;
     sql.run("SELECT pg_reload_conf()")?;
     commit.join().expect("the builder panicked")?;
-    sql.run("INSERT INTO items (id) VALUES (1)")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 1);
+    assert_eq!(sql.checked_search("others", "{}")?["hits"]["total"]["value"], 7);
     Ok(())
 }
 
 #[test]
-fn it_releases_the_wal_while_it_waits_for_the_catalogue() -> Result<()> {
+fn it_takes_commits_but_answers_no_search_while_the_catalogue_is_rewritten() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
     create_index(&mut sql)?;
+    sql.run("BEGIN; DELETE FROM items WHERE id = 10; PREPARE TRANSACTION 'p'")?;
     let mut rewriter = cluster.sql()?;
     rewriter.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
 
-    expect_wal_released_after_a_stop(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    for id in [1, 2] {
+        restart_relay(&mut sql)?;
+        sql.run(&format!("DELETE FROM items WHERE id = {id}"))?;
+    }
+    sql.run("COMMIT PREPARED 'p'")?;
+    // It cannot know whether an index was changed while no relay ran.
+    assert_eq!(cluster.http(0).get("/items/_search?timeout=1s")?.status, 503);
 
     rewriter.run("ROLLBACK")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    cluster.verify("items")
+}
+
+#[test]
+fn it_takes_commits_while_the_lock_table_is_nearly_full() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    let relay = cluster.relay_pid()?;
+    let mut guest = cluster.sql()?;
+    guest.run(
+        "DO $$ BEGIN PERFORM pg_advisory_lock(n) FROM generate_series(1, 1000000) n;
+         EXCEPTION WHEN out_of_memory THEN PERFORM pg_advisory_unlock(n) FROM generate_series(1, 6) n;
+         END $$",
+    )?;
+
+    // Any statement can fail meanwhile, if another process has the few entries that are free.
+    kill(Pid::from_raw(relay), Signal::SIGTERM)?;
+    wait_for("another relay", || {
+        ensure!(cluster.relay_pid()? != relay);
+        Ok(())
+    })?;
+    wait_for("a write", || sql.run("DELETE FROM items WHERE id = 1"))?;
+
+    wait_for("room", || guest.run("SELECT pg_advisory_unlock_all()"))?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
+}
+
+#[test]
+fn it_says_why_and_releases_the_wal_while_it_waits_for_a_stopped_process() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let (writer, _blocker, commit) = block_a_commit(&cluster, &mut sql)?;
+    kill(writer, Signal::SIGSTOP)?;
+
+    expect_wal_released_after_a_stop(&mut sql)?;
+    wait_for("the reason in the log", || {
+        let log = fs::read_to_string(cluster.dir().join("logs/store-1.log"))?;
+        ensure!(log.contains(&format!("cannot start until process {writer} ")));
+        Ok(())
+    })?;
+    let write = sql.run("SET LOCAL snapdex.timeout = '1s'; INSERT INTO items VALUES (11)");
+    assert_fails(write, "57014", "log says why");
+
+    kill(writer, Signal::SIGCONT)?;
+    sql.run(LONG_TIMEOUT)?;
+    assert_fails(commit.join().expect("the writer panicked"), "57014", "");
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     Ok(())
+}
+
+/// Returns a backend that waits for a lock within its commit, the session that has that lock, and the
+/// commit's outcome. PostgreSQL empties such a temporary table after the extension's last hook.
+fn block_a_commit(cluster: &Cluster, sql: &mut Sql) -> Result<(Pid, Sql, JoinHandle<Result<()>>)> {
+    let mut writer = cluster.sql()?;
+    let pid = Pid::from_raw(writer.value("SELECT pg_backend_pid()")?.parse()?);
+    // A process that was stopped while it looked for a deadlock would stop all others.
+    writer.run("SET deadlock_timeout = '1h'")?;
+    writer.run("CREATE TEMP TABLE scratch (id bigint) ON COMMIT DELETE ROWS")?;
+    let scratch = writer.value("SELECT 'scratch'::regclass::oid")?;
+    // `currval` locks any relation until the transaction ends, before it finds that it is no sequence.
+    let mut blocker = cluster.sql()?;
+    blocker.run(&format!(
+        "BEGIN; DO $$ BEGIN PERFORM currval({scratch}); EXCEPTION WHEN OTHERS THEN END $$"
+    ))?;
+    let commit = thread::spawn(move || {
+        writer.run("DELETE FROM items; INSERT INTO scratch VALUES (1)").map(drop)
+    });
+    wait_until(sql, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'relation'")?;
+    Ok((pid, blocker, commit))
 }
 
 fn expect_wal_released_after_a_stop(sql: &mut Sql) -> Result<()> {
