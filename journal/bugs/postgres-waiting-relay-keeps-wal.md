@@ -7,8 +7,9 @@ State: fixed
 
 **Cause.** The slot was advanced only by relays that [failed and were started again](postgres-dropped-database-keeps-wal.md). One that waits does neither.
 
-**Fix.** Each wait of a starting relay polls, and every 5 s reads the WAL into the checkpoint and advances the slot. Once it has taken the slot, it writes checkpoints as a serving relay does.
+**Fix.** While a starting relay waits for a fence, it reads the WAL into the checkpoint every 5 s and advances the slot.
+That missed the locks that PostgreSQL takes while it connects the relay, such as the one on `pg_db_role_setting`, which any role can hold by `CREATE RULE`. The relay now gives those up after a second, and fails.
 
-**Test.** The two tests `postgres::relay_start::it_releases_the_wal_while_it_waits_for_*`.
+**Test.** The two tests `postgres::relay_start::*releases_the_wal_while_*`.
 
 **Cost.** None.

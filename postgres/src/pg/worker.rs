@@ -17,6 +17,7 @@ use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 use super::{ReplicationSlot, TableId, c_string, shared_memory, transaction};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+const CONNECTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 unsafe extern "C-unwind" {
     fn die(signal: c_int);
@@ -141,11 +142,13 @@ pub fn set_lock_timeout(timeout: Duration) {
     set(c"lock_timeout", &c_string(&timeout.as_millis().to_string()));
 }
 
-/// Connects the relay to its database.
+/// Connects the relay to its database. It fails instead of waiting long for a lock, since it cannot
+/// release the WAL while it waits.
 pub fn begin_relay(database: &str) {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
         shared_memory::get().inspect(|shared| shared.set_incarnation(None));
     }
+    set_lock_timeout(CONNECTION_LOCK_TIMEOUT);
     // SAFETY: this is a worker that has not connected yet, and the strings are copied.
     unsafe {
         pg_sys::BackgroundWorkerInitializeConnection(c_string(database).as_ptr(), null(), 0);

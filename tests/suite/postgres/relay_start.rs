@@ -196,6 +196,21 @@ fn it_says_why_and_releases_the_wal_while_it_waits_for_a_stopped_process() -> Re
     Ok(())
 }
 
+#[test]
+fn it_releases_the_wal_while_a_lock_keeps_it_from_connecting() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let mut blocker = cluster.sql()?;
+    blocker.run("BEGIN; LOCK pg_db_role_setting")?;
+
+    expect_wal_released_after_a_stop(&mut sql)?;
+
+    blocker.run("ROLLBACK")?;
+    sql.run(LONG_TIMEOUT)?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
 /// Returns a backend that waits for a lock within its commit, the session that has that lock, and the
 /// commit's outcome. PostgreSQL empties such a temporary table after the extension's last hook.
 fn block_a_commit(cluster: &Cluster, sql: &mut Sql) -> Result<(Pid, Sql, JoinHandle<Result<()>>)> {
