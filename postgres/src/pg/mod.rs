@@ -11,6 +11,7 @@
 //!
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
+mod client_output;
 mod hooks;
 mod indexes_table;
 mod invalidation;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use pgrx::{pg_guard, pg_sys};
 use snapdex_mvcc::Incarnation;
 
+use super::client_output::NonBlockingOutput;
 use crate::xid::Xid;
 
 pub struct RelaySharedCounters {
@@ -27,7 +28,11 @@ pub struct RelaySharedCounters {
 }
 
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
-pub struct IncarnationCommitFence(&'static AtomicU64);
+pub struct IncarnationCommitFence {
+    xid: &'static AtomicU64,
+    /// A client could otherwise keep the fence for good, by reading nothing.
+    _output: NonBlockingOutput,
+}
 
 /// What one process tells the relay. There is one for each process that can run a transaction.
 pub(super) struct ProcessSlot {
@@ -79,7 +84,8 @@ impl RelaySharedCounters {
     pub fn fence(&self, incarnation: Incarnation, xid: Xid) -> Option<IncarnationCommitFence> {
         let own = &own_slot().fence;
         assert_eq!(own.swap(xid.0, SeqCst), 0, "a process commits one transaction at a time");
-        Some(IncarnationCommitFence(own)).filter(|_| self.incarnation() == Some(incarnation))
+        let fence = IncarnationCommitFence { xid: own, _output: NonBlockingOutput::begin() };
+        Some(fence).filter(|_| self.incarnation() == Some(incarnation))
     }
 
     pub fn edit(&'static self) -> CatalogueEditGuard {
@@ -117,7 +123,7 @@ impl RelaySharedCounters {
 
 impl Drop for IncarnationCommitFence {
     fn drop(&mut self) {
-        self.0.store(0, SeqCst);
+        self.xid.store(0, SeqCst);
     }
 }
 

@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use postgres::fallible_iterator::FallibleIterator;
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use super::{
@@ -170,6 +171,43 @@ fn it_takes_commits_while_the_lock_table_is_nearly_full() -> Result<()> {
 
     wait_for("room", || guest.run("SELECT pg_advisory_unlock_all()"))?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
+}
+
+/// PostgreSQL drops such a temporary table after the extension's last hook, and tells the client. Each
+/// of its messages quotes the `CALL`, and so is too long for the socket's buffers.
+#[test]
+fn it_does_not_wait_for_a_client_that_has_stopped_reading() -> Result<()> {
+    const PADDING_BYTES: usize = 16 << 20;
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run(
+        "CREATE PROCEDURE talkative(padding text) LANGUAGE plpgsql AS $$ BEGIN
+             DELETE FROM items WHERE id <= 3;
+             CREATE TEMP TABLE scratch (id bigint) ON COMMIT DROP;
+             SET LOCAL client_min_messages = debug2;
+             COMMIT;
+         END $$",
+    )?;
+    sql.run("SELECT pg_advisory_lock(1)")?;
+    let mut writer = cluster.sql()?;
+    let call = format!(
+        "DO $$ BEGIN RAISE NOTICE 'begun'; PERFORM pg_advisory_lock(1); CALL talkative('{}'); END $$",
+        " ".repeat(PADDING_BYTES)
+    );
+    // This returns with the first notice, and reads no more until it is asked for rows.
+    let rows = writer.query_raw(&call, [0; 0])?;
+    sql.run("SELECT pg_advisory_unlock(1)")?;
+    wait_until(
+        &mut sql,
+        "SELECT count(*) = 1 FROM pg_stat_activity \
+         WHERE wait_event = 'ClientWrite' AND query LIKE 'DO %'",
+    )?;
+
+    sql.run(LONG_TIMEOUT)?;
+    restart_relay(&mut sql)?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    assert_eq!(rows.count()?, 0);
     Ok(())
 }
 

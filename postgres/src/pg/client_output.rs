@@ -1,0 +1,70 @@
+//! Keeping a backend from waiting for its client.
+//!
+//! A backend blocks when it sends a notice or an error to a client that has stopped reading. No
+//! cancellation ends that wait, and while an error is being sent, not even a termination does.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int};
+use std::ptr::null;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+
+/// `PQcommMethods` of `libpq.h`, which pgrx does not cover.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Methods {
+    comm_reset: unsafe extern "C-unwind" fn(),
+    flush: unsafe extern "C-unwind" fn() -> c_int,
+    flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
+    is_send_pending: unsafe extern "C-unwind" fn() -> bool,
+    putmessage: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
+    putmessage_noblock: unsafe extern "C-unwind" fn(c_char, *const c_char, usize),
+}
+
+unsafe extern "C" {
+    static mut PqCommMethods: *const Methods;
+}
+
+thread_local! {
+    static BLOCKING: Cell<*const Methods> = const { Cell::new(null()) };
+    static NON_BLOCKING: Cell<Option<Methods>> = const { Cell::new(None) };
+}
+
+/// Until this is dropped, messages that the client's socket has no room for stay in the backend's
+/// buffer. PostgreSQL sends them before it next says that it is ready for a query.
+pub struct NonBlockingOutput(());
+
+impl NonBlockingOutput {
+    pub fn begin() -> NonBlockingOutput {
+        // SAFETY: PostgreSQL's methods are static. Ours have no destructor, so they last as long as
+        // the process.
+        unsafe {
+            assert!(BLOCKING.replace(PqCommMethods).is_null(), "there is one at a time");
+            let usual = *PqCommMethods;
+            NON_BLOCKING.set(Some(Methods { flush: usual.flush_if_writable, putmessage, ..usual }));
+            PqCommMethods = NON_BLOCKING.with(|it| (*it.as_ptr()).as_ref().expect("it is set"));
+        }
+        NonBlockingOutput(())
+    }
+}
+
+impl Drop for NonBlockingOutput {
+    fn drop(&mut self) {
+        // SAFETY: these are the methods that `begin` found.
+        unsafe { PqCommMethods = BLOCKING.replace(null()) }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length: usize) -> c_int {
+    // SAFETY: the method gets our own arguments. It makes room in the buffer and then calls the
+    // current `putmessage`, which must not be this one.
+    unsafe {
+        let ours = PqCommMethods;
+        PqCommMethods = BLOCKING.get();
+        pg_guard_ffi_boundary(|| ((*PqCommMethods).putmessage_noblock)(kind, body, length));
+        PqCommMethods = ours;
+    }
+    0
+}
