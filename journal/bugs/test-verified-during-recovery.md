@@ -9,6 +9,7 @@ State: fixed
 
 **Fix.** The test waits for a session and for green health, and then verifies as before. Two scenarios had the same race with a search and a cleanup, and now wait too.
 `recovery_init_sync_method = syncfs` would not help: on a busy disk, one `syncfs` took over five minutes.
+The tests that kill PostgreSQL only to change a setting turn `fsync` off instead, since they cut no power.
 
 **Test.** That test, `a_backend_dies` and `across_restarts`.
 

@@ -35,7 +35,10 @@ fn create_index(sql: &mut Sql) -> Result<()> {
 }
 
 fn restart_with(cluster: &Cluster, setting: &str) -> Result<()> {
-    cluster.sql()?.run(&format!("ALTER SYSTEM SET {setting}"))?;
+    let mut sql = cluster.sql()?;
+    sql.run(&format!("ALTER SYSTEM SET {setting}"))?;
+    // It would first sync its files one by one, which can take minutes on a busy disk.
+    sql.run("ALTER SYSTEM SET fsync = off")?;
     cluster.kill("store-1")?;
     cluster.restart("store-1")
 }
