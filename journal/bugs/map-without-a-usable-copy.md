@@ -1,17 +1,21 @@
-# The map is not made again when no voter has a usable copy
+# The map was not made again when no voter had a usable copy
 
 Harm: hang
-State: open
+State: fixed
 
 **How it showed.** Three of four nodes came back at once with old or empty folders, and the fourth's `map` file had been damaged. All were up, and the map never had a leader again, so a stale index was not rebuilt.
-Commits went on, and no answer was wrong. Emptying every node's folder ends it.
-A node that takes itself for the map's only voter, and has lost its log, exits at every start until its folder is emptied. One simulation of 2,000 met that with three nodes.
+Commits went on, and no answer was wrong. Only emptying every node's folder ended it.
+A node that took itself for the map's only voter, and had lost its log, exited at every start until its folder was emptied. One simulation of 2,000 met that with three nodes.
 
-**Cause.** The one voter with the group's log has no checkpoint to go with it, so it can neither apply that log nor refill the others. A new map is made only if no node has any copy.
+**Cause.** The one voter with the group's log had no checkpoint to go with it, so it could neither apply that log nor refill the others. Nor can voters that have all lost their logs reach the entry that made their membership.
+A new map was made only if no node had any copy.
 
-**Fix.** None yet. What to try: when every node of the roster answers, and the map has had no leader for a minute, the first node by name makes a map with a new `bootstrap_id` from the copy that the stores hold, with the same roster and placement.
-That is a new Raft group, so no old disk votes in it, and voters already leave a group whose bootstrap has been replaced. The rule for which hint replaces which would need a row for it.
+**Fix.** When all the voters are up and have had no leader for 15 s, the first of them [refounds the group](../../docs/histories.md#a-map-that-can-elect-no-leader) from the latest copy that a voter or a store has.
+An only voter discards a log or a replica that it cannot use, and goes on from its cached copy. A cluster's only node sets a damaged log aside, as other nodes do.
 
-**Test.** `the_map_is_not_made_again_without_a_usable_copy` and `the_only_voter_of_the_map_cannot_start_without_its_log` in `tests/known-issues`, which are expected to fail.
+The new map keeps the old one's `bootstrap_id` and epochs, and only names another Raft group. A new `bootstrap_id` would have needed a new rule for which hint replaces which, and that rule would also have replaced
+the later changes of an old group that recovered at the last moment. Repairing the old group in place was rejected too: it would have meant lowering the rejoin rule's bounds. That rule is unchanged.
 
-**Cost.** None.
+**Test.** `tests/suite/lost_maps.rs`, and the model in `tests/model/refounding.rs`.
+
+**Cost.** The map has one more field, and a node's report has one, so their formats changed. There is one new request. The first voter polls the others once a second while it knows of no leader.

@@ -21,6 +21,7 @@ mod http;
 mod huge_transaction;
 mod lost_disks;
 mod lost_majorities;
+mod lost_maps;
 mod map_histories;
 mod nodes;
 mod overload;

@@ -135,15 +135,14 @@ impl DiskMonitor {
     async fn wait_until_log_is_redundant(&self, network: &Network, damage: &Error) -> Result<()> {
         let cluster = &self.0.cluster;
         let is_store = cluster.stores.iter().any(|store| store.id() == self.0.me);
-        match (is_store, cluster.stores.len(), network.nodes().len()) {
-            (true, 1, _) => {
+        match (is_store, cluster.stores.len()) {
+            (true, 1) => {
                 bail!("{damage}. There is no other copy: restore this folder from a backup")
             }
-            (false, _, 1) => bail!("{damage}. Empty this folder, and run `snapdex rebuild`"),
             // A node's data can be rebuilt, and a replica that lacks changes cannot answer
             // searches.
-            (false, ..) => return Ok(()),
-            (true, ..) => {}
+            (false, _) => return Ok(()),
+            (true, _) => {}
         }
         self.report_damaged(format!(
             "{damage}; waiting for other stores that still have their logs"

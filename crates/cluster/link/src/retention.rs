@@ -219,6 +219,7 @@ mod tests {
                     change_memory_bytes: 0,
                     replicas,
                     unusable_shards: Vec::new(),
+                    map_group_nonce: None,
                 },
             )
         });

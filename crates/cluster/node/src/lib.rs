@@ -228,6 +228,7 @@ async fn serve(
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
     let keeping = node.clone();
+    let refounding = node.clone();
     let bookmark = folder.path().join(feed_bookmark::FILE);
     parts.spawn(feed_bookmark::keep(bookmark, database.clone()).map(Ok));
     let shards_witness = witness.clone();
@@ -258,6 +259,7 @@ async fn serve(
     parts.spawn(async move {
         tokio::join!(
             map::bootstrap_if_new(&discovery, me),
+            refounding.map_voter.refound_when_stuck(),
             map::stay_registered(&discovery, &info),
             map::follow_seeds(&discovery.network, &peers.seeds)
         );

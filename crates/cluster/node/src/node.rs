@@ -110,15 +110,17 @@ impl Node {
         let handle = self.shards.all();
         let until = Instant::now() + GRACE_PERIOD;
         let replicas = handle.iter().map(|handle| handle.report(expected.as_ref(), until));
+        let (map_group_nonce, map) = self.map_voter.report().await.unzip();
         NodeReport {
             boot: self.shards.boot(),
-            map: self.map_voter.report().await,
+            map,
             map_version,
             disk: self.shards.disk.state(),
             copied_bytes: self.shards.copied_bytes(),
             change_memory_bytes: self.change_memory_bytes,
             replicas: join_all(replicas).await,
             unusable_shards: self.shards.unusable(),
+            map_group_nonce,
         }
     }
 

@@ -40,9 +40,14 @@ pub struct DescribeCluster;
 #[derive(Serialize, Deserialize)]
 pub struct GetMapId;
 
+/// Asks any member for the map that it goes by.
+#[derive(Serialize, Deserialize)]
+pub struct GetMapCopy;
+
 requests! {
     DescribeCluster = 30 => ClusterDescription;
     GetMapId = 36 => MapId;
+    GetMapCopy = 48 => Arc<ClusterMap>;
 }
 
 /// What a member knows of the cluster.
@@ -130,6 +135,7 @@ impl NodeDiscovery {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })
             .request_with(&self.map, async |map, GetMapId| map.get().id())
+            .request_with(&self.map, async |map, GetMapCopy| map.get())
             .message(move |announcement| listener.hear(announcement))
     }
 

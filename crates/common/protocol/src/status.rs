@@ -235,6 +235,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The shards of which it has the only replica, and found that too damaged to open.
     pub unusable_shards: Vec<ShardId>,
+    /// The nonce of the group that `map` is about.
+    pub map_group_nonce: Option<u32>,
 }
 
 /// A store's report about itself.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
@@ -39,22 +39,21 @@ pub struct AppliedMap {
 /// What the file holds.
 #[derive(Default, Serialize, Deserialize)]
 struct SavedMap {
-    /// The bootstrap whose log has been applied. `map` may not show it, because the first map is
+    /// The group whose log has been applied. `map` may not show it, because a group's first map is
     /// made outside the log.
-    bootstrap_id: u32,
+    group_nonce: u32,
     applied: u64,
     map: Arc<ClusterMap>,
 }
 
 impl MapApplier {
     /// Opens the replica in `dir`. Each map that it applies is offered to `copy`. It starts empty
-    /// if the file belongs to another bootstrap, or if it is damaged and there are peers.
+    /// if the file belongs to another group, or is damaged.
     pub fn open(
         dir: &Path,
-        bootstrap_id: u32,
+        group_nonce: u32,
         disk: &DiskMonitor,
         copy: CachedMap,
-        has_peers: bool,
     ) -> Result<MapApplier> {
         let path = dir.join(FILE);
         let saved: SavedMap = match state_file::read(&path) {
@@ -62,18 +61,14 @@ impl MapApplier {
             Err(error) if !is_damage(&error) => return Err(error.into()),
             Err(error) => {
                 disk.note_damage(&format!("{} is damaged: {error}", path.display()));
-                ensure!(
-                    has_peers,
-                    "the only copy of the map is damaged; empty this folder, and run `snapdex rebuild`"
-                );
                 disk.set_aside(&path)?;
                 SavedMap::default()
             }
         };
-        let saved = if saved.bootstrap_id == bootstrap_id {
+        let saved = if saved.group_nonce == group_nonce {
             saved
         } else {
-            SavedMap { bootstrap_id, ..SavedMap::default() }
+            SavedMap { group_nonce, ..SavedMap::default() }
         };
         Ok(MapApplier {
             path,
@@ -89,9 +84,9 @@ impl MapApplier {
         Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.map)
     }
 
-    /// The bootstrap id of the replica in `dir`, if there is an intact replica.
-    pub fn bootstrap_id(dir: &Path) -> Option<u32> {
-        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.bootstrap_id)
+    /// The group nonce of the replica in `dir`, if there is an intact replica.
+    pub fn group_nonce(dir: &Path) -> Option<u32> {
+        Some(state_file::read::<SavedMap>(&dir.join(FILE)).ok()??.group_nonce)
     }
 
     pub fn delete(dir: &Path) -> io::Result<()> {

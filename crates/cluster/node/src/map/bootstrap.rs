@@ -107,6 +107,7 @@ fn first_map(BootstrapNodes { nodes, removed }: BootstrapNodes) -> ClusterMap {
     let entries = nodes.into_iter().map(|info| (info.member.id(), RosterEntry::new(info)));
     let mut map = ClusterMap { version: 1, roster: entries.collect(), ..ClusterMap::default() };
     (map.bootstrap_id, map.moved) = (rand::random(), removed);
+    map.group_nonce = rand::random();
     map.begin_epoch(rand::random());
     map.map_voters = placement::place_map_voters(&map);
     map.memberships.insert(ReplicaGroup::Map, Membership::initial(&map.map_voters));

@@ -7,7 +7,8 @@
 //! that map from the group's log, and never from this process's cached copy.
 //!
 //! The map lists its own voters. A node joins and leaves the group according to its copy of the
-//! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`).
+//! map, as it does for shards. The very first map is made outside the group (`bootstrap.rs`), and so
+//! is the first of a group that replaces one which is stuck (`refounding.rs`).
 
 mod allocator;
 mod applier;
@@ -15,6 +16,7 @@ mod bootstrap;
 mod changes;
 mod joining;
 mod pending_proposal;
+mod refounding;
 mod stalled_copies;
 
 use std::path::{Path, PathBuf};
@@ -33,7 +35,7 @@ use snapdex_protocol::to_node::{MapAuthority, MapOffer, NotLeader, WatchMap};
 use snapdex_protocol::{CachedMap, MemberId, Network};
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
@@ -45,13 +47,15 @@ use crate::witness::{Testimony, Witness};
 
 /// A leader that no majority has confirmed in this time offers its copy as any other node would.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long an only voter waits before it discards its files, so that it cannot do so in a loop.
+const DISCARD_PAUSE: Duration = Duration::from_secs(1);
 
-/// Each bootstrap has its own Raft group. Otherwise, after all copies of the map were lost, an old
-/// disk could bring back a log with the same terms and indexes but different entries.
-fn group_id(bootstrap_id: u32) -> GroupId {
+/// Each bootstrap and each refounding has its own Raft group. Otherwise an old disk could bring back
+/// a log with the same terms and indexes but different entries.
+fn group_id(group_nonce: u32) -> GroupId {
     // This id is above every shard's, and is urgent: a copy of the map does not wait for copies of
     // shards.
-    GroupId(GroupId::FIRST_URGENT.0 + u64::from(bootstrap_id))
+    GroupId(GroupId::FIRST_URGENT.0 + u64::from(group_nonce))
 }
 
 /// Runs this node's member of the map's Raft group, whenever the map makes the node a voter.
@@ -70,7 +74,7 @@ pub struct MapGroupMember {
     network: Network,
     copy: CachedMap,
     applied: watch::Receiver<AppliedMap>,
-    /// The map by which this member joined. The very first map is in no log, and is known only so.
+    /// The map by which this member joined. A group's first map is in no log, and is known only so.
     first: Arc<ClusterMap>,
     /// The last term in which this member began an epoch of the map, or 0.
     epoch_term: AtomicU64,
@@ -97,8 +101,13 @@ impl MapVoter {
         self.member.read().clone().ok_or_else(NotLeader::default)
     }
 
-    pub async fn report(&self) -> Option<GroupReport> {
-        Some(self.member().ok()?.group.report().await)
+    /// The nonce of this node's group, and its part in that.
+    pub async fn report(&self) -> Option<(u32, GroupReport)> {
+        let member = self.member().ok()?;
+        let mut report = member.group.report().await;
+        // A leader without a replica can neither confirm the map nor change it.
+        report.leading &= !member.needs_checkpoint();
+        Some((member.first.group_nonce, report))
     }
 
     /// Waits until this node has a map that answers `watch`.
@@ -130,14 +139,14 @@ impl MapVoter {
         let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
         loop {
             if let Some(old) =
-                MapApplier::bootstrap_id(&self.dir).filter(|&it| it != map.bootstrap_id)
+                MapApplier::group_nonce(&self.dir).filter(|&it| it != map.group_nonce)
             {
                 self.consensus.remove(group_id(old));
             }
             if is_mine(&map) {
                 self.keep(&map, witness).await?;
             }
-            self.consensus.remove(group_id(map.bootstrap_id));
+            self.consensus.remove(group_id(map.group_nonce));
             MapApplier::delete(&self.dir)?;
             (map, _) = maps.wait_for(|map, _| is_mine(map)).await;
         }
@@ -146,24 +155,28 @@ impl MapVoter {
     /// Runs a member of the group, until the map removes this node, or its replica turns out to be
     /// of an abandoned history.
     async fn keep(&self, map: &ClusterMap, witness: &Witness) -> Result<()> {
-        let has_peers = map.map_voters != [self.me];
-        let applier = MapApplier::open(
-            &self.dir,
-            map.bootstrap_id,
-            &self.disk,
-            self.discovery.map.clone(),
-            has_peers,
-        )?;
+        let applier =
+            MapApplier::open(&self.dir, map.group_nonce, &self.disk, self.discovery.map.clone())?;
         let applied = applier.subscribe();
         let origin = raft_group_helpers::origin(map, ReplicaGroup::Map);
-        let (group, events) = block_in_place(|| {
+        let joined = block_in_place(|| {
             self.consensus.join(
-                group_id(map.bootstrap_id),
+                group_id(map.group_nonce),
                 &map.target_members(ReplicaGroup::Map),
                 applied.borrow().index,
                 origin,
             )
-        })?;
+        });
+        let (group, events) = match joined {
+            // This is the only voter, and its log and its replica do not meet. It goes on from the
+            // cached copy, as a voter with an empty folder does.
+            Err(error @ snapdex_consensus::Error::Join { .. }) => {
+                self.disk.note_damage(&format!("the log of the map is lost: {error}"));
+                sleep(DISCARD_PAUSE).await;
+                return Ok(());
+            }
+            joined => joined?,
+        };
         let member = Arc::new(MapGroupMember {
             group: group.clone(),
             network: self.discovery.network.clone(),
@@ -181,7 +194,7 @@ impl MapVoter {
             // old, and it may have elected itself since.
             let is_left_behind =
                 own.member_nodes(ReplicaGroup::Map) == [self.me] && !own.descends_from(live.id());
-            live.bootstrap_id != map.bootstrap_id
+            live.group_nonce != map.group_nonce
                 || (is_confirmed && live.conflicts_with(&own))
                 || (is_left_behind && live.map_voters != [self.me])
         });
@@ -276,13 +289,19 @@ impl MapGroupMember {
     }
 
     /// Fails if this node itself goes by a map of another history, as an only voter with an old
-    /// disk does once it has heard of the live map.
+    /// disk does once it has heard of the live map, or by that of a refounded group.
     fn expect_live(&self, map: &ClusterMap) -> Result<(), NotLeader> {
-        if self.copy.get().conflicts_with(map) { Err(NotLeader::default()) } else { Ok(()) }
+        let held = self.copy.get();
+        let is_live = !held.conflicts_with(map) && held.group_nonce == map.group_nonce;
+        if is_live { Ok(()) } else { Err(NotLeader::default()) }
     }
 
     fn leader(&self) -> Option<MemberId> {
         self.group.status().borrow().leader
+    }
+
+    fn needs_checkpoint(&self) -> bool {
+        self.group.status().borrow().needs_checkpoint
     }
 
     fn not_leader(&self) -> NotLeader {

@@ -106,6 +106,7 @@ mod tests {
             disk: Default::default(),
             copied_bytes,
             unusable_shards: Vec::new(),
+            map_group_nonce: None,
             replicas: Vec::new(),
         };
         let is_resting = |&at: &u64| {

@@ -7,7 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterMap;
+use super::{ClusterMap, ReplicaGroup};
+use crate::Membership;
 
 /// A map lists this many epochs. It cannot be compared with a map from before them.
 const KEPT_EPOCHS: usize = 64;
@@ -38,6 +39,16 @@ impl ClusterMap {
     pub fn begin_epoch(&mut self, nonce: u64) {
         self.epochs.push(Epoch { first_version: self.version, nonce });
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
+    }
+
+    /// The next version of this map, in a new epoch, for a new Raft group. Every node that the old
+    /// group may have as a voter votes in the new one, even if it is being moved to or from.
+    pub fn refounded(&self, group_nonce: u32, epoch_nonce: u64) -> ClusterMap {
+        let mut map = ClusterMap { version: self.version + 1, group_nonce, ..self.clone() };
+        map.begin_epoch(epoch_nonce);
+        let voters = Membership::initial(&self.member_nodes(ReplicaGroup::Map));
+        map.memberships.insert(ReplicaGroup::Map, voters);
+        map
     }
 
     /// Whether this is the map `earlier`, or is known to have been made from it. Every map descends

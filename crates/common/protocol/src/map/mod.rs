@@ -47,6 +47,8 @@ pub struct ClusterMap {
     pub memberships: BTreeMap<ReplicaGroup, Membership>,
     /// How replicas are moved.
     pub settings: PlacementSettings,
+    /// A random id of the Raft group that replicates the map. It changes if that is refounded.
+    pub group_nonce: u32,
 }
 
 /// The routing table of one generation of an index: its definition, and the nodes of each shard.

@@ -1,0 +1,98 @@
+//! Refounding: giving the map a new Raft group, when its voters are all up and can elect nobody.
+//!
+//! That happens if they have lost so much that no log and checkpoint together reach what the rejoin
+//! rule demands. A leader that lacks its replica, and can copy none, counts as no leader.
+//!
+//! The map itself is seldom lost with them, since every node and every store has a copy. So the
+//! first voter takes the latest copy, and makes the next version of it outside any log. That version
+//! differs only in naming a new group, whose logs are empty. It descends from the old map, so it
+//! spreads as any hint does, and no replica is deleted for it.
+//!
+//! The two groups never both have a majority, whatever the timing. The new group's voters are all the
+//! nodes that the old one may have as voters, and a node deletes its log of one before it joins the
+//! other. `tests/model/refounding.rs` checks this.
+//!
+//! The old group may elect a leader after all, as while the founder is paused. That leader's first
+//! change conflicts with the new map, so a node that has it does not take the new map as a hint. And
+//! the new group's first election needs every voter, since it has no leader, no promises and no replica
+//! that could attest (see `consensus/member/rejoin.rs`).
+
+use std::time::Duration;
+
+use snapdex_protocol::discovery::{GetMapCopy, NodeDiscovery};
+use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle};
+use snapdex_protocol::to_node::GetNodeReport;
+use snapdex_protocol::{Member, MemberId};
+use tokio::time::sleep;
+
+use super::MapVoter;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// An election among voters that are all up takes a second or two. Polls are counted, and not time,
+/// so that a pause of this process is no evidence.
+const LEADERLESS_POLLS: u32 = 15;
+
+impl MapVoter {
+    /// Refounds the map's group whenever it is stuck, if this node is its first voter. It never
+    /// returns.
+    pub async fn refound_when_stuck(&self) {
+        let copy = &self.discovery.map;
+        let mut polled = copy.get().id();
+        let mut polls = 0;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let map = copy.get();
+            let voters = map.member_nodes(ReplicaGroup::Map);
+            let is_led =
+                self.member().is_ok_and(|it| it.leader().is_some() && !it.needs_checkpoint());
+            // A later copy may have other voters, so the count starts again with it.
+            let is_stuck = std::mem::replace(&mut polled, map.id()) == map.id()
+                && voters.iter().min() == Some(&self.me)
+                && !is_led
+                && self.are_all_up_and_leaderless(&voters).await
+                && self.take_latest_copy(&voters).await
+                && copy.get().id() == map.id();
+            polls = if is_stuck { polls + 1 } else { 0 };
+            if polls >= LEADERLESS_POLLS
+                && copy.offer_hint(map.refounded(rand::random(), rand::random()).into())
+            {
+                tracing::warn!("the map's voters can elect no leader, so they begin a new log");
+            }
+        }
+    }
+
+    /// Returns whether every voter and most of the stores have shown their copies.
+    async fn take_latest_copy(&self, voters: &[MemberId]) -> bool {
+        let NodeDiscovery { map: copy, network, .. } = &self.discovery;
+        let stores = &network.cluster().stores;
+        let members = [&self.members(voters)[..], stores].concat();
+        let copies = network.call_all(&members, &GetMapCopy, POLL_TIMEOUT).await;
+        let shown = members.iter().filter_map(|member| copies.get(&member.id()));
+        shown.for_each(|map| _ = copy.offer_hint(map.clone()));
+        let heard_stores = stores.iter().filter(|store| copies.contains_key(&store.id()));
+        2 * heard_stores.count() > stores.len()
+            && voters.iter().all(|voter| copies.contains_key(voter))
+    }
+
+    fn members(&self, voters: &[MemberId]) -> Vec<Member> {
+        let nodes = self.discovery.network.nodes().into_iter();
+        nodes.filter(|node| voters.contains(&node.id())).collect()
+    }
+
+    /// A voter whose disk is low abstains, and rival histories are settled by giving way. A new
+    /// group would help in neither case.
+    async fn are_all_up_and_leaderless(&self, voters: &[MemberId]) -> bool {
+        let network = &self.discovery.network;
+        let nodes = self.members(voters);
+        let reports = network.call_all(&nodes, &GetNodeReport::default(), POLL_TIMEOUT).await;
+        let is_waiting = |report: &NodeReport| {
+            report.disk == DiskState::Healthy
+                && report.map.as_ref().is_none_or(|group| {
+                    !group.leading && group.obstacle != Some(RejoinObstacle::RivalHistories)
+                })
+        };
+        voters.iter().all(|voter| reports.get(voter).is_some_and(is_waiting))
+    }
+}
