@@ -8,21 +8,26 @@
 //! Any other sends all its changes, and the shards apply them on top unless B includes it. The
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
 //! the build.
+//!
+//! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
+//! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
+//! its snapshot. It then searches at B.
 
 use std::time::{Duration, Instant};
 
+use snapdex_link::MAX_REWIND_CHANGES;
 use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_schema::{IndexDefinition, Result};
 
 use super::connection::Connection;
-use super::index_changes::BuiltGeneration;
+use super::index_changes::{BuiltGeneration, Rewind};
 use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{BuildProgress, PrimaryKeyCheck, Snapshot, Table, TableIdentity};
+use crate::pg::{BuildProgress, PrimaryKeyCheck, Snapshot, Table, TableIdentity, Tid};
 use crate::projection::Projection;
-use crate::wire::{Call, Request};
+use crate::wire::{Call, Change, Request};
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -66,10 +71,9 @@ impl IndexBuild<'_> {
         let scanned = snapshot.to_pg_snapshot();
         let backfill: mvcc::Snapshot = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
-        let in_place_of_own = is_as_transaction_sees(table, &snapshot).then_some(backfill);
+        let rewind = rewind(session, generation, table, &projection, &snapshot, backfill)?;
         let name = definition.name.clone();
-        let built =
-            BuiltGeneration { generation, name, cid: snapshot.cid(), scanned, in_place_of_own };
+        let built = BuiltGeneration { generation, name, cid: snapshot.cid(), scanned, rewind };
         session.transaction.index_changes.record(table.id(), retired, Some(built));
         session.transaction.captured_counts.reset(table.id());
 
@@ -128,22 +132,65 @@ fn send_backfill(
     Ok(())
 }
 
-/// Whether the transaction has one snapshot, which is older than `backfill` and yet sees the same
-/// rows.
-fn is_as_transaction_sees(table: &Table, backfill: &Snapshot) -> bool {
+/// Lets the transaction search at its own snapshot, if it has only one, and that is older than
+/// `scanned`. It does nothing if that takes too many changes, or a row that the index cannot hold,
+/// since the build itself needs neither.
+fn rewind(
+    session: &mut BackendSession,
+    generation: Generation,
+    table: &Table,
+    projection: &Projection,
+    scanned: &Snapshot,
+    backfill: mvcc::Snapshot,
+) -> Result<Option<Rewind>> {
     if transaction::isolation() == Isolation::ReadCommitted {
-        return false;
+        return Ok(None);
     }
     let own = Snapshot::of_transaction();
-    if own.to_pg_snapshot().covers(&backfill.to_pg_snapshot()) {
-        return false;
+    // With two command ids, the snapshots would differ in the builder's own changes too.
+    if own.to_pg_snapshot().covers(&scanned.to_pg_snapshot()) || own.cid() != scanned.cid() {
+        return Ok(None);
     }
-    let mut scans = [table.scan(&own), table.scan(backfill)];
-    loop {
-        match scans.each_mut().map(|scan| scan.next().map(|tuple| tuple.tuple_id())) {
-            [None, None] => return true,
-            [ours, theirs] if ours != theirs => return false,
-            _ => {}
-        }
+    let Some([only_own, only_scanned]) = differences(table, [&own, scanned]) else {
+        return Ok(None);
+    };
+    if only_own.iter().any(|&tid| projection.check(&table.version(tid)).is_err()) {
+        return Ok(None);
     }
+    let command =
+        session.transaction.commands.stamp_rewind(scanned.cid(), transaction::subtransaction());
+    // A side record must come before the version with its key.
+    for tuple in only_scanned.into_iter().map(|tid| table.version(tid)) {
+        let side_record = Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?);
+        session.send_stamped(generation, command, side_record)?;
+    }
+    for tuple in only_own.into_iter().map(|tid| table.version(tid)) {
+        let version = Change::Version(projection.routing(&tuple)?, projection.row(&tuple)?);
+        session.send_stamped(generation, command, version)?;
+    }
+    Ok(Some(Rewind { own: own.to_pg_snapshot(), backfill, command }))
+}
+
+/// For each snapshot, the versions that only it sees, unless there are too many for a rewind. The
+/// two scans are merged, since each goes through the table in the order of its TIDs.
+fn differences(table: &Table, snapshots: [&Snapshot; 2]) -> Option<[Vec<Tid>; 2]> {
+    let mut scans = snapshots.map(|snapshot| table.scan(snapshot));
+    let mut next = |side: usize| scans[side].next().map(|tuple| (tuple.tuple_id(), tuple.tid()));
+    let mut heads = [next(0), next(1)];
+    let mut only = [Vec::new(), Vec::new()];
+    while only[0].len() + only[1].len() <= MAX_REWIND_CHANGES {
+        let (side, tid) = match heads {
+            [None, None] => return Some(only),
+            [Some((first, _)), Some((second, _))] if first == second => {
+                heads = [next(0), next(1)];
+                continue;
+            }
+            [Some((first, _)), Some((second, tid))] if second < first => (1, tid),
+            [Some((_, tid)), _] => (0, tid),
+            [None, Some((_, tid))] => (1, tid),
+        };
+        only[side].push(tid);
+        heads[side] = next(side);
+    }
+    None
 }

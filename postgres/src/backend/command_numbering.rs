@@ -31,6 +31,8 @@ pub struct CommandNumbering {
     undone_changes: Vec<Range<u32>>,
     /// The last command that sent a change.
     last_sent: Option<Command>,
+    /// The commands that rewind a backfill. Searches see them, and the commit leaves them out.
+    rewinds: Vec<Command>,
 }
 
 struct CommandRange {
@@ -45,6 +47,16 @@ impl CommandNumbering {
     pub fn stamp(&mut self, cid: CommandId, subtransaction: Subtransaction) -> Command {
         let command = self.number(cid, subtransaction);
         self.last_sent = Some(command);
+        command
+    }
+
+    /// A command for changes that are sent now, and are never to be committed. No other change
+    /// gets it.
+    pub fn stamp_rewind(&mut self, cid: CommandId, subtransaction: Subtransaction) -> Command {
+        self.is_open = false;
+        let command = self.stamp(cid, subtransaction);
+        self.is_open = false;
+        self.rewinds.push(command);
         command
     }
 
@@ -74,8 +86,10 @@ impl CommandNumbering {
         Command(range.start)
     }
 
+    /// The commands that the commit leaves out.
     pub fn rolled_back(&self) -> RolledBackCommands {
-        gather(self.undone_changes.clone())
+        let rewinds = self.rewinds.iter().map(|command| command.0..command.0 + 1);
+        gather(self.undone_changes.iter().cloned().chain(rewinds).collect())
     }
 
     /// What a snapshot at `cid` sees now: all commands before the returned one, except the returned

@@ -1,6 +1,6 @@
 //! A transaction's uncommitted changes to indexes: builds, drops, table rewrites and moves.
 
-use snapdex_mvcc::{Generation, Snapshot};
+use snapdex_mvcc::{Command, Generation, Snapshot};
 
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{self, CommandId, LockMode, TableId, TableStorage};
@@ -54,8 +54,17 @@ pub struct BuiltGeneration {
     pub cid: CommandId,
     /// The snapshot that was scanned.
     pub scanned: PgSnapshot,
-    /// The backfill, if the transaction's own snapshot is older but shows the same rows.
-    pub in_place_of_own: Option<Snapshot>,
+    /// It is there if the transaction's own snapshot is older, and can be searched all the same.
+    pub rewind: Option<Rewind>,
+}
+
+/// How a REPEATABLE READ builder searches at its own snapshot, which is older than the backfill.
+pub struct Rewind {
+    pub own: PgSnapshot,
+    /// The snapshot to search at instead.
+    pub backfill: Snapshot,
+    /// The command whose changes turn the rows of `backfill` into those of `own`.
+    pub command: Command,
 }
 
 impl IndexChanges {
@@ -164,6 +173,12 @@ impl IndexChanges {
         self.index_changes.iter().filter_map(|edit| edit.retired)
     }
 
+    /// The commands that rewind a backfill to some other snapshot than this.
+    pub fn rewinds_hidden_from(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = Command> {
+        let rewinds = self.built().filter_map(|built| built.rewind.as_ref());
+        rewinds.filter(move |rewind| rewind.own != *pg_snapshot).map(|rewind| rewind.command)
+    }
+
     /// The generations that this transaction has built and not dropped. Only it can search them.
     pub fn built(&self) -> impl Iterator<Item = &BuiltGeneration> {
         let built = self.index_changes.iter().filter_map(|edit| edit.built.as_ref());
@@ -180,7 +195,8 @@ impl BuiltGeneration {
         } else if pg_snapshot.covers(&self.scanned) {
             Some(None)
         } else {
-            self.in_place_of_own.as_ref().map(Some)
+            let rewind = self.rewind.as_ref().filter(|rewind| rewind.own == *pg_snapshot);
+            rewind.map(|rewind| Some(&rewind.backfill))
         }
     }
 }

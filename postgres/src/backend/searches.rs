@@ -221,9 +221,11 @@ fn view(
             "a trigger cannot search while its command truncates or rewrites an indexed table"
         );
     }
-    let (command, hidden) = session.transaction.commands.seen_by(snapshot.cid());
-    hidden.expect_short().or_raise();
+    let (command, mut hidden) = session.transaction.commands.seen_by(snapshot.cid());
     let pg_snapshot = snapshot.to_pg_snapshot();
+    let rewinds = session.transaction.index_changes.rewinds_hidden_from(&pg_snapshot);
+    rewinds.for_each(|rewind| hidden.insert(rewind));
+    hidden.expect_short().or_raise();
     // A foreign key's action, and any trigger that it fires, can have a later one.
     let is_only = transaction::isolation() != Isolation::ReadCommitted
         && Snapshot::of_transaction().to_pg_snapshot() == pg_snapshot;

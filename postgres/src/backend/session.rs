@@ -135,6 +135,16 @@ impl BackendSession {
     pub fn send(&mut self, generation: Generation, cid: CommandId, change: Change) -> Result<()> {
         self.begin_writing()?;
         let command = self.transaction.commands.stamp(cid, transaction::subtransaction());
+        self.send_stamped(generation, command, change)
+    }
+
+    /// Sends a change of a command that has been stamped already. The transaction must be a writer.
+    pub fn send_stamped(
+        &mut self,
+        generation: Generation,
+        command: Command,
+        change: Change,
+    ) -> Result<()> {
         let connection = self.connection.as_mut().ok_or_else(lost)?;
         let frame = connection.queue(&Request::Change(generation, command, change));
         if let WriterState::Writing { spool: Some(spool), .. } = &mut self.transaction.stage {

@@ -313,6 +313,11 @@ impl Table {
         unsafe { pg_sys::RelationGetNumberOfBlocksInFork(self.0, pg_sys::ForkNumber::MAIN_FORKNUM) }
     }
 
+    /// A version that an open snapshot of this transaction sees.
+    pub fn version(&self, tid: Tid) -> Tuple<'_> {
+        Tuple::fetch(self, tid)
+    }
+
     /// A version that this transaction has just made, and the command that did.
     pub fn made(&self, tid: Tid) -> (Tuple<'_>, CommandId) {
         let tuple = Tuple::fetch(self, tid);

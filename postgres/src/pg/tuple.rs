@@ -242,7 +242,7 @@ impl<'a> Tuple<'a> {
         self.tuple.t_data
     }
 
-    pub(super) fn tid(&self) -> Tid {
+    pub fn tid(&self) -> Tid {
         self.tuple.t_self
     }
 

@@ -50,7 +50,7 @@ mod stream;
 mod token;
 mod transaction;
 
-pub use backfill::BackfillSender;
+pub use backfill::{BackfillSender, MAX_REWIND_CHANGES};
 pub use batcher::{BatchInFlightGuard, Batcher};
 pub use database::{Database, routes};
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};

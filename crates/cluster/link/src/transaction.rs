@@ -29,6 +29,8 @@ use crate::stream::ChangeStream;
 pub struct Transaction {
     writer: Writer,
     rolled_back: RolledBackCommands,
+    /// A command that the writer's own searches see, and that its commit leaves out.
+    never_committed: Option<Command>,
     touched: BTreeMap<ShardId, (Arc<ChangeStream>, Serial)>,
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
@@ -77,6 +79,7 @@ impl Transaction {
         Transaction {
             writer,
             rolled_back: RolledBackCommands::default(),
+            never_committed: None,
             touched: BTreeMap::new(),
             group_commit,
             replica_memory,
@@ -133,10 +136,18 @@ impl Transaction {
         self.rolled_back.add(commands);
     }
 
+    /// Makes the changes of `command` count for the writer's own searches only. It must be the same
+    /// command at every call.
+    pub fn never_commit(&mut self, command: Command) {
+        let earlier = self.never_committed.replace(command);
+        assert!(earlier.is_none_or(|it| it == command), "the earlier command would be committed");
+    }
+
     /// Describes the writer's own changes for a search by `command`, if there are any. The changes
     /// are flushed at once, and a replica answers only when it has them.
     pub fn own(&self, command: Command) -> Option<OwnChanges> {
-        let Commit { writer, rolled_back, marks } = self.commit()?;
+        let Commit { writer, marks, .. } = self.commit()?;
+        let rolled_back = self.rolled_back.clone();
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
         Some(OwnChanges { writer, command, rolled_back, marks })
     }
@@ -182,7 +193,8 @@ impl Transaction {
         for (shard, (_, serial)) in &self.touched {
             marks.advance(*shard, *serial);
         }
-        let rolled_back = self.rolled_back.clone();
+        let mut rolled_back = self.rolled_back.clone();
+        self.never_committed.into_iter().for_each(|command| rolled_back.insert(command));
         (!marks.is_empty()).then_some(Commit { writer: self.writer, rolled_back, marks })
     }
 }

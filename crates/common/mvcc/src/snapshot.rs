@@ -180,6 +180,13 @@ impl RolledBackCommands {
         self.0.push(commands);
     }
 
+    /// Undoes one command, and leaves the later ones as they are.
+    pub fn insert(&mut self, command: Command) {
+        let later = self.0.split_off(self.0.partition_point(|range| range.start <= command));
+        self.add(command..Command(command.0 + 1));
+        later.into_iter().for_each(|range| self.add(range));
+    }
+
     /// How many separate ranges of commands were undone.
     pub fn range_count(&self) -> usize {
         self.0.len()

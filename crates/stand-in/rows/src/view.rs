@@ -13,7 +13,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use snapdex_schema::Key;
 
-use crate::row::RowSlot;
+use crate::row::{RowSlot, VersionLocation};
 use crate::secondary_index::IndexEntry;
 use crate::write_set::WriteSet;
 use crate::{CommandId, Datum, Snapshot, Table, Version};
@@ -30,6 +30,8 @@ pub struct TableView {
     table: Table,
     snapshot: Snapshot,
     own: Option<(Arc<RwLock<WriteSet>>, CommandId)>,
+    /// The versions that this snapshot sees are left out.
+    except: Option<Snapshot>,
 }
 
 /// Which rows to read.
@@ -82,12 +84,17 @@ impl TableView {
         snapshot: Snapshot,
         own: Option<(Arc<RwLock<WriteSet>>, CommandId)>,
     ) -> TableView {
-        TableView { table, snapshot, own }
+        TableView { table, snapshot, own, except: None }
     }
 
     /// A view of the rows of `table` that are committed at `snapshot`.
     pub fn committed(table: &Table, snapshot: &Snapshot) -> TableView {
         TableView::new(table.clone(), snapshot.clone(), None)
+    }
+
+    /// A view of the committed versions of `table` that `snapshot` sees, and `other` does not.
+    pub fn difference(table: &Table, snapshot: &Snapshot, other: &Snapshot) -> TableView {
+        TableView { except: Some(other.clone()), ..TableView::committed(table, snapshot) }
     }
 
     /// The rows with this key: at most two.
@@ -154,6 +161,12 @@ impl TableView {
     }
 
     fn hides(&self, committed: &Version) -> bool {
+        if let (Some(other), VersionLocation::Committed(slot, _)) =
+            (&self.except, committed.location)
+        {
+            let theirs = self.table.heap.read().visible(slot, other.position());
+            return theirs.is_some_and(|theirs| theirs.location == committed.location);
+        }
         self.own.as_ref().is_some_and(|(own, command)| {
             own.read().ended(committed.location).is_some_and(|ended| ended < *command)
         })

@@ -133,3 +133,15 @@ fn an_outer_rollback_swallows_inner_ones() {
     let undone: Vec<u32> = (0..8).filter(|&command| apart.contains(Command(command))).collect();
     assert_eq!(undone, [1, 4, 5]);
 }
+
+#[test]
+fn undoing_one_command_leaves_later_rollbacks_as_they_are() {
+    for command in 0..10 {
+        let before = rolled_back(&[(1, 3), (4, 6), (8, 9)]);
+        let mut after = before.clone();
+        after.insert(Command(command));
+        for other in (0..12).map(Command) {
+            assert_eq!(after.contains(other), other.0 == command || before.contains(other));
+        }
+    }
+}

@@ -9,12 +9,16 @@ use std::collections::BTreeMap;
 
 use snapdex_link as link;
 use snapdex_mvcc::{Command, Generation, OwnChanges};
-use snapdex_rows::{Result, RowChange, RowChangeKind, Savepoint, TableId, Transaction};
+use snapdex_rows::{
+    CommandId, Result, Row, RowChange, RowChangeKind, Savepoint, TableId, Transaction,
+};
 
 use crate::leader::{ChangeCapture, Leader};
 
 /// How many changes are copied out of the transaction at a time.
 const CHUNK: usize = 256;
+/// The command of the changes that rewind a backfill. Statements are numbered from 1.
+const REWIND_COMMAND: CommandId = CommandId(0);
 
 /// Sends one transaction's changes to the link. Dropping it tells the shards that the transaction
 /// aborted.
@@ -52,6 +56,17 @@ impl ChangeForwarder {
             }
         }
         Ok(())
+    }
+
+    /// Sends a change that only this transaction's searches see, and that is never committed.
+    pub async fn send_rewind(
+        &mut self,
+        capture: &ChangeCapture,
+        kind: RowChangeKind,
+        row: Row,
+    ) -> Result<()> {
+        self.link.never_commit(Command(REWIND_COMMAND.0));
+        self.send(capture, RowChange { command: REWIND_COMMAND, kind, row }).await
     }
 
     /// Records a rollback to a savepoint. The shards are told only if it undid a change that was

@@ -11,22 +11,28 @@
 //! The barrier is an empty commit, so it has a position. Any snapshot from B on was therefore taken
 //! after the capture started, and its token has high-water marks for the new generation too. So a
 //! generation that replaces another can answer the searches that are running when it takes over.
+//!
+//! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
+//! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
+//! its snapshot. It then searches at B.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{BackfillSender, failed_build_error};
+use snapdex_link::{BackfillSender, MAX_REWIND_CHANGES, admit, failed_build_error};
 use snapdex_mvcc::Generation;
 use snapdex_rows::{
-    CommandId, Position, Result, RowIterator, Snapshot, SqlState, Table, TableView, Version,
+    CommandId, Isolation, Position, Result, RowChangeKind, RowIterator, Snapshot, SqlState, Table,
+    TableView, Transaction, Version,
 };
 use snapdex_schema::IndexDefinition;
 use snapdex_sql::NoticeSender;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 
+use super::change_forwarder::ChangeForwarder;
 use crate::index_descriptor::{IndexDescriptor, Projection};
 use crate::leader::{ChangeCapture, ChangeCaptureOwner, Leader};
 use crate::replica::LogOperation;
@@ -46,8 +52,9 @@ pub struct IndexBuild {
     /// The snapshot that was scanned. It stays open, because the building transaction may search at
     /// it.
     pub backfill_snapshot: Snapshot,
-    /// All snapshots from this position to `backfill_snapshot` see the same rows in the table.
-    pub same_since: Position,
+    /// The builder's snapshots from this position to `backfill_snapshot` can be searched at the
+    /// latter, because they see the same rows, or because the backfill has been rewound.
+    pub answers_since: Position,
 }
 
 /// Keeps a generation alive for the transaction that builds it. Dropping the guard drops the
@@ -64,7 +71,8 @@ impl IndexBuild {
         leader: &Arc<Leader>,
         table: &Table,
         definition: IndexDefinition,
-        command: CommandId,
+        transaction: &Transaction,
+        forwarder: &mut ChangeForwarder,
         notices: &NoticeSender,
     ) -> Result<IndexBuild> {
         let projection = Projection::new(table.schema(), &definition)?;
@@ -82,7 +90,7 @@ impl IndexBuild {
         leader.queue.push(LogOperation::Commit { writer, last_piece, for_feed: None }).await?;
         let backfill_snapshot =
             leader.database.snapshot(format!("the build of [{}]", table.schema().name));
-        let same_since = table.last_written().min(backfill_snapshot.position());
+        let answers_since = table.last_written().min(backfill_snapshot.position());
         guard
             .send_backfill(
                 TableView::committed(table, &backfill_snapshot),
@@ -95,8 +103,56 @@ impl IndexBuild {
             .index
             .complete_backfill(&leader.sign(backfill_snapshot.position(), None))
             .await?;
-        let build = IndexBuild { guard, command, backfill_snapshot, same_since };
+        let command = transaction.command();
+        let mut build = IndexBuild { guard, command, backfill_snapshot, answers_since };
+        let own = transaction.snapshot();
+        if transaction.isolation() != Isolation::ReadCommitted && own.position() < answers_since {
+            build.rewind(table, &own, forwarder).await?;
+        }
         build.expect_capturing().map(|()| build)
+    }
+
+    /// Makes the builder's searches see the rows of `own`. It does nothing if that takes too many
+    /// changes, or a row that the index cannot hold, since the build itself needs neither.
+    async fn rewind(
+        &mut self,
+        table: &Table,
+        own: &Snapshot,
+        forwarder: &mut ChangeForwarder,
+    ) -> Result<()> {
+        let capture = &self.guard.capture;
+        // A side record must come before the version with its key.
+        let differences = [
+            (RowChangeKind::Ended, TableView::difference(table, &self.backfill_snapshot, own)),
+            (RowChangeKind::Created, TableView::difference(table, own, &self.backfill_snapshot)),
+        ];
+        let mut changes = Vec::new();
+        for (kind, view) in differences {
+            for piece in view.split() {
+                let permit = SCAN_THREADS.acquire().await;
+                let capture = capture.clone();
+                let scan = move || {
+                    let _permit = permit;
+                    let ChangeCapture { index, projection, .. } = &*capture;
+                    let change = |Version { row, .. }| {
+                        admit(index.definition(), &projection.row(&row)).ok().map(|()| (kind, row))
+                    };
+                    Ok(piece.map(change).collect::<Option<Vec<_>>>())
+                };
+                match spawn_blocking(scan).await.unwrap_or_else(task_failed)? {
+                    Some(found) if changes.len() + found.len() <= MAX_REWIND_CHANGES => {
+                        changes.extend(found);
+                    }
+                    _ => return Ok(()),
+                }
+            }
+        }
+        for (kind, row) in changes {
+            forwarder.send_rewind(capture, kind, row).await?;
+            tokio::task::coop::consume_budget().await;
+        }
+        self.answers_since = own.position();
+        Ok(())
     }
 
     /// Fails if the generation has been given up. Otherwise it has been sent every commit so far.

@@ -34,8 +34,9 @@ impl StoreTransaction {
                 "index [{name}] already exists; call snapdex.rebuild_index to replace it"
             )));
         }
-        let command = transaction.command();
-        let build = IndexBuild::run(&self.leader, &table, definition, command, notices).await?;
+        let StoreTransaction { leader, forwarder, .. } = self;
+        let build =
+            IndexBuild::run(leader, &table, definition, transaction, forwarder, notices).await?;
         transaction.attach(&table, Some(build.descriptor().to_bytes()));
         self.builds.push(build);
         Ok(())
@@ -60,8 +61,9 @@ impl StoreTransaction {
         // different mapping may not answer for every snapshot from before its commit.
         let answers_alike = definition.mapping == old.definition.mapping;
         let was_committed = self.own_build(old.generation).is_none();
-        let command = transaction.command();
-        let build = IndexBuild::run(&self.leader, &table, definition, command, notices).await?;
+        let StoreTransaction { leader, forwarder, .. } = self;
+        let build =
+            IndexBuild::run(leader, &table, definition, transaction, forwarder, notices).await?;
         let rebuilt_at =
             was_committed.then(|| mvcc::Position(build.backfill_snapshot.position().0));
         let answers_since = rebuilt_at.filter(|_| answers_alike);
@@ -169,7 +171,7 @@ impl StoreTransaction {
             let position = snapshot.position().max(build.backfill_snapshot.position());
             let instead = Some(Box::new(mvcc::Snapshot::at(mvcc::Position(position.0))));
             Some(IndexCatalogueEntry {
-                since: mvcc::Position(build.same_since.0),
+                since: mvcc::Position(build.answers_since.0),
                 instead,
                 ..entry
             })
@@ -204,9 +206,10 @@ impl StoreTransaction {
         let IndexCatalogueEntry { generation, since, .. } =
             catalogue_entry(table).ok_or_else(|| no_index(name))?;
         // The snapshot of the transaction that built the index may be older than the backfill's. It
-        // can search at the backfill's snapshot if the table did not change in between.
+        // can search at the backfill's snapshot if the table did not change in between, or if it has
+        // rewound those changes.
         let (since, backfill_position) = match self.own_build(generation) {
-            Some(build) => (build.same_since, build.backfill_snapshot.position()),
+            Some(build) => (build.answers_since, build.backfill_snapshot.position()),
             None => (Position(since.0), Position(since.0)),
         };
         match transaction.snapshot().position() {
