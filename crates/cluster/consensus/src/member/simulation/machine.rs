@@ -47,11 +47,13 @@ impl Disk {
         Disk { heard: Some(membership), ..Disk::default() }
     }
 
-    /// The number of the latest proposal that it has.
+    /// The number of the latest proposal that its log covers. A checkpoint that is ahead of the log
+    /// does not count, because a running member shows its peers only the log's history.
     pub fn last_proposal(&self) -> Option<u64> {
         let number = |data: &Bytes| str::from_utf8(data).ok()?.parse().ok();
         let logged = self.entries.values().rev().find_map(|entry| number(&entry.data));
-        logged.or_else(|| self.checkpoint.iter().rev().find_map(number))
+        let compacted = self.checkpoint.iter().take(self.stored.meta.base.index as usize);
+        logged.or_else(|| compacted.rev().find_map(number))
     }
 
     pub fn term(&self) -> u64 {
