@@ -1,14 +1,19 @@
 # Two stalls that simulations met once each
 
 Harm: hang
-State: open
+State: partly fixed
 
-**How it showed.** In one of 2,000 simulations of the whole cluster, with a bad network, nearly full and slow disks and removals of nodes, the operator dropped the index and never built it again, so searches did not come back. Separately, the consensus test `three_members_survive` did not finish with seed 890, which is beyond the seeds that it normally runs. Neither lost a commit or gave a wrong answer.
+**How it showed.** In one of 2,000 simulations of the whole cluster, with a bad network, nearly full and slow disks and removals of nodes, the operator dropped the index and never built it again, so searches did not come back. Separately, the consensus test `three_members_survive` was reported not to finish with seed 890, which is beyond the seeds that it normally runs. Neither lost a commit or gave a wrong answer.
 
-**Cause.** Unknown. In the first, the drop committed, and it is not known whether the product or the simulated operator then waited.
+**Cause.** Neither has been reproduced as it was reported, but each has a likely cause in its test.
 
-**Fix.** None yet.
+- Once the faults end, the simulated operator made sure of the index only once. A `drop_index` whose client had died, or whose outcome was unknown, may commit after that, as in any database. Nobody then built the index again.
+  That this is what happened is not proved: the event log was not kept, and 650 seeds with frequent drops had no such late drop.
+- Seed 890 finishes, as do all seeds up to 3,700. But that name also selects `three_members_survive_restores`, which was stuck with seed 1166. After a restore, one member had the new history only in a checkpoint that it had just copied, and its log still ended
+  before the fork. The test counted it as being of the new history, and gave a second member an abandoned disk. Two of three were then unproven, so the group [rightly waited](../../docs/histories.md#raft-logs).
 
-**Test.** None. A seed takes another course whenever the code changes, so these must be found again by a sweep.
+**Fix.** The simulated operator builds the index again if it goes missing, but at most once for each drop whose outcome it has not heard. The consensus test counts a member as being of the new history only once its log is. The product is unchanged.
+
+**Test.** `SNAPDEX_SEEDS=1166..1167` showed the second, and seeds up to 4,000 now pass. There is none for the first. `simulate --faults drop-index` makes drops frequent.
 
 **Cost.** None.

@@ -73,7 +73,7 @@ pub fn run(seed: u64, only: Vec<Fault>) -> ! {
 impl SeededRunPlan {
     fn draw(only: &[Fault]) -> SeededRunPlan {
         let mut usual = Fault::value_variants().to_vec();
-        usual.retain(|&fault| fault != Fault::Restore);
+        usual.retain(|&fault| ![Fault::Restore, Fault::DropIndex].contains(&fault));
         let allowed = if only.is_empty() { &usual } else { only };
         let kinds = random_range(1..=MAX_FAULT_KINDS);
         SeededRunPlan {
@@ -155,9 +155,15 @@ async fn expect_recovery(shop: &SharedClientState, storm: &FaultInjector) {
     tell!("the faults end");
     storm.calm();
     in_time("the index did not come back", shop.ensure_index()).await;
-    in_time("writes did not come back", shop.write_everywhere()).await;
-    in_time("searches did not come back", shop.search_everywhere()).await;
-    in_time("the cluster did not turn green", shop.turn_green()).await;
+    let checks = async {
+        in_time("writes did not come back", shop.write_everywhere()).await;
+        in_time("searches did not come back", shop.search_everywhere()).await;
+        in_time("the cluster did not turn green", shop.turn_green()).await;
+    };
+    tokio::select! {
+        () = checks => {}
+        () = shop.build_after_late_drops() => {}
+    }
 }
 
 async fn in_time(otherwise: &str, work: impl Future<Output = ()>) {

@@ -44,6 +44,8 @@ pub struct SharedClientState {
     model: RefCell<ReferenceModel>,
     first_rows: Rows,
     pins: RefCell<Vec<PinnedSnapshot>>,
+    /// How many times `drop_index` has been sent, and its outcome has not been heard.
+    unanswered_drops: Cell<u32>,
 }
 
 impl SharedClientState {
@@ -61,6 +63,7 @@ impl SharedClientState {
             model: model.into(),
             first_rows,
             pins: RefCell::default(),
+            unanswered_drops: Cell::new(0),
         })
     }
 

@@ -14,6 +14,7 @@ use crate::event_log::{count, tell};
 use crate::model::RowValue;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
+const LATE_DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl SharedClientState {
     pub async fn make_table(&self) {
@@ -38,10 +39,7 @@ impl SharedClientState {
             return self.sql(session, &self.create_index()).await.map(|_| count("builds"));
         }
         match random_range(0..60) {
-            0 => {
-                tell!("the operator drops the index");
-                self.sql(session, "SELECT snapdex.drop_index('items')").await.map(drop)
-            }
+            0 => self.drop_index(session).await,
             1 => {
                 tell!("the operator rebuilds the index");
                 self.sql(session, "SELECT snapdex.rebuild_index('items')")
@@ -55,6 +53,39 @@ impl SharedClientState {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Drops the index, in a session of its own.
+    pub async fn drop_index_aside(&self) {
+        if let Err(refusal) = self.drop_index(&mut Session::default()).await {
+            tell!("the operator is refused: {refusal}");
+        }
+    }
+
+    async fn drop_index(&self, session: &mut Session) -> ClientResult<()> {
+        tell!("the operator drops the index");
+        self.unanswered_drops.update(|drops| drops + 1);
+        let outcome = self.sql(session, "SELECT snapdex.drop_index('items')").await;
+        if !matches!(outcome, Err(AllowedError::Silence(_))) {
+            self.unanswered_drops.update(|drops| drops - 1);
+        }
+        outcome.map(drop)
+    }
+
+    /// A drop whose client has died may still be on its way, and commit after the index was last
+    /// seen. This builds the index again, at most once for each such drop. It never returns.
+    pub async fn build_after_late_drops(&self) {
+        while self.unanswered_drops.get() > 0 {
+            sleep(LATE_DROP_CHECK_INTERVAL).await;
+            let mapping = self.http(Method::GET, self.any_node(), "/items/_mapping", Value::Null);
+            if let Ok(Err(AllowedError::NoIndex)) = timeout(HEALTH_TIMEOUT, mapping).await {
+                tell!("a drop has committed late, so the operator builds the index");
+                count("late drops");
+                self.unanswered_drops.update(|drops| drops - 1);
+                self.ensure_index().await;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Asks once. It may well be refused, as when too few nodes would be left.

@@ -58,6 +58,8 @@ pub enum Fault {
     Removal,
     /// The database goes back to a backup, between two more storms. A storm has a lost disk in its place.
     Restore,
+    /// The index is dropped much more often than the operator usually does that.
+    DropIndex,
 }
 
 /// The servers, and what has been done to them.
@@ -134,6 +136,7 @@ impl FaultInjector {
             Fault::ClockJump => self.jump_clock(victim),
             Fault::Join => self.begin_one(),
             Fault::Drain => self.drain(self.any_node()).await,
+            Fault::DropIndex => self.shop.drop_index_aside().await,
             Fault::Removal => self.remove(self.any_node()).await,
         }
     }
