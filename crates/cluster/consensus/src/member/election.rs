@@ -85,6 +85,10 @@ impl Member {
         let rank = order.iter().position(|&id| id == self.me()).unwrap_or(order.len());
         let rank = if self.fitness_report().backoff.is_some() { order.len() } else { rank };
         if self.raft.election_elapsed >= self.election.timeout_ticks(rank) {
+            // A recovering member starts no election, but must not go on counting on a silent leader.
+            if !self.rejoin.is_recovered() && self.leader().is_some() {
+                self.step_down();
+            }
             self.campaign();
         }
     }
