@@ -37,7 +37,12 @@ impl Member {
         if !check.current || self.is_foreign {
             return;
         }
-        self.update_rejoin(|rejoin| rejoin.heard(from));
+        // A peer of another history never reports, so with a witness it is left out as if it were silent.
+        if !(self.options.has_witness
+            && self.sessions.get(from).is_some_and(PeerSession::is_foreign))
+        {
+            self.update_rejoin(|rejoin| rejoin.heard(from));
+        }
         if !self.is_open(from) {
             return;
         }

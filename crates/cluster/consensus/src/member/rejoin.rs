@@ -76,7 +76,8 @@
 //! relies on: the database has the marks that each shard must reach, and a copy of the map. A member
 //! whose log has all that *attests* to it, and names the entry that completes it (see `witness.rs`).
 //! The first way may then leave out silent members, as long as a majority answers and that entry is
-//! included in both bounds. It may also disregard the log of a member that abstains.
+//! included in both bounds. A member of another history counts as silent, and the log of a member
+//! that abstains may be disregarded.
 //!
 //! - If no disk has lost anything, this is plain Raft.
 //! - If one has, no log that lacks anything which the witness relied on gets a vote. What the witness
