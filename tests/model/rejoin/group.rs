@@ -246,6 +246,15 @@ impl Group {
             return;
         }
         let relied_on = self.relied_on(scope);
+        // It gives way to a partner of another history, if that one attests.
+        let condemns = |partner: &Member| {
+            partner.held.is_some_and(|held| held.from == at)
+                && partner.history(scope).conflicts_with(&member.history(scope))
+                && partner.log.starts_with(relied_on)
+        };
+        if member.rejoin.min_term().is_none() && self.members.iter().any(condemns) {
+            actions.push(Action::GiveWay(at));
+        }
         if self.peers(scope, member).chain([member]).any(|it| it.log.starts_with(relied_on)) {
             actions.push(Action::Attest(at));
         }

@@ -10,7 +10,7 @@
 //! of no commit but those of memberships, which is the worst that a lazily saved commit index can do.
 //!
 //! A group may have a witness, which relies on every committed proposal. A member may then leave out any
-//! of its peers as silent, and break its pairing promises, at any time.
+//! of its peers as silent, and break its pairing promises, at any time. A peer of another history is always silent.
 //!
 //! The leader may make any single membership change, whether or not the member is in sync, and a member may
 //! start an election at any time. The model omits log compaction, ReadIndex, vouching and liveness. The

@@ -260,6 +260,25 @@ fn a_broken_promise() -> ModelBounds {
     witnessed(ModelBounds { terms: 3, proposals: 2, opening: OPENING, ..three_that_pair() })
 }
 
+/// 1 forgets a proposal and goes on with 2, while 0 commits it and still holds the promise of 1.
+fn a_partner_left_out() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY),
+        Propose(0),
+        Replicate(0, 1),
+        RollBack(1, 1),
+        TimeOut(1, NOBODY.with(2)),
+        AskReport(1, 2),
+        Attest(1),
+        Commit(0),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+    ];
+    let bounds = ModelBounds { terms: 4, proposals: 2, restarts: 1, ..three_that_pair() };
+    ModelBounds { timeouts: 2, opening: OPENING, ..witnessed(bounds) }
+}
+
 /// 3 replaces 2, which hears nothing of it, and 1 forgets it. The witness relies on no entry of that.
 fn a_forgotten_move() -> ModelBounds {
     const OPENING: &[Action] = &[
@@ -367,6 +386,12 @@ fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_forgotten_proposal());
     holds(a_broken_promise());
     holds(a_forgotten_vote_with_a_witness());
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_is_it_when_a_partner_was_left_out() {
+    holds(a_partner_left_out());
 }
 
 #[test]

@@ -6,7 +6,8 @@
 //! nobody's bounds, gets no vote and is given no entries.
 //!
 //! A group that has a witness can fork while both sides go on running (see `rejoin.rs`). There a
-//! leader is followed only once it has shown a history that reaches its term.
+//! leader is followed only once it has shown a history that reaches its term. And a partner that
+//! holds a promise may be the one that was left behind, so it says so only once it has attested.
 //!
 //! A member that a majority contradicts is *foreign*. It stops for good, and its caller starts it
 //! again with nothing, which the rejoin rule allows for a minority. Without such a majority, neither
@@ -60,7 +61,9 @@ impl Member {
     }
 
     pub(super) fn say_hello(&mut self, to: MemberId, wants_reply: bool) {
-        let promised = self.pairing.promised_history(to).cloned();
+        // With a witness, the peer may have broken its promise, and gone on without this member.
+        let is_current = !self.options.has_witness || self.attestation_for(to).is_some();
+        let promised = self.pairing.promised_history(to).filter(|_| is_current).cloned();
         let greeting = Greeting { history: self.history(), promised };
         self.send(to, MessageBody::Hello { wants_reply, greeting: greeting.into() });
     }
@@ -93,6 +96,9 @@ impl Member {
             let own = self.history();
             let is_foreign = conflict(&own, &greeting.history);
             self.sessions.greeted(peer, greeting.history.clone(), is_foreign);
+            if is_foreign && self.options.has_witness && self.pairing.held_from(peer).is_some() {
+                self.note_attestation_request(peer);
+            }
             // A partner that holds the promise of our earlier boot was in a majority with that boot.
             // Its own log may end before the fork, so the log of that boot is compared too.
             let promised = greeting.promised.as_ref().filter(|_| self.rejoin.min_term().is_none());

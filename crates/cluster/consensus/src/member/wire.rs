@@ -98,7 +98,8 @@ pub enum MessageBody {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub history: History,
-    /// If the sender holds a pairing promise from the receiver, the history that came with it.
+    /// If the sender holds a pairing promise from the receiver, the history that came with it. In a
+    /// group that has a witness, the sender must also have attested.
     pub promised: Option<History>,
 }
 
