@@ -247,6 +247,24 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
+/// This shows an open bug: see `journal/bugs/map-keeps-an-abandoned-membership.md`.
+#[test]
+#[should_panic(expected = "the move has not ended")]
+fn a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows() {
+    let mut world = SimulatedCluster::new(3, 0);
+    world.add_index(1, 3);
+    world.add_node();
+    let shard = world.map.replica_groups().last().unwrap();
+    let newcomer = world.nodes[3];
+    let voters = world.groups[&shard].voters.clone();
+    let abandoned = Membership { index: 74, term: 1, voters, learners: vec![newcomer] };
+    world.map.memberships.insert(shard, abandoned);
+    let stage = MoveStage::Retiring(newcomer);
+    world.map.moves.insert(shard, snapdex_protocol::map::ReplicaMove { stage, since: 0 });
+    world.settle();
+    assert!(world.map.stage(shard).is_none(), "the move has not ended");
+}
+
 #[test]
 fn a_newcomer_that_is_given_up_stays_while_a_change_may_still_add_it() {
     let mut world = SimulatedCluster::new(3, 0);
