@@ -17,7 +17,13 @@ old disk. The second run is ruled out only if no commit may omit A before A has 
 So either a store may restart while another is silent, or a silent store may return after another has died, and not both. The first is kept, because a machine that has lost its power is silent, and rolling restarts are common.
 
 *Five stores.* Since they [make promises too](four-voters-made-no-promises.md), they have the second wait: three are cut off from two, and the cut then moves so that only one of the three
-is in the majority. Before, five stores went on here, but could not survive two down and one restart.
+is in the majority. Before, five stores went on here, but could not survive two down and one restart. Both cannot be had. Let A, B and C be partners, and D and E silent.
+In one run C is rebooting, and comes back intact. In another C commits with D and E, is rolled back, and meets A and B again. A, B and the new boot of C see the same in both. So either C must not go on with D and E,
+or A and B must not answer for it. A promise that expires would allow both for a short restart, but a commit would then be lost whenever the holders' machines were frozen for longer than that.
+
+*What the argument does not cover.* Let C have been down for long enough that A and B have promised each other, and let those two then stop together. They wait too, but only because promises are kept in memory.
+If each saved both promises, and saved their release before acting on it, two disks that agreed would be proof enough: one of them is current, and shows that neither has taken part with C since.
+That needs a new field in the log's state and a new rule in the model, and has not been tried.
 
 **Fix.** None. These witnesses were considered.
 
@@ -29,5 +35,6 @@ is in the majority. Before, five stores went on here, but could not survive two 
   and it cannot be, since it may be emptied and now has the stores as its own witness. It needs a small durable register of its own on the nodes.
 
 **Test.** `cleanup::operators` shows the wait, and that `vouch` ends it. Both scripts are in `tests/known-issues/recovery`, and are expected to fail, as is `three_of_five_that_never_stopped_go_on_when_a_partition_moves` in the consensus simulation.
+`a_member_that_goes_on_without_its_partners_and_is_rolled_back_loses_a_commit` plays the second run for five.
 
 **Cost.** None.

@@ -28,6 +28,8 @@ struct RandomFaultInjector {
     backups: Vec<Vec<Disk>>,
     /// Those that have lost something since all who did were last whole.
     damaged: BTreeSet<usize>,
+    /// Whether any of them has rejoined since.
+    has_damaged_rejoined: bool,
     /// The chance of a fault in a step.
     fury: f64,
     /// The fewest voters that the group ever has.
@@ -36,6 +38,8 @@ struct RandomFaultInjector {
     has_map: bool,
     /// Whether members are told who is down, and so pair up.
     has_monitors: bool,
+    /// Some runs with a witness keep their disks, since the checker can then ask for more.
+    loses_disks: bool,
     /// The members that failure detectors call down, truly or not.
     suspected: Vec<usize>,
     /// The moments that the whole group may be restored to, if this run has restores.
@@ -69,10 +73,12 @@ impl RandomFaultInjector {
             world,
             backups,
             damaged,
+            has_damaged_rejoined: false,
             fury,
             size,
             has_map,
             has_monitors,
+            loses_disks: !has_witness || seed % 13 < 9,
             suspected: Vec::new(),
             restore_points: None,
             restored_after: None,
@@ -80,7 +86,8 @@ impl RandomFaultInjector {
         }
     }
 
-    fn step(&mut self) {
+    /// Does something that is no fault on a machine, and returns that machine.
+    fn work(&mut self) -> usize {
         let at = self.world.random.random_range(0..self.world.size());
         match self.world.random.random_range(0..100) {
             0..25 => self.world.propose(at),
@@ -90,15 +97,33 @@ impl RandomFaultInjector {
             57 => self.backups[at].push(self.world.disk(at)),
             70..74 if self.has_monitors => self.observe(at),
             74 if self.restore_points.is_some() => self.back_up_or_restore(),
+            75 if self.world.options.has_witness => {
+                self.world.checker.is_witness_behind = self.world.random.random_bool(0.7);
+            }
+            76 if self.world.options.has_witness => {
+                let is_abstaining = self.world.random.random_bool(0.1);
+                self.world.member(at).into_iter().for_each(|it| it.abstain(is_abstaining));
+            }
             58..70 if self.world.size() > self.size => self.manage(at),
             _ => {}
         }
+        at
+    }
+
+    fn step(&mut self) {
+        let at = self.work();
         if self.world.random.random_bool(self.fury) {
             self.fault(at);
         }
+        self.advance();
+    }
+
+    fn advance(&mut self) {
         self.world.step();
-        if self.damaged.iter().all(|&at| self.world.is_recovered(at)) {
+        self.has_damaged_rejoined |= self.damaged.iter().any(|&at| self.world.has_rejoined(at));
+        if self.damaged.iter().all(|&at| self.world.is_recovered(at)) && self.has_one_history() {
             self.damaged.clear();
+            self.has_damaged_rejoined = false;
         }
         self.copies.retain(|&at| !self.world.is_recovered(at));
         // A crash in the middle of a restore can leave it looking like a loss.
@@ -108,6 +133,37 @@ impl RandomFaultInjector {
         let is_in_new_history = |at| self.world.disk(at).last_proposal() > self.restored_after;
         if self.restored_after.is_some() && (0..self.size).all(is_in_new_history) {
             self.restored_after = None;
+        }
+    }
+
+    /// A member that was left out counts as having lost its disk, until it is known to have given up
+    /// whatever the others abandoned.
+    fn has_one_history(&self) -> bool {
+        let checker = &self.world.checker;
+        let members = checker.membership();
+        let is_member = |&at: &usize| members.includes(id(at));
+        !checker.may_abandon_entries()
+            || (0..self.world.size())
+                .filter(is_member)
+                .all(|at| self.world.is_in_present_history(at))
+    }
+
+    /// Any majority must go on by itself, if it has all that the witness relies on.
+    fn commit_without_a_minority(&mut self) {
+        let world = &mut self.world;
+        let mut side = Vec::from_iter(0..self.size);
+        side.shuffle(&mut world.random);
+        side.truncate(self.size / 2 + 1);
+        world.end_faults();
+        world.network = Box::new(move |packet| {
+            match side.contains(&packet.from) && side.contains(&packet.to) {
+                true => PacketFate::Arrives,
+                false => PacketFate::Lost,
+            }
+        });
+        if self.damaged.is_empty() {
+            world.run(3);
+            world.commit();
         }
     }
 
@@ -184,18 +240,67 @@ impl RandomFaultInjector {
     }
 
     fn damage(&mut self, at: usize) {
-        // A witness keeps only what it relies on from being lost, and the checker asks for more.
-        if self.restored_after.is_some() || self.world.options.has_witness {
+        if !self.may_damage(at) {
             return;
         }
-        if self.damaged.contains(&at) || self.damaged.len() < (self.size - 1) / 2 {
-            self.damaged.insert(at);
-            let disk = self.backups[at].choose(&mut self.world.random).unwrap().clone();
-            match self.restore_points {
-                None => self.world.restart_with(at, disk),
-                Some(_) if self.world.random.random_bool(0.7) => self.world.put_back(at, &disk),
-                Some(_) => self.world.put_back(at, &disk.without_log()),
+        if self.world.options.has_witness
+            && self.damaged.is_empty()
+            && self.world.random.random_bool(0.7)
+        {
+            return self.change_sides(at);
+        }
+        let disk = self.backups[at].choose(&mut self.world.random).unwrap().clone();
+        self.lose_disk(at, disk);
+    }
+
+    fn lose_disk(&mut self, at: usize, disk: Disk) {
+        self.damaged.insert(at);
+        if self.world.options.has_witness {
+            self.world.checker.lose_disk_with_witness();
+        }
+        match self.restore_points {
+            None if self.world.options.has_witness && self.world.random.random_bool(0.2) => {
+                self.world.restart_with(at, disk.without_log())
             }
+            None => self.world.restart_with(at, disk),
+            Some(_) if self.world.random.random_bool(0.7) => self.world.put_back(at, &disk),
+            Some(_) => self.world.put_back(at, &disk.without_log()),
+        }
+    }
+
+    /// Whether `at` may lose its disk now. With a witness, members that were left out may have lost
+    /// theirs too, as soon as a damaged one has rejoined without them.
+    fn may_damage(&self, at: usize) -> bool {
+        let is_minority = self.damaged.contains(&at) || self.damaged.len() < (self.size - 1) / 2;
+        let may_have_forked = self.world.options.has_witness && self.has_damaged_rejoined;
+        self.loses_disks && self.restored_after.is_none() && is_minority && !may_have_forked
+    }
+
+    /// Has `at` help a bare majority to commit, forget that, and meet the others. The witness is
+    /// needed only then, and chance alone seldom arranges it.
+    fn change_sides(&mut self, at: usize) {
+        let world = &mut self.world;
+        let voters = world.checker.membership().voters;
+        let mut side =
+            Vec::from_iter((0..world.size()).filter(|&it| it != at && voters.contains(&id(it))));
+        side.shuffle(&mut world.random);
+        side.sort_by_key(|&it| !world.leads(it));
+        side.truncate(voters.len() / 2);
+        let disk = world.disk(at);
+        self.split_for_a_while([&side[..], &[at]].concat());
+        self.lose_disk(at, disk);
+        self.split_for_a_while(side);
+    }
+
+    fn split_for_a_while(&mut self, side: Vec<usize>) {
+        let fate = *[PacketFate::Lost, PacketFate::Waits].choose(&mut self.world.random).unwrap();
+        self.world.network = Box::new(move |packet| {
+            let is_within = side.contains(&packet.from) == side.contains(&packet.to);
+            if is_within { PacketFate::Arrives } else { fate }
+        });
+        for _ in 0..self.world.random.random_range(0..4 * STEPS_PER_SECOND) {
+            self.work();
+            self.advance();
         }
     }
 
@@ -223,12 +328,19 @@ fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-/// Runs one seed, and returns how many commits, ReadIndex calls, imports and changes it saw.
-fn run(seed: u64, size: usize, spares: usize, has_witness: bool) -> [u64; 4] {
+/// Runs one seed, and returns how many commits, ReadIndex calls, imports, changes and abandoned logs
+/// it saw.
+fn run(seed: u64, size: usize, spares: usize, has_witness: bool) -> [u64; 5] {
     let mut chaos = RandomFaultInjector::new(seed, size, spares, has_witness);
-    (0..SECONDS * STEPS_PER_SECOND).for_each(|_| chaos.step());
-    let SimulatedGroup { checker, imports, .. } = &chaos.world;
-    let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes()];
+    while chaos.world.now < SECONDS * STEPS_PER_SECOND {
+        chaos.step();
+    }
+    let SimulatedGroup { checker, imports, abandoned, .. } = &chaos.world;
+    let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes(), *abandoned];
+    chaos.world.checker.is_witness_behind = false;
+    if has_witness && spares == 0 {
+        chaos.commit_without_a_minority();
+    }
     let mut world = chaos.world;
     (0..world.size()).for_each(|at| world.start(at));
     world.recover();
@@ -251,11 +363,11 @@ fn survives_with(size: usize, spares: usize, has_witness: bool) {
         .collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
-    let [commits, read_indexes, imports, changes] =
-        [0, 1, 2, 3].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
+    let [commits, read_indexes, imports, changes, abandoned] =
+        [0, 1, 2, 3, 4].map(|at| outcomes.iter().flatten().map(|counts| counts[at]).sum::<u64>());
     println!(
         "{size} members, {spares} spares: {commits} commits, {read_indexes} ReadIndex calls, \
-         {imports} imports, {changes} changes"
+         {imports} imports, {changes} changes, {abandoned} abandoned logs"
     );
     assert!(
         commits > 0
@@ -314,6 +426,21 @@ fn four_members_survive_moves() {
 #[test]
 fn five_members_survive_moves() {
     survives(5, 2);
+}
+
+#[test]
+fn three_members_with_a_witness_survive() {
+    survives_with(3, 0, true);
+}
+
+#[test]
+fn four_members_with_a_witness_survive() {
+    survives_with(4, 0, true);
+}
+
+#[test]
+fn five_members_with_a_witness_survive() {
+    survives_with(5, 0, true);
 }
 
 #[test]

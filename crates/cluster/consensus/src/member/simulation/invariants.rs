@@ -9,6 +9,8 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use crate::member::{LogId, Member, Proposal, ReadIndexWaiter};
 use crate::types::{Entry, NotLeader, Progress, ProposeError, ReadIndex};
 
+type ProposalOutcome = oneshot::Receiver<Result<u64, ProposeError>>;
+
 #[derive(Default)]
 pub struct InvariantChecker {
     /// The term of each entry that anyone has ever believed committed.
@@ -21,12 +23,22 @@ pub struct InvariantChecker {
     memberships: BTreeMap<u64, Membership>,
     /// For each member, the last entry with which any leader has included it, committed or not.
     included: BTreeMap<MemberId, u64>,
-    proposals: Vec<(Bytes, oneshot::Receiver<Result<u64, ProposeError>>)>,
+    /// With the term of the member that each was made to.
+    proposals: Vec<(Bytes, u64, ProposalOutcome)>,
     refused: Vec<Bytes>,
     /// With the highest index committed when each began.
     read_indexes: Vec<(u64, oneshot::Receiver<Result<ReadIndex, NotLeader>>)>,
-    /// The index of the last proposal that was acknowledged.
-    relied_on: u64,
+    /// The last proposal that was acknowledged.
+    pub relied_on: LogId,
+    /// Whether a group that has a witness has lost a disk. It may then abandon any entry that the
+    /// witness does not rely on, and use terms again, so only acknowledgements are final.
+    may_abandon_entries: bool,
+    /// The index of the first proposal that was acknowledged after the last such loss.
+    first_since_loss: Option<u64>,
+    /// The highest term whose leader has committed its membership since the first such loss.
+    settled_term: u64,
+    /// Whether the witness relies on no new proposal for now, as when no transaction commits.
+    pub is_witness_behind: bool,
     pub proposed: u64,
     pub acknowledged: u64,
     pub confirmed: u64,
@@ -51,13 +63,27 @@ impl InvariantChecker {
         *self = InvariantChecker { proposed, acknowledged, confirmed, ..backup.backup() };
     }
 
-    pub fn commit(&self) -> u64 {
-        self.terms.last_key_value().map_or(0, |(&index, _)| index)
+    /// Records that a group that has a witness has lost a disk. The witness does not rely on a
+    /// proposal that is under way, since it may yet commit on that disk's acknowledgement.
+    pub fn lose_disk_with_witness(&mut self) {
+        (self.may_abandon_entries, self.first_since_loss) = (true, None);
+        self.proposals.clear();
+        self.terms.retain(|&index, _| index <= self.relied_on.index);
+        self.data.retain(|&index, _| index <= self.relied_on.index);
     }
 
-    /// The last proposal that was acknowledged, once its term is known.
-    pub fn relied_on(&self) -> Option<LogId> {
-        self.terms.get(&self.relied_on).map(|&term| LogId { term, index: self.relied_on })
+    pub fn may_abandon_entries(&self) -> bool {
+        self.may_abandon_entries
+    }
+
+    /// Whether `state` has a proposal that was acknowledged since the last such loss.
+    pub fn is_present(&self, state: &[Bytes]) -> bool {
+        self.first_since_loss
+            .is_some_and(|index| state.get(index as usize - 1) == self.data.get(&index))
+    }
+
+    pub fn commit(&self) -> u64 {
+        self.terms.last_key_value().map_or(0, |(&index, _)| index).max(self.relied_on.index)
     }
 
     /// The newest committed membership.
@@ -74,11 +100,11 @@ impl InvariantChecker {
         self.included.get(&id).copied().unwrap_or(0) < self.membership().index
     }
 
-    pub fn proposal(&mut self) -> Proposal {
+    pub fn proposal(&mut self, term: u64) -> Proposal {
         self.proposed += 1;
         let data = Bytes::from(self.proposed.to_string());
         let (reply, outcome) = oneshot::channel();
-        self.proposals.push((data.clone(), outcome));
+        self.proposals.push((data.clone(), term, outcome));
         Proposal { data, in_term: None, reply }
     }
 
@@ -93,6 +119,15 @@ impl InvariantChecker {
     }
 
     pub fn inspect(&mut self, member: &Member, boot: u64) {
+        if member.leadership.is_some() {
+            for id in member.membership().members() {
+                let included = self.included.entry(id).or_default();
+                *included = member.membership().index.max(*included);
+            }
+        }
+        if self.may_abandon_entries {
+            return self.follow_leader(member);
+        }
         let Progress { commit, membership, .. } = member.progress();
         let known = self.memberships.entry(membership.index).or_insert_with(|| membership.clone());
         assert_eq!(*known, membership, "memberships differ");
@@ -106,10 +141,6 @@ impl InvariantChecker {
             "commits differ"
         );
         if member.leadership.is_some() {
-            for id in member.membership().members() {
-                let included = self.included.entry(id).or_default();
-                *included = member.membership().index.max(*included);
-            }
             assert_eq!(
                 *self.leaders.entry(member.raft.term).or_insert(boot),
                 boot,
@@ -118,7 +149,20 @@ impl InvariantChecker {
         }
     }
 
+    /// A membership may be abandoned too, so that of the latest leader replaces any later ones.
+    fn follow_leader(&mut self, member: &Member) {
+        if member.is_settled() && member.raft.term >= self.settled_term {
+            let membership = member.membership();
+            self.settled_term = member.raft.term;
+            self.memberships.split_off(&membership.index);
+            self.memberships.insert(membership.index, membership.clone());
+        }
+    }
+
     pub fn delivered(&mut self, entry: &Entry) {
+        if self.may_abandon_entries {
+            return;
+        }
         assert_eq!(
             *self.terms.entry(entry.index).or_insert(entry.term),
             entry.term,
@@ -128,16 +172,18 @@ impl InvariantChecker {
     }
 
     pub fn collect_answers(&mut self) {
-        for (data, mut outcome) in std::mem::take(&mut self.proposals) {
+        for (data, term, mut outcome) in std::mem::take(&mut self.proposals) {
             match outcome.try_recv() {
+                Ok(Ok(_)) if self.may_abandon_entries && self.is_witness_behind => {}
                 Ok(Ok(index)) => {
                     self.committed(index, &data);
                     self.acknowledged += 1;
-                    self.relied_on = self.relied_on.max(index);
+                    self.first_since_loss.get_or_insert(index);
+                    self.relied_on = self.relied_on.max(LogId { term, index });
                 }
                 Ok(Err(ProposeError::NotLeader { .. })) => self.refused.push(data),
                 Ok(Err(ProposeError::Unknown)) | Err(TryRecvError::Closed) => {}
-                Err(TryRecvError::Empty) => self.proposals.push((data, outcome)),
+                Err(TryRecvError::Empty) => self.proposals.push((data, term, outcome)),
             }
         }
         self.read_indexes.retain_mut(|(commit, outcome)| {
@@ -152,7 +198,9 @@ impl InvariantChecker {
 
     /// Checks a caller's final state against everything that was ever said.
     pub fn check_state(&self, state: &[Bytes]) {
-        assert!(state.iter().eq(self.data.values()), "a state lacks committed entries");
+        let has = |(&index, data): (&u64, &Bytes)| state.get(index as usize - 1) == Some(data);
+        assert!(self.data.iter().all(has), "a state lacks committed entries");
+        assert!(self.may_abandon_entries || state.len() == self.data.len(), "a state has too much");
         let logged: std::collections::HashSet<_> = state.iter().collect();
         assert!(
             !self.refused.iter().any(|data| logged.contains(data)),

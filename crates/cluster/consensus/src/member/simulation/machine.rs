@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use snapdex_protocol::Membership;
+use snapdex_protocol::{MemberId, Membership};
 
 use crate::member::{
     CheckpointRequest, Lineage, LogReader, LogWrite, Member, MemberConfig, StoredLog,
@@ -39,6 +39,9 @@ pub struct Process {
     pub lineage: Lineage,
     pub unsynced: VecDeque<LogWrite>,
     pub checkpoint_request: Option<CheckpointRequest>,
+    /// The ids of the pairing promises that this boot has given or repeated, with their holders.
+    /// It may forget a broken one once its holder has left the group.
+    pub promised: BTreeMap<u64, MemberId>,
 }
 
 impl Disk {
@@ -117,6 +120,7 @@ impl Machine {
             lineage,
             unsynced: VecDeque::new(),
             checkpoint_request: None,
+            promised: BTreeMap::new(),
         });
     }
 

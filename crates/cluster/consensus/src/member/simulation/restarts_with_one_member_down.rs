@@ -202,17 +202,42 @@ fn a_voter_that_is_silent_only_in_this_group_counts_as_down() {
     world.recover();
 }
 
+/// A, B and C have paired up without D and E. Then the partition moves, and C is with those two.
+fn a_partition_that_has_moved() -> SimulatedGroup {
+    let mut world = SimulatedGroup::new(0, 5, Options::default(), StartMode::New);
+    world.commit();
+    split(&mut world, &[&[A, B, C], &[D, E]]);
+    [A, B, C].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(D), id(E)]));
+    world.run(2);
+    split(&mut world, &[&[C, D, E]]);
+    world
+}
+
 /// This shows an open bug: see `journal/bugs/stores-wait-for-a-third.md`.
 #[test]
 #[should_panic(expected = "the group is stuck")]
 fn three_of_five_that_never_stopped_go_on_when_a_partition_moves() {
-    let mut world = SimulatedGroup::new(0, 5, Options::default(), StartMode::New);
-    world.commit();
-    split(&mut world, &[&[0, 1, 2], &[3, 4]]);
-    (0..3).for_each(|at| world.member(at).unwrap().set_down(&[id(3), id(4)]));
-    world.run(2);
-    split(&mut world, &[&[2, 3, 4]]);
-    (2..5).for_each(|at| world.member(at).unwrap().set_down(&[id(0), id(1)]));
+    let mut world = a_partition_that_has_moved();
+    [C, D, E].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(A), id(B)]));
     world.run(3);
     world.commit();
+}
+
+/// Why they must not. A and B see the same whether C has been rebooting, or has gone on without them
+/// and been rolled back. They answer for it in the first case, and so they do in the second.
+#[test]
+fn a_member_that_goes_on_without_its_partners_and_is_rolled_back_loses_a_commit() {
+    let mut world = a_partition_that_has_moved();
+    let yesterday = world.disk(C);
+    world.member(C).unwrap().vouch();
+    world.run(3);
+    world.commit();
+    world.packets.clear();
+    world.restart_with(C, yesterday);
+    split(&mut world, &[&[A, B, C]]);
+    world.run_until(|world| world.is_voting(C));
+    let acknowledged = world.checker.relied_on;
+    for at in [A, B, C] {
+        assert_ne!(world.member(at).unwrap().log_id(acknowledged.index), acknowledged);
+    }
 }

@@ -9,6 +9,7 @@ use snapdex_protocol::status::RejoinObstacle;
 
 use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
+use crate::member::wire::{MessageBody, PartnerPromiseMessage};
 use crate::member::{
     Attestation, CheckpointRequest, Member, MemberConfig, MessageEnvelope, TICK_MS,
 };
@@ -16,6 +17,7 @@ use crate::types::{Options, StartMode};
 
 const STEPS_PER_TICK: u64 = 5;
 pub const STEPS_PER_SECOND: u64 = STEPS_PER_TICK * 1000 / TICK_MS;
+const CHECKPOINT_STEPS: u64 = 10 * STEPS_PER_SECOND;
 
 pub struct SimulatedGroup {
     pub random: SmallRng,
@@ -159,6 +161,11 @@ impl SimulatedGroup {
             .is_some_and(|process| process.member.rejoin.is_recovered())
     }
 
+    /// Whether a member knows the bounds of the rejoin rule, and so takes part in Raft.
+    pub fn has_rejoined(&self, at: usize) -> bool {
+        self.machines[at].process.as_ref().is_some_and(|it| it.member.rejoin.min_term().is_some())
+    }
+
     pub fn leads(&self, at: usize) -> bool {
         self.machines[at].process.as_ref().is_some_and(|p| p.member.leadership.is_some())
     }
@@ -225,7 +232,7 @@ impl SimulatedGroup {
 
     pub fn propose(&mut self, at: usize) {
         if let Some(process) = &mut self.machines[at].process {
-            process.member.propose(self.checker.proposal());
+            process.member.propose(self.checker.proposal(process.member.raft.term));
         }
     }
 
@@ -246,27 +253,43 @@ impl SimulatedGroup {
             self.attest(at);
             self.turn(at);
             if self.obstacle(at) == Some(RejoinObstacle::Foreign) {
-                assert!(self.suspects.remove(&at), "a log of the present history was given up");
+                assert!(
+                    self.suspects.remove(&at)
+                        || self.checker.may_abandon_entries() && !self.is_in_present_history(at),
+                    "a log of the present history was given up"
+                );
                 self.abandoned += 1;
                 self.restart_with(at, Disk::default());
+                if self.options.has_witness {
+                    self.tell(at);
+                }
             }
         }
         self.checker.collect_answers();
         self.check_promises();
     }
 
+    /// Whether a member has applied a proposal that was acknowledged since the last lost disk.
+    pub fn is_in_present_history(&self, at: usize) -> bool {
+        let process = self.machines[at].process.as_ref();
+        process.is_some_and(|process| self.checker.is_present(&process.state))
+    }
+
     /// The invariant of `partner_promises.rs`. Chance would seldom turn a breach of it into a lost entry.
-    /// A group that has a witness does not rely on it.
+    /// With a witness, a boot may rejoin without hearing of a promise, and is then not bound by it.
     fn check_promises(&self) {
-        if self.options.has_witness {
-            return;
-        }
-        let members = || self.machines.iter().flat_map(|it| &it.process).map(|it| &it.member);
+        let processes = || self.machines.iter().flat_map(|it| &it.process);
+        let members = || processes().map(|it| &it.member);
         let held = |holder, giver| members().find(|it| it.me() == holder)?.pairing.held_from(giver);
-        for giver in members().filter(|giver| giver.rejoin.min_term().is_some()) {
+        for process in processes().filter(|it| it.member.rejoin.min_term().is_some()) {
+            let giver = &process.member;
+            let knows =
+                |promise| !self.options.has_witness || process.promised.contains_key(&promise);
             for promise in members().filter_map(|holder| holder.pairing.held_from(giver.me())) {
                 let partners = &promise.partners;
-                let holds = |&id| held(id, giver.me()).is_some_and(|it| it.partners == *partners);
+                let holds = |&id| {
+                    held(id, giver.me()).is_some_and(|it| it.partners == *partners && knows(it.id))
+                };
                 let is_held = partners.iter().filter(|&&id| id != giver.me()).all(holds);
                 assert!(
                     !is_held || giver.pairing.keeps_to(partners),
@@ -300,7 +323,10 @@ impl SimulatedGroup {
         self.mishap = 0.0;
         self.disk_speeds.fill(1.0);
         let processes = self.machines.iter_mut().flat_map(|machine| &mut machine.process);
-        processes.for_each(|process| process.member.set_down(&[]));
+        for process in processes {
+            process.member.set_down(&[]);
+            process.member.abstain(false);
+        }
         let target = self.target.clone();
         self.set_target_members(&target);
     }
@@ -312,11 +338,18 @@ impl SimulatedGroup {
         self.run_until(|world| !world.checker.is_waiting() && world.has_arrived());
         self.commit();
         self.run_until(|world| {
-            let commit = world.checker.commit() as usize;
-            let is_current =
-                |m: &Machine| m.process.as_ref().is_some_and(|p| p.state.len() == commit);
+            // A member may have to wait for a peer's next checkpoint.
+            let processes = world.machines.iter().flat_map(|machine| &machine.process);
+            if processes.into_iter().any(|it| it.member.status().needs_checkpoint)
+                && world.now.is_multiple_of(CHECKPOINT_STEPS)
+            {
+                world.machines.iter_mut().for_each(Machine::checkpoint);
+            }
+            let state = |at: usize| world.machines[at].process.as_ref().map(|it| &it.state);
+            let first = state(target[0]).filter(|it| it.len() as u64 >= world.checker.commit());
             !world.checker.is_waiting()
-                && target.iter().map(|&at| &world.machines[at]).all(is_current)
+                && first.is_some()
+                && target.iter().all(|&at| state(at) == first)
         });
         for process in target.iter().flat_map(|&at| &self.machines[at].process) {
             self.checker.check_state(&process.state);
@@ -409,7 +442,7 @@ impl SimulatedGroup {
             return;
         }
         let challenge = member.challenge();
-        let Some(needed) = self.checker.relied_on() else { return };
+        let needed = self.checker.relied_on;
         let index = needed.index.max(member.progress().base);
         if member.read_after(index).is_some_and(|(it, _)| it == needed || index > needed.index) {
             let membership = self.checker.membership();
@@ -439,6 +472,13 @@ impl SimulatedGroup {
             process.state.push(entry.data);
             assert_eq!(entry.index, process.state.len() as u64, "entries were skipped or repeated");
         }
+        for (to, envelope) in &effects.messages {
+            if let MessageBody::Pairing(PartnerPromiseMessage::Promise(promise, _)) = &envelope.body
+            {
+                process.promised.insert(promise.id, *to);
+            }
+        }
+        process.promised.retain(|_, &mut holder| process.member.membership().includes(holder));
         for (to, envelope) in effects.messages {
             self.post(at, place(to), envelope);
         }

@@ -1,8 +1,9 @@
 //! A group that has a witness goes on without a silent member, but only on a log that is attested.
 
 use super::machine::Disk;
-use super::scenarios::{A, B, C, D, nobody_leads, restart, split};
-use super::simulated_group::{SimulatedGroup, id};
+use super::scenarios::{A, B, C, D, nobody_leads, raft_message, restart, split};
+use super::simulated_group::{PacketFate, SimulatedGroup, id};
+use crate::member::wire::RaftMessage;
 use crate::types::{Options, StartMode};
 
 fn witnessed(size: usize) -> SimulatedGroup {
@@ -19,6 +20,17 @@ fn pair_up(world: &mut SimulatedGroup) {
     [A, B].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(C)]));
     world.run(2);
     assert!(world.member(A).unwrap().progress().holds_promise);
+}
+
+/// A commits entries that the witness does not rely on, and saves a commit index that covers one.
+fn commit_unwitnessed(world: &mut SimulatedGroup) {
+    world.checker.lose_disk_with_witness();
+    world.checker.is_witness_behind = true;
+    for _ in 0..2 {
+        world.propose(A);
+        world.run(1);
+    }
+    world.checker.is_witness_behind = false;
 }
 
 #[test]
@@ -151,4 +163,83 @@ fn a_member_that_was_left_out_acknowledges_nothing_for_the_new_history() {
     assert_eq!(world.checker.acknowledged, acknowledged);
     world.recover();
     assert_eq!(world.abandoned, 1);
+}
+
+/// A has committed entries that the witness does not rely on, and C has been elected without them.
+/// B agrees with both, so neither is outvoted.
+#[test]
+fn a_majority_goes_on_beside_a_member_of_another_history() {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    world.commit();
+    world.run(1);
+    split(&mut world, &[&[A, B]]);
+    commit_unwitnessed(&mut world);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.run_until(|world| world.leads(C));
+    split(&mut world, &[]);
+    world.run(1);
+    world.machines.iter_mut().for_each(|machine| machine.crash(0));
+    world.recover();
+    assert_eq!(world.abandoned, 1);
+}
+
+/// B has heard of A and of its last entry, and has not been sent that entry.
+#[test]
+fn a_member_whose_leader_dies_before_it_has_caught_up_asks_the_witness() {
+    let mut world = witnessed(3);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(RaftMessage::Append { .. }) => PacketFate::Lost,
+        _ => PacketFate::Arrives,
+    });
+    world.propose(A);
+    restart(&mut world, B);
+    world.run_until(|world| world.member(B).unwrap().status().leader == Some(id(A)));
+    restart(&mut world, C);
+    world.run_until(|world| world.member(C).unwrap().status().leader == Some(id(A)));
+    world.machines[A].crash(0);
+    split(&mut world, &[&[B, C]]);
+    world.commit();
+    world.recover();
+}
+
+/// A still holds the promise of a boot of B whose entries have been abandoned since.
+#[test]
+fn a_partner_that_was_left_out_makes_nobody_give_way() {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    pair_up(&mut world);
+    commit_unwitnessed(&mut world);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.run(3);
+    world.commit();
+    world.run(1);
+    let last = world.disk(B).last_proposal();
+    split(&mut world, &[&[A, B]]);
+    restart(&mut world, B);
+    world.run(10);
+    assert_eq!(world.disk(B).last_proposal(), last);
+    world.recover();
+}
+
+#[test]
+fn a_disk_of_another_history_gives_way_to_a_partner_that_attests() {
+    let mut world = witnessed(3);
+    let backup = world.back_up();
+    for _ in 0..2 {
+        world.commit();
+        world.run(1);
+    }
+    let abandoned = world.disk(B);
+    world.restore(&backup);
+    world.recover();
+    pair_up(&mut world);
+    world.commit();
+    world.run(1);
+    world.put_back(B, &abandoned);
+    world.commit();
+    assert_eq!(world.abandoned, 1);
+    world.recover();
 }
