@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** A task stops when it has built 4 MiB, and each row's work is limited as in any other statement.
 
-**Test.** `the_work_for_a_row_of_copy_is_limited` and `a_batch_of_copy_whose_rows_are_large_is_loaded_in_parts`. Neither measures the memory.
+**Test.** `the_work_for_a_row_of_copy_is_limited` and `a_batch_of_copy_whose_rows_are_large_is_loaded_in_parts`. `what_an_unfinished_copy_holds_is_charged` checks that the rows are charged.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 
 use crate::error::{self, Result};
 use crate::function::{ArithmeticOperator, Function, FunctionContext, Volatility};
-use crate::scheduling::count_work;
+use crate::scheduling::{MIN_COUNTED_BYTES, count_work};
 use crate::value::{Type, TypeModifier, Value, collect_values};
 
 #[derive(Clone)]
@@ -85,12 +85,10 @@ pub(crate) struct EvalContext {
 
 impl ComparisonOperator {
     fn test(self, a: &Value, b: &Value) -> Result<Option<bool>> {
-        match (a, b) {
-            (Value::Null, _) | (_, Value::Null) => return Ok(None),
-            (Value::Text(a), Value::Text(b)) => count_work(a.len().min(b.len()))?,
-            _ => {}
+        if a.is_null() || b.is_null() {
+            return Ok(None);
         }
-        let order = a.cmp(b);
+        let order = a.compare(b)?;
         Ok(Some(match self {
             Self::Equal => order.is_eq(),
             Self::Unequal => order.is_ne(),
@@ -212,9 +210,9 @@ impl Expr {
             ExprKind::Arithmetic(operator) => operator.apply(&*arg(0)?, &*arg(1)?, self.kind)?,
             ExprKind::Compare(comparison) => comparison.test(&*arg(0)?, &*arg(1)?)?.into(),
             ExprKind::Any(comparison) => any(*comparison, &*arg(0)?, &*arg(1)?)?,
-            ExprKind::Member => member(&*arg(0)?, &*arg(1)?).into(),
+            ExprKind::Member => member(&*arg(0)?, &*arg(1)?)?.into(),
             ExprKind::Sorted => sorted(&*arg(0)?),
-            ExprKind::Same => (arg(0)? == arg(1)?).into(),
+            ExprKind::Same => arg(0)?.compare(&*arg(1)?)?.is_eq().into(),
             ExprKind::And => connect(false, args())?,
             ExprKind::Or => connect(true, args())?,
             ExprKind::Not => arg(0)?.truth().map(|truth| !truth).into(),
@@ -222,8 +220,9 @@ impl Expr {
             ExprKind::Coalesce => {
                 args().find(|arg| !matches!(arg, Ok(Value::Null))).transpose()?.into()
             }
-            ExprKind::Extreme(side) => args()
-                .try_fold(Value::Null, |best, arg| arg.map(|arg| extreme(*side, best, arg)))?,
+            ExprKind::Extreme(side) => {
+                args().try_fold(Value::Null, |best, arg| extreme(*side, best, arg?))?
+            }
             ExprKind::Array => eval_all(&self.args, row, env)?.into(),
             ExprKind::Call(function) => match eval_all(&self.args, row, env)? {
                 args if function.is_strict && args.iter().any(Value::is_null) => Value::Null,
@@ -239,8 +238,9 @@ pub(crate) fn eval_all(exprs: &[Expr], row: &[Value], env: &EvalContext) -> Resu
 }
 
 /// The lesser or the greater value, according to `side`. NULL is ignored.
-pub(crate) fn extreme(side: Ordering, best: Value, next: Value) -> Value {
-    if best.is_null() || (!next.is_null() && next.cmp(&best) == side) { next } else { best }
+pub(crate) fn extreme(side: Ordering, best: Value, next: Value) -> Result<Value> {
+    let is_better = best.is_null() || (!next.is_null() && next.compare(&best)? == side);
+    Ok(if is_better { next } else { best })
 }
 
 /// AND or OR: `decisive` if any term is, or else NULL if any term is.
@@ -257,18 +257,20 @@ fn connect(decisive: bool, terms: impl Iterator<Item = Result<Value>>) -> Result
 }
 
 fn any(comparison: ComparisonOperator, value: &Value, array: &Value) -> Result<Value> {
-    count_work(array.items().len())?;
+    // Comparisons of long values count for themselves. Those of short ones add up here.
+    count_work(array.items().len() * (value.size_bytes().min(MIN_COUNTED_BYTES) / 8))?;
     let tests = array.items().iter().map(|item| Ok(comparison.test(value, item)?.into()));
     if array.is_null() { Ok(Value::Null) } else { connect(true, tests) }
 }
 
-fn member(value: &Value, sorted: &Value) -> Option<bool> {
-    match sorted.items() {
+fn member(value: &Value, sorted: &Value) -> Result<Option<bool>> {
+    count_work(value.size_bytes())?;
+    Ok(match sorted.items() {
         [] => (!sorted.is_null()).then_some(false),
         _ if value.is_null() => None,
         items if items.binary_search(value).is_ok() => Some(true),
         [.., last] => (!last.is_null()).then_some(false),
-    }
+    })
 }
 
 fn sorted(array: &Value) -> Value {

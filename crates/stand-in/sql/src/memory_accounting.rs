@@ -1,7 +1,7 @@
 //! The memory that sessions hold, within one budget for all of them.
 //!
 //! Anything that a client can make large, and that lives while its session waits, owns a
-//! [`MemoryCharge`]: a message, a parsed statement, parameters, a sort's rows, and unread results.
+//! [`MemoryCharge`]: a message, a plan, parameters, a sort's rows, and unread results.
 //! The host limits a transaction's changes separately.
 //!
 //! The budget rejects large reservations long before small ones, and a session's first mebibyte is
@@ -16,6 +16,8 @@ use crate::error::{Result, SqlState};
 use crate::value::Value;
 
 const FREE_BYTES_PER_SESSION: usize = 1 << 20;
+const CHARGE_STEP_BYTES: usize = 1 << 20;
+const MAX_UNCHARGED_ROW_BYTES: usize = 64 << 10;
 
 tokio::task_local! {
     static ACCOUNT: Arc<Mutex<SessionMemoryAccount>>;
@@ -71,8 +73,14 @@ impl MemoryCharge {
         memory.hold_bytes(bytes).map(|()| memory)
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The charge for the one row that a statement is working on, while it may have to wait. A small
+    /// row is not worth charging.
+    pub fn of_current_row(bytes: usize) -> Result<MemoryCharge> {
+        if bytes > MAX_UNCHARGED_ROW_BYTES {
+            MemoryCharge::of(bytes)
+        } else {
+            Ok(MemoryCharge::default())
+        }
     }
 
     pub fn hold(&mut self, row: &[Value]) -> Result<()> {
@@ -93,6 +101,13 @@ impl MemoryCharge {
         let meter = AllocationMeter::start();
         let made = make()?;
         self.hold_bytes(meter.net_bytes().max(0) as usize).map(|()| made)
+    }
+
+    /// Raises the charge to what `meter` has measured, once the difference is worth it. Returns how
+    /// much it added.
+    pub fn follow(&mut self, meter: AllocationMeter) -> Result<usize> {
+        let growth = (meter.net_bytes().max(0) as usize).saturating_sub(self.bytes);
+        if growth < CHARGE_STEP_BYTES { Ok(0) } else { self.hold_bytes(growth).map(|()| growth) }
     }
 
     /// Keeps the charge for as long as the items that it was made for.

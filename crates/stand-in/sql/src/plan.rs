@@ -7,6 +7,7 @@
 use snapdex_rows::{Schema, TableId};
 
 use crate::expr::{Aggregate, Expr, ExprKind};
+use crate::memory_accounting::MemoryCharge;
 use crate::syntax::CopyFormat;
 use crate::value::{Type, TypeModifier};
 
@@ -17,6 +18,7 @@ pub(crate) struct Plan {
     pub tables: Vec<(String, TableId)>,
     /// They are evaluated once, in order, before the action.
     pub init_plans: Vec<InitPlan>,
+    pub _memory: MemoryCharge,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has only one")]

@@ -37,8 +37,10 @@ pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
 /// The maximum work of any time slice. A slice cannot be cancelled, and other large statements wait
 /// for it.
 const MAX_SLICE_BYTES: usize = 1 << 30;
+/// The work of looking at one item of a list, in a search that is linear.
+pub(crate) const LIST_ITEM_BYTES: usize = 8;
 /// Smaller amounts are not counted, so ordinary rows cost one comparison.
-const MIN_COUNTED_BYTES: usize = 1 << 10;
+pub(crate) const MIN_COUNTED_BYTES: usize = 1 << 10;
 
 /// A session's *usage* is a leaky bucket of CPU time. It drains by the time that the session waits,
 /// divided by this. It does not drain while the session has only yielded.

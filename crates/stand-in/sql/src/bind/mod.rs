@@ -22,12 +22,15 @@ use std::collections::HashMap;
 
 use jiff::tz::TimeZone;
 use snapdex_rows::{SqlState, Table, TableId, Transaction};
+use snapdex_runtime::memory::AllocationMeter;
 use sqlparser::ast;
 
 use crate::error::{self, Result};
 use crate::expr::{EvalContext, Expr, ExprKind};
 use crate::function::{FunctionContext, Volatility};
+use crate::memory_accounting::MemoryCharge;
 use crate::plan::{InitPlan, Plan, PlanAction, Query, QuerySource};
+use crate::scheduling::count_work;
 use crate::syntax::{Statement, qualified_name};
 use crate::value::Type;
 
@@ -37,6 +40,10 @@ const MAX_DEPTH: usize = 128;
 /// `BETWEEN` and similar forms copy an operand, so nesting them could double a plan at each level.
 /// Each use of `DEFAULT` is a copy too.
 const MAX_COPIED_NODES: usize = 1 << 20;
+
+/// This many bytes of a plan count as one of work. So a large plan is made in the background, and
+/// yet the longest statement stays within the limit on work.
+const PLAN_BYTES_PER_WORK_BYTE: usize = 8;
 
 /// The parameter types that the client declared.
 #[derive(Clone, Copy)]
@@ -58,6 +65,9 @@ struct Binder<'a> {
     defaults: HashMap<String, Expr>,
     depth: usize,
     copied_nodes: usize,
+    meter: AllocationMeter,
+    /// The charge for the unfinished plan, which `*` can make far larger than its syntax tree.
+    memory: MemoryCharge,
 }
 
 /// Binds a statement, other than a command, to the tables that `transaction` sees.
@@ -67,17 +77,21 @@ pub(crate) fn bind(
     transaction: &Transaction,
     zone: &TimeZone,
 ) -> Result<Plan> {
-    let parameters = match parameters {
-        ParameterTypes::None => None,
-        ParameterTypes::Declared(types) => Some(types.to_vec()),
-    };
-    let mut binder = Binder::new(transaction, parameters, zone.clone());
-    let action = match statement {
-        Statement::Tree(tree) => binder.statement(tree)?,
-        Statement::CopyIn(copy) => PlanAction::CopyIn(binder.copy_in(copy)?),
-        Statement::Command(_) => return Err(error::unsupported("planning a command")),
-    };
-    binder.finish(action)
+    let mut memory = MemoryCharge::default();
+    let plan = memory.hold_result(|| {
+        let parameters = match parameters {
+            ParameterTypes::None => None,
+            ParameterTypes::Declared(types) => Some(types.to_vec()),
+        };
+        let mut binder = Binder::new(transaction, parameters, zone.clone());
+        let action = match statement {
+            Statement::Tree(tree) => binder.statement(tree)?,
+            Statement::CopyIn(copy) => PlanAction::CopyIn(binder.copy_in(copy)?),
+            Statement::Command(_) => return Err(error::unsupported("planning a command")),
+        };
+        binder.finish(action)
+    })?;
+    Ok(Plan { _memory: memory, ..plan })
 }
 
 impl<'a> Binder<'a> {
@@ -92,6 +106,8 @@ impl<'a> Binder<'a> {
             defaults: HashMap::new(),
             depth: 0,
             copied_nodes: 0,
+            meter: AllocationMeter::start(),
+            memory: MemoryCharge::default(),
         }
     }
 
@@ -125,7 +141,8 @@ impl<'a> Binder<'a> {
         }
         let settled = |kind| if kind == Type::Unknown { Type::Text } else { kind };
         let parameters = self.parameters.into_iter().flatten().map(settled).collect();
-        Ok(Plan { action, parameters, tables: self.tables, init_plans: self.init_plans })
+        let Binder { tables, init_plans, .. } = self;
+        Ok(Plan { action, parameters, tables, init_plans, _memory: MemoryCharge::default() })
     }
 
     /// The table with this name, and its index in the plan's tables.
@@ -148,6 +165,7 @@ impl<'a> Binder<'a> {
         if self.depth == MAX_DEPTH {
             return Err(error::too_complex());
         }
+        count_work(self.memory.follow(self.meter)? / PLAN_BYTES_PER_WORK_BYTE)?;
         self.depth += 1;
         let bound = bind(self);
         self.depth -= 1;

@@ -5,6 +5,7 @@ use snapdex_rows::{Column, Schema, SqlState};
 use crate::error::{Error, Result};
 use crate::expr::{Expr, ExprKind};
 use crate::plan::Field;
+use crate::scheduling::{LIST_ITEM_BYTES, count_work};
 use crate::value::Type;
 
 /// The relations in scope. The input row of an expression is their columns, concatenated.
@@ -50,6 +51,8 @@ impl Scope {
     }
 
     pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr> {
+        let width: usize = self.relations.iter().map(|(_, fields)| fields.len()).sum();
+        count_work(width * LIST_ITEM_BYTES)?;
         let mut found = self.columns(relation)?.filter(|(_, field)| field.name == name);
         match (found.next(), found.next()) {
             (Some((column, _)), None) => Ok(column),

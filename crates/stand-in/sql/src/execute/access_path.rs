@@ -10,6 +10,7 @@ use snapdex_rows::{Key, RowSelection, Table};
 
 use crate::error::Result;
 use crate::expr::{ComparisonOperator, EvalContext, Expr, ExprKind};
+use crate::scheduling::count_work;
 use crate::value::Value;
 
 pub(super) enum AccessPath {
@@ -111,10 +112,10 @@ impl ColumnConstraint {
                 ColumnConstraint::among(array.eval(&[], env)?.items().to_vec())
             }
             (ExprKind::Compare(comparison), [left, right]) if compares(left, right) => {
-                ColumnConstraint::compared(*comparison, right.eval(&[], env)?)
+                ColumnConstraint::compared(*comparison, right.eval(&[], env)?)?
             }
             (ExprKind::Compare(comparison), [left, right]) if compares(right, left) => {
-                ColumnConstraint::compared(comparison.mirrored(), left.eval(&[], env)?)
+                ColumnConstraint::compared(comparison.mirrored(), left.eval(&[], env)?)?
             }
             _ => ColumnConstraint::default(),
         })
@@ -127,9 +128,10 @@ impl ColumnConstraint {
         ColumnConstraint { among: Some(values), ..ColumnConstraint::default() }
     }
 
-    fn compared(comparison: ComparisonOperator, value: Value) -> ColumnConstraint {
+    fn compared(comparison: ComparisonOperator, value: Value) -> Result<ColumnConstraint> {
+        count_work(value.size_bytes())?;
         let any = ColumnConstraint::default();
-        match comparison {
+        Ok(match comparison {
             _ if value.is_null() => ColumnConstraint::among(Vec::new()),
             ComparisonOperator::Equal => ColumnConstraint::among(vec![value]),
             ComparisonOperator::Less | ComparisonOperator::AtMost => {
@@ -139,7 +141,7 @@ impl ColumnConstraint {
                 ColumnConstraint { low: Some(value), ..any }
             }
             ComparisonOperator::Unequal => any,
-        }
+        })
     }
 
     fn and(self, other: ColumnConstraint) -> ColumnConstraint {

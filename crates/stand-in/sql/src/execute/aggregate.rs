@@ -10,6 +10,7 @@ use crate::expr::{AggregateFunction, EvalContext, extreme};
 use crate::function::ArithmeticOperator;
 use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::{AggregateCall, Grouping};
+use crate::scheduling::count_work;
 use crate::value::{Type, Value};
 
 pub(super) struct HashAggregator {
@@ -31,6 +32,8 @@ struct Accumulator {
     integers: i128,
     /// Any other sum, or the minimum or maximum so far.
     value: Value,
+    /// The size of the largest input so far, which has been charged for `value`.
+    held_bytes: usize,
     seen: Option<Box<DistinctValues>>,
 }
 
@@ -49,7 +52,9 @@ impl HashAggregator {
     pub fn add(&mut self, grouping: &Grouping, row: &[Value], env: &EvalContext) -> Result<()> {
         self.key.clear();
         for key in &grouping.keys {
-            self.key.push(key.eval(row, env)?);
+            let value = key.eval(row, env)?;
+            count_work(value.size_bytes())?;
+            self.key.push(value);
         }
         let ordinal = match self.groups.get_index_of(&self.key) {
             Some(ordinal) => ordinal,
@@ -102,10 +107,16 @@ impl Accumulator {
             }
             memory.hold_bytes(value.size_bytes())?;
         }
+        let bytes = value.size_bytes() - size_of::<Value>();
+        count_work(bytes)?;
+        if bytes > self.held_bytes && aggregation.aggregate.fold != AggregateFunction::Count {
+            memory.hold_bytes(bytes - self.held_bytes)?;
+            self.held_bytes = bytes;
+        }
         self.count += 1;
         self.value = match (aggregation.aggregate.fold, std::mem::take(&mut self.value), value) {
             (AggregateFunction::Count, ..) => Value::Null,
-            (AggregateFunction::Extreme(side), best, value) => extreme(side, best, value),
+            (AggregateFunction::Extreme(side), best, value) => extreme(side, best, value)?,
             (_, _, Value::Int(value)) => {
                 self.integers += i128::from(value);
                 Value::Null

@@ -15,6 +15,7 @@ use super::copy_lines::{LineSplitter, bad_format, take_field};
 use super::write::{StatementWriteProgress, new_row};
 use crate::error::{Result, SqlState};
 use crate::expr::EvalContext;
+use crate::memory_accounting::MemoryCharge;
 use crate::plan::{ConflictAction, CopyIn};
 use crate::scheduling::as_time_slice;
 use crate::value::{Value, utf8};
@@ -28,8 +29,8 @@ const BATCHES_AHEAD: usize = 3;
 const MAX_TASK_BYTES: usize = 4 * BATCH_BYTES;
 
 type Lines = std::vec::IntoIter<(u64, BytesMut)>;
-/// Gives some rows, and the lines that it did not reach.
-type ParsingTask = JoinHandle<(Vec<Result<Row>>, Lines)>;
+/// Gives some rows, the lines that it did not reach, and the charge for both.
+type ParsingTask = JoinHandle<Result<(Vec<Result<Row>>, Lines, MemoryCharge)>>;
 
 /// A COPY in progress.
 pub(crate) struct CopyLoader {
@@ -74,9 +75,9 @@ impl CopyLoader {
         self.reader.plan.fields.len()
     }
 
-    /// The size of the line whose end has not arrived yet.
-    pub fn unparsed_bytes(&self) -> usize {
-        self.lines.size_bytes()
+    /// The size of the buffer for lines that are not being parsed yet.
+    pub fn buffer_bytes(&self) -> usize {
+        self.lines.buffer_bytes()
     }
 
     pub async fn load(&mut self, executor: &mut StatementExecutor<'_>, bytes: &[u8]) -> Result<()> {
@@ -122,14 +123,14 @@ impl CopyLoader {
         ahead: usize,
     ) -> Result<()> {
         let batch = std::mem::take(&mut self.batch);
-        self.ahead.push_back(self.start_parsing(batch.lines.into_iter()));
+        self.ahead.push_back(self.start_parsing(batch.lines.into_iter())?);
         while self.ahead.len() > ahead
             && let Some(parsing) = self.ahead.pop_front()
         {
             let failed = |_| SqlState::INTERNAL_ERROR.because("COPY's reader did not finish");
-            let (rows, rest) = parsing.await.map_err(failed)?;
+            let (rows, rest, _memory) = parsing.await.map_err(failed)??;
             if rest.len() > 0 {
-                self.ahead.push_front(self.start_parsing(rest));
+                self.ahead.push_front(self.start_parsing(rest)?);
             }
             let CopyRowParser { table, env, .. } = &*self.reader;
             for row in rows {
@@ -141,9 +142,15 @@ impl CopyLoader {
         Ok(())
     }
 
-    fn start_parsing(&self, mut lines: Lines) -> ParsingTask {
+    fn start_parsing(&self, mut lines: Lines) -> Result<ParsingTask> {
         let reader = self.reader.clone();
-        tokio::task::spawn_blocking(move || (reader.rows(&mut lines), lines))
+        let mut memory =
+            MemoryCharge::of(lines.as_slice().iter().map(|(_, line)| line.len()).sum())?;
+        Ok(tokio::task::spawn_blocking(move || {
+            let rows = reader.rows(&mut lines);
+            memory.hold_bytes(rows.iter().flatten().map(Row::size_bytes).sum())?;
+            Ok((rows, lines, memory))
+        }))
     }
 }
 

@@ -19,6 +19,8 @@ pub(super) struct LineSplitter {
     /// The number of pending bytes that are known to contain no line ending.
     examined: usize,
     is_in_quotes: bool,
+    /// The most that has been pending. The buffer may keep that size.
+    buffer_bytes: usize,
 }
 
 impl LineSplitter {
@@ -28,11 +30,12 @@ impl LineSplitter {
                 .because(format!("a line of COPY may have at most {MAX_LINE_BYTES} bytes")));
         }
         self.pending.extend_from_slice(bytes);
+        self.buffer_bytes = self.buffer_bytes.max(self.pending.len());
         Ok(())
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.pending.len()
+    pub fn buffer_bytes(&self) -> usize {
+        self.buffer_bytes
     }
 
     /// The next complete line, without its ending. The last line of the input needs no ending.

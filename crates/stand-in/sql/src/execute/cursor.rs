@@ -8,8 +8,9 @@
 //!   LIMIT    ORDER BY   DISTINCT      GROUP BY    WHERE        FROM
 //! ```
 //!
-//! Only sorting, grouping and DISTINCT hold rows. A cursor borrows nothing, so a portal can keep it
-//! while other statements run; its query is passed to each call instead.
+//! Only sorting, grouping and DISTINCT hold rows, and they charge for them. So a cursor yields only
+//! *between* rows. It borrows nothing, so a portal can keep it while other statements run; its query
+//! is passed to each call instead.
 
 use std::vec::IntoIter;
 
@@ -24,7 +25,7 @@ use super::sort::{SortedRows, Sorter};
 use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
 use crate::expr::{EvalContext, Expr, ExprKind, eval_all};
-use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
+use crate::memory_accounting::MemoryCharge;
 use crate::plan::{Query, QuerySource};
 use crate::value::Value;
 
@@ -38,6 +39,8 @@ pub(crate) struct Cursor {
     sorted: Option<SortedRows<()>>,
     limit_offset: LimitOffset,
     yield_check: YieldCheck,
+    /// The charge for its input, such as a list of keys. Many portals can copy that from one plan.
+    _memory: MemoryCharge,
 }
 
 enum CursorInput {
@@ -49,7 +52,7 @@ enum CursorInput {
         last: i64,
         step: i64,
     },
-    Items(MemoryChargedIterator<IntoIter<Value>>),
+    Items(IntoIter<Value>),
     Query(Box<Cursor>),
 }
 
@@ -122,6 +125,17 @@ impl Cursor {
         transaction: &Transaction,
         env: &EvalContext,
     ) -> Result<Cursor> {
+        let mut memory = MemoryCharge::default();
+        let cursor = memory.hold_result(|| Cursor::uncharged(query, tables, transaction, env))?;
+        Ok(Cursor { _memory: memory, ..cursor })
+    }
+
+    fn uncharged(
+        query: &Query,
+        tables: &[Table],
+        transaction: &Transaction,
+        env: &EvalContext,
+    ) -> Result<Cursor> {
         let mut needs_sort = !query.order.is_empty();
         let input = match &query.source {
             QuerySource::Table(ordinal) => {
@@ -132,13 +146,10 @@ impl Cursor {
             QuerySource::Values(_) => CursorInput::Values(0),
             QuerySource::Series(args) => series(&eval_all(args, &[], env)?)?,
             QuerySource::Unnest(array) => {
-                let array = array.eval(&[], env)?;
-                CursorInput::Items(
-                    MemoryCharge::of(array.size_bytes())?.keep_with(Vec::from(array.items())),
-                )
+                CursorInput::Items(Vec::from(array.eval(&[], env)?.items()).into_iter())
             }
             QuerySource::Query(inner) => {
-                CursorInput::Query(Box::new(Cursor::open(inner, tables, transaction, env)?))
+                CursorInput::Query(Box::new(Cursor::uncharged(inner, tables, transaction, env)?))
             }
         };
         Ok(Cursor {
@@ -149,6 +160,7 @@ impl Cursor {
             sorted: None,
             limit_offset: LimitOffset::of(query, env)?,
             yield_check: YieldCheck::default(),
+            _memory: MemoryCharge::default(),
         })
     }
 
@@ -202,28 +214,29 @@ impl Cursor {
             }
             self.finished_groups = Some(groups.finish());
         }
-        while let Some(row) =
-            self.finished_groups.as_mut().map_or(Ok(None), |all| all.next(grouping))?
-        {
+        loop {
             self.yield_check.step().await;
+            let row = self.finished_groups.as_mut().map_or(Ok(None), |all| all.next(grouping))?;
+            let Some(row) = row else { return Ok(None) };
             if grouping.having.as_ref().map_or(Ok(true), |having| having.holds(&row, env))? {
                 return Ok(Some(row));
             }
         }
-        Ok(None)
     }
 
     async fn filtered(&mut self, query: &Query, env: &EvalContext) -> NextRow {
         if let CursorInput::Table(scan) = &mut self.input {
             return Ok(scan.next(query.filter.as_ref(), env).await?.map(|(_, row)| row));
         }
-        while let Some(row) = self.next_from_source(&query.source, env).await? {
+        loop {
             self.yield_check.step().await;
+            let Some(row) = self.next_from_source(&query.source, env).await? else {
+                return Ok(None);
+            };
             if query.filter.as_ref().map_or(Ok(true), |filter| filter.holds(&row, env))? {
                 return Ok(Some(row));
             }
         }
-        Ok(None)
     }
 
     /// The next row of any source but a table.

@@ -53,6 +53,7 @@ impl StatementExecutor<'_> {
         (version, values): MatchedRow,
         wait_policy: LockWaitPolicy,
     ) -> Result<Option<MatchedRow>> {
+        let _memory = MemoryCharge::of_current_row(values.iter().map(Value::size_bytes).sum())?;
         let locking = self.session_txn.transaction.lock(search.table, &version);
         let locked = match wait_policy {
             LockWaitPolicy::Wait => locking.await?,
@@ -86,10 +87,13 @@ impl StatementExecutor<'_> {
         let mut sorted = None;
         if needs_sort {
             let mut sorter = Sorter::new(&query.order, u64::MAX);
-            while let Some(found) = search.next().await? {
-                sorter.push(eval_all(&query.outputs, &found.1, env)?, found).await?;
+            while let Some((version, values)) = search.next().await? {
+                let row = eval_all(&query.outputs, &values, env)?;
+                // The sorter would not charge for these, so they are unpacked again later.
+                drop(values);
+                sorter.push(row, version).await?;
             }
-            sorted = Some(sorter.finish().await?.map(|(_, found)| found));
+            sorted = Some(sorter.finish().await?.map(|(_, version)| version));
         }
         let mut limit_offset = LimitOffset::of(query, env)?;
         let mut rows = Vec::new();
@@ -100,7 +104,7 @@ impl StatementExecutor<'_> {
                 self.session_txn.hooks.advance(&self.session_txn.transaction).await?;
             }
             let found = match &mut sorted {
-                Some(sorted) => sorted.next(),
+                Some(sorted) => sorted.next().map(|it| search.scan.unpack(it)).transpose()?,
                 None => search.next().await?,
             };
             let Some(found) = found else { break };

@@ -122,6 +122,13 @@ impl TableScan {
         Ok(passes.then(|| self.used.unpack(row)))
     }
 
+    /// A version that has passed the filter, and the values of its used columns.
+    pub fn unpack(&self, version: Version) -> Result<(Version, Vec<Value>)> {
+        count_work(version.row.size_bytes())?;
+        let values = self.used.unpack(&version.row);
+        Ok((version, values))
+    }
+
     fn look_up(&mut self) -> Option<ScanCandidateRows> {
         match &mut self.access {
             AccessPath::Keys(keys) => {

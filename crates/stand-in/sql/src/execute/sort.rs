@@ -3,6 +3,8 @@
 
 use std::cmp::Ordering;
 
+use foldhash::HashSet;
+
 use crate::error::{Result, SqlState};
 use crate::memory_accounting::{MemoryCharge, MemoryChargedIterator};
 use crate::plan::SortKey;
@@ -28,7 +30,10 @@ impl<T: Send + 'static> Sorter<T> {
     pub fn new(order: &[SortKey], wanted: u64) -> Sorter<T> {
         let wanted = usize::try_from(wanted).unwrap_or(usize::MAX);
         let memory = MemoryCharge::default();
-        Sorter { order: order.to_vec(), rows: Vec::new(), wanted, cutoff: None, memory }
+        // A repeated key changes nothing, but would compare the same values again.
+        let mut outputs = HashSet::default();
+        let order = order.iter().filter(|key| outputs.insert(key.output)).cloned().collect();
+        Sorter { order, rows: Vec::new(), wanted, cutoff: None, memory }
     }
 
     pub async fn push(&mut self, row: Vec<Value>, carried: T) -> Result<()> {

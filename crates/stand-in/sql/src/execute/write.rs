@@ -14,7 +14,7 @@ use crate::expr::{EvalContext, Expr, eval_all};
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{ConflictAction, LockWaitPolicy, Update, Write, WriteKind};
 use crate::scheduling::count_work;
-use crate::value::Value;
+use crate::value::{Value, collect_values};
 
 /// What a statement has written so far.
 #[derive(Default)]
@@ -40,6 +40,7 @@ impl StatementExecutor<'_> {
                 let mut cursor = Cursor::open(query, tables, &self.session_txn.transaction, env)?;
                 while let Some(values) = cursor.next(query, env).await? {
                     let row = new_row(table, row, &values, env)?;
+                    drop(values);
                     if let Some(row) = self.insert(table, row, conflict, env).await? {
                         self.count(&mut progress, &row, returning, env).await?;
                     } else {
@@ -74,6 +75,7 @@ impl StatementExecutor<'_> {
         conflict: &ConflictAction,
         env: &EvalContext,
     ) -> Result<Option<Row>> {
+        let _memory = MemoryCharge::of_current_row(row.size_bytes())?;
         let transaction = &mut self.session_txn.transaction;
         let on_conflict = match conflict {
             ConflictAction::Fail => OnConflict::Fail,
@@ -89,6 +91,8 @@ impl StatementExecutor<'_> {
             return Ok(None);
         }
         let row = updated_row(table, &conflicting.row, update, &both, env)?;
+        drop(both);
+        let _memory = MemoryCharge::of_current_row(row.size_bytes())?;
         transaction.update(table, &conflicting, row.clone()).await?;
         Ok(Some(row))
     }
@@ -117,6 +121,8 @@ impl StatementExecutor<'_> {
             let row = match update {
                 Some(update) => {
                     let new = updated_row(table, &old.row, update, &values, env)?;
+                    drop(values);
+                    let _memory = MemoryCharge::of_current_row(new.size_bytes())?;
                     transaction.update(table, &old, new.clone()).await.map(|()| new)
                 }
                 None => transaction.delete(table, &old).await.map(|()| old.row),
@@ -158,11 +164,8 @@ pub(super) fn new_row(
     values: &[Value],
     env: &EvalContext,
 ) -> Result<Row> {
-    let mut datums = Vec::with_capacity(columns.len());
-    for (value, column) in columns.iter().zip(&table.schema().columns) {
-        datums.push(value.eval(values, env)?.into_datum(column.kind));
-    }
-    table.schema().row(datums)
+    let values = eval_all(columns, values, env)?.into_iter().zip(&table.schema().columns);
+    table.schema().row(values.map(|(value, column)| value.into_datum(column.kind)).collect())
 }
 
 fn updated_row(
@@ -173,8 +176,10 @@ fn updated_row(
     env: &EvalContext,
 ) -> Result<Row> {
     let schema = table.schema();
-    let changes = update.assignments.iter().map(|(ordinal, value)| {
-        Ok((*ordinal, value.eval(values, env)?.into_datum(schema.columns[*ordinal].kind)))
-    });
-    schema.changed_row(old, changes.collect::<Result<_>>()?)
+    // Values share their texts, but each datum is a copy. So their size is checked first.
+    let new = collect_values(update.assignments.iter().map(|(_, value)| value.eval(values, env)))?;
+    let ordinals = update.assignments.iter().map(|(ordinal, _)| *ordinal);
+    let changes =
+        ordinals.zip(new).map(|(at, value)| (at, value.into_datum(schema.columns[at].kind)));
+    schema.changed_row(old, changes.collect())
 }

@@ -4,8 +4,12 @@ use snapdex_rows::bigdecimal::RoundingMode::{self, Ceiling, Down, Floor, HalfUp}
 
 use super::{Function, function};
 use crate::error::{self, Error, Result, SqlState};
+use crate::scheduling::count_work;
 use crate::value::Type::{self, Float4, Float8, Int2, Int4, Int8, Numeric};
 use crate::value::{Value, numeric};
+
+/// Arithmetic on decimals takes time for each pair of their digits.
+const DIGIT_PAIRS_PER_WORK_BYTE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ArithmeticOperator {
@@ -19,6 +23,9 @@ pub(crate) enum ArithmeticOperator {
 impl ArithmeticOperator {
     /// Both operands, and the result, are of `kind`.
     pub fn apply(self, a: &Value, b: &Value, kind: Type) -> Result<Value> {
+        if kind == Numeric {
+            count_work(a.size_bytes() * b.size_bytes() / DIGIT_PAIRS_PER_WORK_BYTE)?;
+        }
         match (a, b) {
             (Value::Int(a), Value::Int(b)) => Value::integer(self.on_integers(*a, *b)?, kind),
             (Value::Float(a), Value::Float(b)) => Value::real(self.on_floats(*a, *b)?, kind),

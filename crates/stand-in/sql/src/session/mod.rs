@@ -164,6 +164,8 @@ impl<'a> Session<'a> {
             }
             self.client.connection.send(CommandComplete::new(tag.unwrap_or_default()));
             self.client.flush_if_full().await?;
+            // The work of binding one statement must not count against the next.
+            scheduling::prepare_for(0).await;
             tokio::task::coop::consume_budget().await;
         }
         Ok(())

@@ -118,8 +118,7 @@ impl<'a> Session<'a> {
                 let (session_txn, settings) =
                     self.block.session_txn(&*self.leadership, &self.backend)?;
                 let zone = &settings.now().zone;
-                let plan = memory
-                    .hold_result(|| bind(&statement, parameters, &session_txn.transaction, zone))?;
+                let plan = bind(&statement, parameters, &session_txn.transaction, zone)?;
                 let (parameters, fields) = memory
                     .hold_result(|| Ok((plan.parameters.clone(), plan.fields().map(Vec::from))))?;
                 let body = StatementBody::Planned(statement, Mutex::new(Arc::new(plan)));
@@ -270,7 +269,7 @@ impl<'a> Session<'a> {
         client.connection.send(CopyInResponse::new(0, width as i16, vec![0; width]));
         client.flush().await?;
         loop {
-            let _unparsed = MemoryCharge::of(loader.unparsed_bytes())?;
+            let _unparsed = MemoryCharge::of(loader.buffer_bytes())?;
             let ReceivedMessage { message, memory: _memory, .. } = client.receive(None).await?;
             match message? {
                 Message::CopyData(data) => {

@@ -23,7 +23,6 @@ use crate::memory_accounting::MemoryCharge;
 const STEPS_PER_TOKEN: usize = 16;
 /// Some forms are read again at each level of nesting, which short statements can afford.
 const FREE_STEPS: usize = 50_000;
-const CHARGE_STEP_BYTES: usize = 1 << 20;
 
 /// Splits `text` into tokens, and charges them as they are made. A single byte can be a token, which
 /// takes about a hundred.
@@ -33,8 +32,8 @@ pub(super) fn tokenize_charged(text: &str) -> Result<(Vec<TokenWithSpan>, Memory
     let mut tokens = Vec::new();
     // The tokenizer's callback cannot fail, so a refusal unwinds out of it. That is not a panic, and
     // nothing is logged.
-    let charge = |token| match charge_growth(meter, &mut memory) {
-        Ok(()) => token,
+    let charge = |token| match memory.follow(meter) {
+        Ok(_) => token,
         Err(refusal) => resume_unwind(Box::new(refusal)),
     };
     let mut tokenizer = Tokenizer::new(&PostgreSqlDialect {}, text);
@@ -43,12 +42,6 @@ pub(super) fn tokenize_charged(text: &str) -> Result<(Vec<TokenWithSpan>, Memory
         Ok(outcome) => outcome.map(|()| (tokens, memory)).map_err(|error| malformed(error.into())),
         Err(payload) => Err(*payload.downcast().unwrap_or_else(|panic| resume_unwind(panic))),
     }
-}
-
-/// Raises `memory` to what `meter` has measured, once the difference is worth it.
-fn charge_growth(meter: AllocationMeter, memory: &mut MemoryCharge) -> Result<()> {
-    let growth = (meter.net_bytes().max(0) as usize).saturating_sub(memory.bytes());
-    if growth < CHARGE_STEP_BYTES { Ok(()) } else { memory.hold_bytes(growth) }
 }
 
 /// PostgreSQL's dialect, for one statement.
@@ -79,7 +72,7 @@ impl LimitedDialect {
     fn step(&self) -> Result<()> {
         self.check()?;
         self.steps_left.set(self.steps_left.get().checked_sub(1).ok_or_else(error::too_complex)?);
-        charge_growth(self.meter, &mut self.memory.borrow_mut())
+        self.memory.borrow_mut().follow(self.meter).map(drop)
     }
 }
 

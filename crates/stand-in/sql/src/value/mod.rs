@@ -102,6 +102,21 @@ impl Value {
             }
     }
 
+    /// Compares two values, and counts that as work.
+    pub fn compare(&self, other: &Value) -> Result<Ordering> {
+        count_work(self.compared_bytes(other)).map(|()| self.cmp(other))
+    }
+
+    fn compared_bytes(&self, other: &Value) -> usize {
+        match (self, other) {
+            (Value::Text(a), Value::Text(b)) => a.len().min(b.len()),
+            (Value::Array(a), Value::Array(b)) => {
+                a.iter().zip(&**b).map(|(a, b)| size_of::<Value>() + a.compared_bytes(b)).sum()
+            }
+            _ => 0,
+        }
+    }
+
     /// The approximate memory that the value uses, for memory accounting.
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()

@@ -214,6 +214,168 @@ async fn the_declared_types_of_parameters_are_charged() {
     assert_eq!(prepared.pop().unwrap().err().unwrap().code().unwrap().code(), "53200");
 }
 
+/// Creates a table `w` with this many columns of text: `c0`, `c1` and so on.
+fn wide_table(columns: usize) -> String {
+    let columns: String = (0..columns).map(|number| format!(", c{number} text")).collect();
+    format!("CREATE TABLE w (id int PRIMARY KEY{columns})")
+}
+
+#[tokio::test]
+async fn what_aggregates_keep_is_charged() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    let maxima = "SELECT length(max(repeat('a', 1000000 + g))) FROM generate_series(1, 100) g";
+    assert_eq!(session.run(&format!("{maxima} GROUP BY g")).await, "53200");
+    assert_eq!(session.run(maxima).await, "1000100");
+}
+
+#[tokio::test]
+async fn a_new_row_is_measured_before_its_values_are_copied() {
+    let session = Server::start().await.session().await;
+    session.run(&wide_table(30)).await;
+    session.run("INSERT INTO w VALUES (1, repeat('a', 10000000))").await;
+    let copies: Vec<_> = (1..30).map(|number| format!("c{number} = c0")).collect();
+    let update = format!("UPDATE w SET {}", copies.join(", "));
+    let refusal = session.0.simple_query(&update).await.unwrap_err();
+    let message = refusal.as_db_error().unwrap().message();
+    assert!(message.starts_with("a row or an array may take at most"), "{message}");
+}
+
+#[tokio::test]
+async fn binding_stops_as_soon_as_it_takes_too_much_memory() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    session.run(&wide_table(1500)).await;
+    let tests = "EXISTS (SELECT * FROM w) OR ".repeat(300);
+    assert_eq!(session.run(&format!("SELECT {tests} no_such_column")).await, "53200");
+}
+
+#[tokio::test]
+async fn a_plan_that_is_bound_again_is_charged_again() {
+    let session = server_with_memory(32 << 20).await.session().await;
+    session.run(&wide_table(0)).await;
+    let sql = format!("SELECT {} false", "EXISTS (SELECT * FROM w) OR ".repeat(10));
+    let mut prepared = Vec::new();
+    for _ in 0..20 {
+        prepared.push(session.0.prepare(&sql).await.unwrap());
+    }
+    session.run(&format!("DROP TABLE w; {}", wide_table(1500))).await;
+    let mut outcomes = Vec::new();
+    for statement in &prepared {
+        outcomes.push(session.0.query(statement, &[]).await);
+    }
+    assert!(outcomes[0].is_ok());
+    assert_eq!(outcomes.pop().unwrap().unwrap_err().code().unwrap().code(), "53200");
+}
+
+#[tokio::test]
+async fn the_keys_that_portals_copy_from_their_plan_are_charged() {
+    let mut session = server_with_memory(32 << 20).await.session().await;
+    let keys: String = (2..50_000).map(|key| format!(",{key}")).collect();
+    let transaction = session.0.transaction().await.unwrap();
+    let sql = format!("SELECT id FROM t WHERE id = ANY('{{1{keys}}}')");
+    let statement = transaction.prepare(&sql).await.unwrap();
+    let mut portals = Vec::new();
+    let refusal = loop {
+        let portal = transaction.bind(&statement, &[]).await.unwrap();
+        match transaction.query_portal(&portal, 1).await {
+            Ok(_) => portals.push(portal),
+            Err(refusal) => break refusal,
+        }
+        assert!(portals.len() < 50);
+    };
+    assert_eq!(refusal.code().unwrap().code(), "53200");
+}
+
+#[tokio::test]
+async fn what_an_unfinished_copy_holds_is_charged() {
+    let padded_line = format!("{}1\n", " ".repeat(6 << 20));
+    let lines: String = (0..1024).map(|key| format!("{key}\n")).collect();
+    for (default, data) in [("NULL", padded_line), ("repeat('a', 12000000)", lines)] {
+        let memory = MemoryBudget::new(256 << 20);
+        let resources = SharedServerResources { memory: memory.clone(), ..Default::default() };
+        let server = Server::start_with(resources).await;
+        let create = format!("CREATE TABLE u (id int PRIMARY KEY, a text DEFAULT {default})");
+        assert_eq!(server.session().await.run(&create).await, "");
+        let mut stream = TcpStream::connect(server.address).await.unwrap();
+        let copy = [pipeline(&["COPY u (id) FROM STDIN"]), message(b'd', data.as_bytes())];
+        stream.write_all(&copy.concat()).await.unwrap();
+        until(|| memory.reserved_bytes() > 10 << 20).await;
+        drop(stream);
+        until(|| memory.reserved_bytes() == 0).await;
+    }
+}
+
+#[tokio::test]
+async fn the_row_that_a_statement_holds_while_it_waits_for_a_lock_is_charged() {
+    let memory = MemoryBudget::new(256 << 20);
+    let resources = SharedServerResources { memory: memory.clone(), ..Default::default() };
+    let server = Server::start_with(resources).await;
+    let holder = server.session().await;
+    holder.run("UPDATE t SET v = repeat('a', 5000000)").await;
+    holder.run("BEGIN; DELETE FROM t WHERE id = 1").await;
+    for sql in [
+        "INSERT INTO t VALUES (1, repeat('a', 5000000))",
+        "INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET id = 1",
+        "UPDATE t SET v = v || 'a' WHERE id = 1",
+        "UPDATE t SET id = 1 WHERE id = 2",
+        "SELECT length(v) FROM t ORDER BY 1 FOR UPDATE",
+    ] {
+        let mut stream = TcpStream::connect(server.address).await.unwrap();
+        stream.write_all(&pipeline(&[sql])).await.unwrap();
+        until(|| server.database.lock_waits() == 1).await;
+        assert!(memory.reserved_bytes() > 3 << 20, "{sql}");
+        drop(stream);
+        until(|| server.database.lock_waits() == 0 && memory.reserved_bytes() == 0).await;
+    }
+}
+
+/// If it yielded with a row in hand, every session could hold a large one that nothing had charged.
+#[tokio::test]
+async fn a_row_passes_through_all_its_subqueries_in_one_step() {
+    let session = Server::start().await.session().await;
+    let work = format!("0{}", " + octet_length(repeat('a', 50000000))::bigint".repeat(6));
+    assert_eq!(session.run(&format!("SELECT {work}")).await, "300000000");
+    assert_eq!(session.run(&format!("SELECT {work} FROM (SELECT {work}) s")).await, "54000");
+}
+
+#[tokio::test]
+async fn searches_of_long_lists_count_as_work() {
+    let session = Server::start().await.session().await;
+    session.run(&wide_table(1500)).await;
+    let lists = "repeat('a', 1000) a, ARRAY(SELECT 'b' FROM generate_series(1, 100000)) b";
+    for sql in [
+        format!("SELECT ARRAY[c1{}] FROM w", ",c1".repeat(100_000)),
+        format!("SELECT ARRAY[1{}] FROM w GROUP BY id", ",$1".repeat(100_000)),
+        format!("SELECT true{} FROM (SELECT {lists}) s", " AND a < ALL(b)".repeat(100)),
+    ] {
+        let refusal = session.0.query_typed(&sql, &[]).await.unwrap_err();
+        assert_eq!(refusal.code().unwrap().code(), "54000", "{}", &sql[..20]);
+    }
+}
+
+#[tokio::test]
+async fn every_comparison_and_long_division_counts_as_work() {
+    let session = Server::start().await.session().await;
+    let texts = "repeat('a', 10000000) a, repeat('a', 10000000) b";
+    let arrays = "ARRAY[repeat('a', 10000000)] a, ARRAY[repeat('a', 10000000)] b";
+    let numbers = "(repeat('7', 999) || '.' || repeat('3', 999))::numeric a";
+    for (columns, term, count) in [
+        (texts, "a IS NOT DISTINCT FROM b", 200),
+        (texts, "greatest(a, b) IS NULL", 200),
+        (texts, "a IN ('a', 'b')", 200),
+        (arrays, "a = b", 200),
+        (numbers, "a % a", 10_000),
+    ] {
+        let sql =
+            format!("SELECT ARRAY[{}] FROM (SELECT {columns}) s", vec![term; count].join(","));
+        assert_eq!(session.run(&sql).await, "54000", "{term}");
+    }
+    let keys = vec!["a"; 200].join(",");
+    assert_eq!(
+        session.run(&format!("SELECT 1 FROM (SELECT {texts}) s GROUP BY {keys}")).await,
+        "54000"
+    );
+}
+
 #[tokio::test]
 async fn the_work_for_a_row_of_copy_is_limited() {
     let server = Server::start().await;
