@@ -110,6 +110,8 @@ async fn a_listing_with_an_index_on_its_seller_takes_at_most_300_bytes() -> Resu
     let committed = used();
     println!("bytes a row: {packed} packed, {open} before the commit, {committed} after it");
     assert!((packed..=300).contains(&committed));
+    // Another thread would free the rows, during the next test's count.
+    std::mem::forget(database);
     Ok(())
 }
 

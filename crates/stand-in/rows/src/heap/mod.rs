@@ -16,8 +16,10 @@ mod slots;
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::mem::take;
 use std::ops::{Bound, Range, RangeBounds};
 
+use snapdex_runtime::priority::Priority;
 use snapdex_schema::Key;
 
 use self::cleanup::CleanupQueue;
@@ -35,6 +37,9 @@ const NEVER: Position = Position(u64::MAX);
 pub(crate) const VERSION_OVERHEAD_BYTES: usize = 96;
 /// The approximate memory for a version in a secondary index, whose nodes may be half empty.
 pub(crate) const INDEX_ENTRY_BYTES: usize = 32;
+
+/// Freeing this many keys and versions takes about a millisecond.
+const MAX_ITEMS_FREED_INLINE: usize = 10_000;
 
 /// The latest state of a key: its row, or `None` if it was deleted, and the position of that
 /// change.
@@ -78,13 +83,33 @@ pub(crate) struct Heap {
     pub generated: GeneratedRows,
 }
 
+/// The last holder of a dropped table is often the thread that applies commits, or a session's.
+/// Freeing a large one takes seconds, so it is left to a thread of its own.
+impl Drop for Heap {
+    fn drop(&mut self) {
+        if self.slots.count() as usize + self.history.len() > MAX_ITEMS_FREED_INLINE {
+            let keys = (take(&mut self.int_keys), take(&mut self.text_keys));
+            let versions = (take(&mut self.slots), take(&mut self.history));
+            let rest = (
+                take(&mut self.redirects),
+                take(&mut self.secondaries),
+                take(&mut self.cleanup_queue),
+            );
+            // If no thread can be started, they are freed here.
+            let _ = std::thread::Builder::new().name("free".into()).spawn(move || {
+                Priority::Ordinary.adopt();
+                drop((keys, versions, rest));
+            });
+        }
+    }
+}
+
 impl Heap {
     pub fn new(schema: &Schema) -> Heap {
-        Heap {
-            generated: GeneratedRows::of(schema),
-            content_bytes: schema.size_bytes(),
-            ..Heap::default()
-        }
+        let mut heap = Heap::default();
+        heap.generated = GeneratedRows::of(schema);
+        heap.content_bytes = schema.size_bytes();
+        heap
     }
 
     /// How many rows there are now.

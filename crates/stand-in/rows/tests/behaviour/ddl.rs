@@ -1,8 +1,22 @@
 //! Tables, attachments, types and checkpoints.
 
 use bytes::Bytes;
+use snapdex_runtime::memory::{AllocationMeter, Allocator};
 
 use super::*;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+#[test]
+fn the_commit_that_drops_a_large_table_leaves_its_rows_to_another_thread() {
+    let database = database(&Vec::from_iter((0..20_000).map(|id| (id, id))));
+    let meter = AllocationMeter::start();
+    let mut dropper = begin(&database);
+    now(dropper.drop_table("t")).unwrap();
+    dropper.commit().unwrap();
+    assert!(meter.net_bytes() > -50_000, "this thread freed {} bytes", -meter.net_bytes());
+}
 
 #[test]
 fn dropping_waits_for_users_and_later_users_wait_for_it() {
