@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** It waits until their rows have been written between other commits, and publishes them then.
 
-**Test.** `the_last_large_commit_is_written_last_and_publishes_the_others` checks what the build relies on. No test measures the stall itself.
+**Test.** `other_commits_go_on_while_a_build_waits_for_the_large_ones`.
 
 **Cost.** A build logs up to one more entry.

@@ -192,20 +192,12 @@ impl Leader {
 
     /// Makes the large commit of `writer` take effect, once this store has written its rows.
     pub async fn publish(&self, writer: u64) -> Result<(), LeadershipLost> {
-        let position = self.replica.state.has_written(writer).await;
-        // Even if it was published meanwhile, this waits until that has been applied.
-        self.queue.push(LogOperation::Publish(position)).await
+        self.replica.state.publish(writer, |operation| self.queue.push(operation)).await
     }
 
-    /// Makes visible all large commits that have been queued. It waits until their rows have been
-    /// written, because an earlier `Publish` would stop all other commits until then.
+    /// Makes visible all large commits that have been queued.
     pub async fn publish_queued(&self) -> Result<(), LeadershipLost> {
-        // This publishes nothing. Once it is applied, each of those commits has its reservation.
-        self.queue.push(LogOperation::Publish(Position(0))).await?;
-        match self.replica.state.last_large_commit() {
-            Some(writer) => self.publish(writer).await,
-            None => Ok(()),
-        }
+        self.replica.state.publish_queued(|operation| self.queue.push(operation)).await
     }
 
     /// Waits until the secondary indexes of the table with this name can be used.

@@ -355,15 +355,40 @@ impl ReplicatedState {
         }
     }
 
+    /// Makes the large commit of `writer` take effect. It waits until its rows have been written,
+    /// because an earlier `Publish` would stop all other commits until then. `log` logs an operation,
+    /// and waits until that has been applied.
+    pub async fn publish<F: Future>(
+        &self,
+        writer: u64,
+        log: impl Fn(LogOperation) -> F,
+    ) -> F::Output {
+        // Even if it was published meanwhile, this waits until that has been applied.
+        log(LogOperation::Publish(self.has_written(writer).await)).await
+    }
+
+    /// Like [`publish`](Self::publish), for all large commits that have been queued for the log.
+    pub async fn publish_queued<E, F: Future<Output = Result<(), E>>>(
+        &self,
+        log: impl Fn(LogOperation) -> F,
+    ) -> Result<(), E> {
+        // This publishes nothing. Once it is applied, each of those commits has its reservation.
+        log(LogOperation::Publish(Position(0))).await?;
+        match self.last_large_commit() {
+            Some(writer) => self.publish(writer, log).await,
+            None => Ok(()),
+        }
+    }
+
     /// The writer of the last large commit that is not visible yet. Its rows are written last, and
     /// publishing it publishes all the others.
-    pub fn last_large_commit(&self) -> Option<u64> {
+    fn last_large_commit(&self) -> Option<u64> {
         self.reservations.lock().iter().last().map(|reserved| reserved.writer)
     }
 
     /// Waits until this store has written the rows of `writer`'s large commit, whose entry it has
     /// applied, and returns the position to publish.
-    pub async fn has_written(&self, writer: u64) -> Position {
+    async fn has_written(&self, writer: u64) -> Position {
         let mut changes = self.rows_written.subscribe();
         let reserved = self.reservations.lock().iter().find(|it| it.writer == writer).cloned();
         // If the reservation is gone, an entry that publishes the commit is being applied or has

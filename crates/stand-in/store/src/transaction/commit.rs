@@ -120,11 +120,7 @@ async fn prepare_and_log(
     last_piece: Bytes,
 ) -> Result<()> {
     let writer = forwarder.writer();
-    // The gap leaves positions for more small commits than can be applied while this one is
-    // written.
-    let changes = change_count(transaction);
-    let gap =
-        (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| u32::try_from(changes).unwrap_or(u32::MAX));
+    let gap = gap_before(transaction);
     let (applied, queued_at) = loop {
         // Read before sending the changes: `queue` rejects the commit if a capture starts after
         // this.
@@ -201,10 +197,39 @@ fn queue(
     }
 }
 
+/// The positions that a large commit leaves for others, which are more than can be applied while it
+/// is written.
+fn gap_before(transaction: &Transaction) -> Option<u32> {
+    let changes = change_count(transaction);
+    (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| u32::try_from(changes).unwrap_or(u32::MAX))
+}
+
 fn change_count(transaction: &Transaction) -> usize {
     transaction.written_tables().map(|table| transaction.change_count(table.id())).sum()
 }
 
 fn block_if_large<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
     if is_large { block_in_place(work) } else { work() }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_rows::{Column, ColumnType, Database, Datum, OnConflict, Schema};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_commit_lets_others_go_ahead_even_if_it_has_ddl() -> Result<()> {
+        let columns = vec![Column::new("id", ColumnType::BigInt)];
+        let mut transaction = Transaction::begin(&Database::new(), "a test");
+        transaction.create_table(Schema { name: "t".into(), columns, key: 0 }).await?;
+        let table = transaction.open("t").await?;
+        assert_eq!(gap_before(&transaction), None);
+        for id in 0..1000 {
+            let row = table.schema().row(vec![Datum::Int(id)])?;
+            transaction.insert(&table, row, OnConflict::Fail).await?;
+        }
+        assert_eq!(gap_before(&transaction), Some(1000));
+        Ok(())
+    }
 }

@@ -167,15 +167,23 @@ fn small_commits_go_ahead_of_a_large_one_which_then_appears_all_at_once() {
 }
 
 #[test]
-fn the_last_large_commit_is_written_last_and_publishes_the_others() {
+fn other_commits_go_on_while_a_build_waits_for_the_large_ones() {
     let state = with_table();
     apply(&state, vec![insert(&state, 1, 100, Some(10)), insert(&state, 2, 100, Some(10))]);
-    let mut written = Box::pin(state.has_written(state.last_large_commit().unwrap()));
-    state.write_rows(1000).unwrap();
-    assert_eq!(written.as_mut().now_or_never(), None);
-    state.write_rows(1000).unwrap();
-    apply(&state, vec![LogOperation::Publish(written.now_or_never().unwrap())]);
-    assert_eq!(present(&state).1, 200);
+    let log = |operation| {
+        apply(&state, vec![operation]);
+        std::future::ready(Result::<(), ()>::Ok(()))
+    };
+    let mut published = Box::pin(state.publish_queued(log));
+    for small_commits in 1..=2 {
+        assert_eq!(published.as_mut().now_or_never(), None);
+        apply(&state, vec![insert(&state, 2 + small_commits as u64, 1, None)]);
+        assert_eq!(present(&state).1, small_commits);
+        // This writes the rows of one large commit.
+        state.write_rows(1000).unwrap();
+    }
+    assert_eq!(published.now_or_never(), Some(Ok(())));
+    assert_eq!(present(&state).1, 202);
     assert_eq!(state.last_large_commit(), None);
 }
 
