@@ -87,7 +87,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Hangs
 
-- [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md) **(partly fixed)**
+- [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md)
 - [The map is not made again when no voter has a usable copy](map-without-a-usable-copy.md) **(open)**
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(open)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**

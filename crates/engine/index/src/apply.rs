@@ -26,8 +26,8 @@ use crate::unresolved_changes::PendingChange;
 /// Describes a change or a feed event that a correct database cannot have sent.
 type ApplyError = String;
 
-/// Runs a step that may take seconds, in a way that lets the thread's other work go elsewhere.
-pub type LongStepRunner = fn(&mut dyn FnMut());
+/// Runs a step that may take seconds, in a way that lets other work go on meanwhile.
+pub type LongStepRunner = Arc<dyn Fn(&mut dyn FnMut()) + Send + Sync>;
 
 /// A commit with more changes than this takes tens of milliseconds or more.
 const MAX_SHORT_COMMIT_CHANGES: usize = 10_000;
@@ -46,7 +46,7 @@ impl ReplicaState {
     pub(crate) fn resolve(
         &mut self,
         outcomes: &mut PendingFeedEventQueue,
-        run_long: LongStepRunner,
+        run_long: &LongStepRunner,
     ) {
         while !self.progress.is_building()
             && let Some((position, outcome)) = outcomes.pop_ready(&self.progress.streams)

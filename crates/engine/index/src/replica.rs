@@ -133,7 +133,7 @@ impl Replica {
             merging: Vec::new(),
             obsolete_segments: Vec::new(),
             room_bytes: u64::MAX,
-            run_long: |step| step(),
+            run_long: Arc::new(|step| step()),
         };
         if replica.state.is_ready() {
             make_tables(replica.state.part_states.iter().map(Arc::as_ref));
@@ -248,7 +248,7 @@ impl Replica {
             self.policy.note_changes(batch.changes.len(), self.state.progress.is_building());
             let changes = self.state.progress.streams.admit(batch);
             self.state.take(changes, &self.mapping);
-            self.state.resolve(&mut self.outcomes, self.run_long);
+            self.state.resolve(&mut self.outcomes, &self.run_long);
         }
     }
 
@@ -261,7 +261,7 @@ impl Replica {
         if self.received() > position {
             self.state.progress.incarnations.follow(batch.through.nonce);
         }
-        self.state.resolve(&mut self.outcomes, self.run_long);
+        self.state.resolve(&mut self.outcomes, &self.run_long);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use rand::seq::IteratorRandom;
 use snapdex_consensus::{Entry, Event, Events, Group};
 use snapdex_disk::DiskMonitor;
-use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, Replica};
+use snapdex_index::{BackgroundJob, CleanupMode, FinishedJob, IndexError, LongStepRunner, Replica};
 use snapdex_mvcc::{ChangeBatch, FeedBatch, FeedCursor, Position, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
@@ -97,6 +97,7 @@ pub struct ReplicaDriver {
     cleanup_phase: CleanupPhase,
     forecasts: mpsc::Receiver<ForecastRequest>,
     jobs: JoinSet<Result<FinishedJob>>,
+    run_long: LongStepRunner,
     published: watch::Sender<PublishedReplicaState>,
 }
 
@@ -141,6 +142,7 @@ impl ReplicaDriver {
             cleanup_phase,
             forecasts,
             jobs: JoinSet::new(),
+            run_long: handle.long_step_runner(),
             published,
         };
         (driver, handle)
@@ -197,7 +199,7 @@ impl ReplicaDriver {
         let mut subscription = inbox.empty_range.clone();
         loop {
             // A repair or a peer's checkpoint may have replaced the replica.
-            self.replica.set_long_step_runner(|step| block_in_place(step));
+            self.replica.set_long_step_runner(self.run_long.clone());
             if subscription.take_change() {
                 self.feed_silence = FeedSilence::begin();
             }
