@@ -253,6 +253,24 @@ fn a_request_under_steady_writes_rewrites_a_large_segment_once() {
     }
 }
 
+#[test]
+fn a_request_ends_although_writes_make_more_work_than_merges_can_do() {
+    let mut shard = TestShard::built(10_000);
+    shard.update(0..10, 1);
+    shard.tick();
+
+    shard.replica.request_cleanup();
+    for first in (10..100).step_by(10) {
+        // Each new segment is mostly waste, and there is time for only one job.
+        (1..4).for_each(|round| shard.update(first..first + 10, round));
+        let checkpoint = shard.replica.start_checkpoint().unwrap();
+        shard.run(checkpoint);
+        shard.move_horizon();
+        shard.replica.start_merge().into_iter().for_each(|job| shard.run(job));
+    }
+    assert!(!shard.replica.is_cleaning());
+}
+
 /// With room, the first would be merged with the new versions, and the second would take them
 /// along.
 #[test]

@@ -172,15 +172,19 @@ impl MergePolicy {
         is_building: bool,
         has_room: impl Fn(&[usize]) -> bool,
     ) -> Option<Vec<usize>> {
+        let awaited = self.awaited(segments, |place| !is_building && has_room(&[place]));
+        let is_in_turn =
+            |run: &[usize]| awaited.is_empty() || run.iter().any(|place| awaited.contains(place));
         let unread = places(segments, |&(id, version_counts)| {
             version_counts.kind() == VersionKind::Removable
                 && (self.removes_from(id) || version_counts.removable == 0)
         });
-        if let Some(&place) = unread.first() {
+        if let Some(place) = unread.into_iter().find(|&place| is_in_turn(&[place])) {
             return Some(vec![place]);
         }
+        let may_rewrite = |run: &[usize]| is_in_turn(run) && has_room(run);
         let merge = |kind, thresholds| {
-            merge(segments, kind, segment_docs, thresholds).filter(|it| has_room(it))
+            merge(segments, kind, segment_docs, thresholds).filter(|it| may_rewrite(it))
         };
         if is_building {
             return VersionKind::ALL.into_iter().find_map(|kind| merge(kind, BUILDING));
@@ -188,10 +192,25 @@ impl MergePolicy {
         let live = if self.is_idle(segments) { IDLE } else { BUSY };
         let thresholds = |kind| if kind == VersionKind::Live { live } else { HISTORY };
         VersionKind::ALL.into_iter().find_map(|kind| merge(kind, thresholds(kind))).or_else(|| {
-            let place = self.most_wasteful(segments, |place| has_room(&[place]))?;
+            let place = self.most_wasteful(segments, |place| may_rewrite(&[place]))?;
             let run = with_smaller_neighbours(segments, place, segment_docs);
             Some(if has_room(&run) { run } else { vec![place] })
         })
+    }
+
+    /// The segments that an operator is waiting for while writes go on. They go first, because those
+    /// writes may make other work faster than it can be done.
+    fn awaited(
+        &self,
+        segments: &[PartVersionCounts],
+        can_rewrite: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
+        let is_written = self.request.as_ref().is_some_and(|request| request.has_newer_changes);
+        let mut awaited = places(segments, |&(id, version_counts)| {
+            is_written && self.is_requested(id) && version_counts.removable > 0
+        });
+        awaited.retain(|&place| can_rewrite(place));
+        awaited
     }
 
     fn is_idle(&self, segments: &[PartVersionCounts]) -> bool {
