@@ -321,8 +321,8 @@ async fn the_row_that_a_statement_holds_while_it_waits_for_a_lock_is_charged() {
     ] {
         let mut stream = TcpStream::connect(server.address).await.unwrap();
         stream.write_all(&pipeline(&[sql])).await.unwrap();
-        until(|| server.database.lock_waits() == 1).await;
-        assert!(memory.reserved_bytes() > 3 << 20, "{sql}");
+        // It may first wait for the previous client's session, which is still ending.
+        until(|| server.database.lock_waits() == 1 && memory.reserved_bytes() > 3 << 20).await;
         drop(stream);
         until(|| server.database.lock_waits() == 0 && memory.reserved_bytes() == 0).await;
     }
