@@ -11,4 +11,4 @@ State: fixed
 
 **Test.** `large_batches_are_acknowledged_while_the_replica_replays_a_large_commit`, `a_bulk_writer_goes_on_during_a_long_step_and_while_the_replica_catches_up`, `a_step_that_never_ends_does_not_fill_the_log` and `it_runs_ahead_of_the_replica_by_many_small_batches_or_a_few_larger_ones`.
 
-**Cost.** Under more writes than it can index, a replica may fall 8 MiB behind before writers are slowed, and up to 1 GiB during large commits. Searches at later snapshots wait for the replay, and then for those writes. While the replica is behind, its leader decodes large batches twice. A leader cannot acknowledge past an entry that it did not propose, so a change of leader or members during the replay still makes writers wait for it. On the stand-in, a commit of over 500 changes also waits while the store writes an earlier large commit's rows, though it does not fail.
+**Cost.** Under more writes than it can index, a replica may fall 8 MiB behind before writers are slowed, and up to 1 GiB during large commits. Searches at later snapshots wait for the replay, and then for those writes. While the replica is behind, its leader decodes large batches twice. A leader cannot acknowledge past an entry that it did not propose, so a change of leader or members during the replay still makes writers wait for it. On the stand-in, a commit of over 500 changes also [waits](stand-in-bulk-commits-wait.md) while the store writes an earlier large commit's rows, though it does not fail.
