@@ -14,12 +14,15 @@
 //!   member then reports it, and can lead with it.
 //! - Any other is of unknown history, and is replaced by the leader's before the member takes
 //!   entries. So is one whose last entry a leader overwrites in the log.
+//!
+//! A group that has a witness can abandon committed entries (see `rejoin.rs`), so there a peer's
+//! checkpoint is replaced too if a later leader lacks its last entry.
 
 use rand::seq::IndexedRandom;
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::{MemberId, Membership};
 
-use super::history::Lineage;
+use super::history::{Lineage, TermStart};
 use super::log::GroupLog;
 use super::wire::{LogId, RaftMessage};
 use super::{BATCH_BYTES, Member};
@@ -53,6 +56,8 @@ pub struct ApplyProgress {
     import: CheckpointImportState,
     /// Whether the import that is running replaces the caller's state whatever its index.
     is_replacing: bool,
+    /// The lineage that the source of the last import had shown, if the group has a witness.
+    source: Option<Lineage>,
     standing: CheckpointStanding,
 }
 
@@ -63,6 +68,8 @@ enum CheckpointStanding {
     Proven,
     /// It is taken to be, for as long as the log keeps the entry at its index.
     Assumed,
+    /// It is a peer's, whose last entry is of the term that begins so.
+    Imported(TermStart),
     Unknown,
 }
 
@@ -125,6 +132,7 @@ impl ApplyProgress {
             awaited_base: 0,
             import: CheckpointImportState::Idle(0),
             is_replacing: false,
+            source: None,
             standing,
         }
     }
@@ -188,6 +196,9 @@ impl Member {
         if let Some(index) = index.filter(|&index| was_replacing || index > self.applied.delivered)
         {
             self.restart_after(index);
+            if let Some(start) = self.applied.source.take().and_then(|it| it.start_of(index)) {
+                self.applied.standing = CheckpointStanding::Imported(start);
+            }
         }
     }
 
@@ -215,7 +226,13 @@ impl Member {
             }
             _ => return false,
         };
-        if is_overwritten {
+        let is_abandoned = match self.applied.standing {
+            CheckpointStanding::Imported(start) if index > log.committed => {
+                self.shown_lineage(leader).is_some_and(|it| it.start_of(index) != Some(start))
+            }
+            _ => false,
+        };
+        if is_overwritten || is_abandoned {
             self.applied.standing = CheckpointStanding::Unknown;
         }
         if self.applied.must_be_replaced() {
@@ -294,8 +311,14 @@ impl Member {
             self.applied.import = CheckpointImportState::Running;
             let replaces = self.applied.must_be_replaced();
             self.applied.is_replacing = replaces;
+            self.applied.source =
+                self.shown_lineage(from).filter(|_| self.options.has_witness).cloned();
             self.effects.checkpoint_request = Some(CheckpointRequest { from, at_least, replaces });
         }
+    }
+
+    fn shown_lineage(&self, peer: MemberId) -> Option<&Lineage> {
+        Some(&self.sessions.get(peer)?.history()?.lineage)
     }
 
     fn deliverable(&self) -> u64 {

@@ -243,3 +243,28 @@ fn a_disk_of_another_history_gives_way_to_a_partner_that_attests() {
     assert_eq!(world.abandoned, 1);
     world.recover();
 }
+
+/// B copies a checkpoint from A, and follows C before its log has gone on from there.
+#[test]
+fn a_checkpoint_of_a_leader_that_is_then_left_out_is_replaced() {
+    let options = Options { has_witness: true, slack_bytes: 0, ..Options::default() };
+    let mut world = SimulatedGroup::new(0, 3, options, StartMode::New);
+    let yesterday = world.disk(B);
+    world.commit();
+    world.run(1);
+    split(&mut world, &[&[A, B]]);
+    world.run(2);
+    commit_unwitnessed(&mut world);
+    world.machines[A].checkpoint();
+    world.run(1);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.run_until(|world| world.has_rejoined(B));
+
+    split(&mut world, &[&[A, B]]);
+    world.run_until(|world| world.imports > 0);
+    split(&mut world, &[&[B, C]]);
+    world.machines[C].checkpoint();
+    world.commit();
+    world.recover();
+}
