@@ -117,7 +117,9 @@ impl NodeReports {
         let has_failed = self.bad_disks.get(&node) == Some(&DiskState::Failed);
         let is_catching_up = !part.voting && !part.leading && !self.bad_disks.contains_key(&node);
         let group = self.groups.entry(replica_group).or_default();
-        if part.membership.index > group.membership.index {
+        // A replica that has not recovered may be of an abandoned history. No log could reach the
+        // entry of its membership, and every replica would wait for that after its next start.
+        if (part.voting || part.leading) && part.membership.index > group.membership.index {
             group.membership = part.membership.clone();
         }
         // A node whose disk failed as it stood for election keeps a term that nobody else has heard of.
@@ -166,5 +168,18 @@ mod tests {
         reports.note(ReplicaGroup::Map, MemberId::of("leader"), &leader, None);
         reports.note(ReplicaGroup::Map, MemberId::of("removed"), &removed, None);
         assert!(reports.is_settled(ReplicaGroup::Map));
+    }
+
+    #[test]
+    fn the_membership_of_a_replica_that_has_not_recovered_is_not_believed() {
+        let report = |voting, index| GroupReport {
+            voting,
+            membership: Membership { index, ..Default::default() },
+            ..Default::default()
+        };
+        let mut reports = NodeReports::default();
+        reports.note(ReplicaGroup::Map, MemberId::of("live"), &report(true, 5), None);
+        reports.note(ReplicaGroup::Map, MemberId::of("abandoned"), &report(false, 90), None);
+        assert_eq!(reports.groups[&ReplicaGroup::Map].membership.index, 5);
     }
 }
