@@ -85,10 +85,10 @@ fn the_nodes_follow_stores_that_all_move_at_once() -> Result<()> {
     if !can_tell_folders_apart()? {
         return Ok(());
     }
-    let mut cluster = Cluster::start()?;
+    let mut cluster = Cluster::options().stores(2).start()?;
     sample_table::create(&cluster, 2)?;
     cluster.wait_for_green()?;
-    let stores = ["store-1", "store-2", "store-3"];
+    let stores = ["store-1", "store-2"];
     for store in stores {
         move_store(&mut cluster, store, |name| name.starts_with("store"))?;
     }

@@ -98,7 +98,9 @@ pub async fn keep_forwarding(network: &Network, me: &Member) {
     let as_client = Cluster { identity: ClusterIdentity::default(), ..network.cluster().clone() };
     loop {
         sleep(INTERVAL).await;
-        let (Some(member), Some(id)) = (&identity.0, identity.id()) else { continue };
+        let Some(member) = &identity.0 else { continue };
+        // A node must not follow to an id that a crash could make this store forget.
+        let Some(id) = *member.durable_id.lock() else { continue };
         let mut former_ids = member.former_ids.lock().clone();
         former_ids.retain(|&former| former != id);
         if former_ids.is_empty() {

@@ -77,6 +77,8 @@ struct MemberIdentity {
     /// For a store, the ids that it had before it moved, as far as it is certain to be no copy.
     former_ids: Mutex<Vec<ClusterId>>,
     id: watch::Sender<Option<ClusterId>>,
+    /// The id that the folder holds now.
+    durable_id: Mutex<Option<ClusterId>>,
     claims_nodes: AtomicBool,
     /// The last database of another cluster that has called this member by its name.
     caller: Mutex<Option<Affiliation>>,
@@ -155,6 +157,7 @@ impl ClusterIdentity {
             fingerprint,
             former_ids: Mutex::new(former_ids),
             id: watch::Sender::new(id),
+            durable_id: Mutex::new(id),
             claims_nodes: AtomicBool::new(has_moved),
             caller: Mutex::default(),
         })))
@@ -236,7 +239,10 @@ impl ClusterIdentity {
             };
             if let Some(state) = state.as_ref().filter(|_| state != saved) {
                 match block_in_place(|| state_file::write(&member.path, state)) {
-                    Ok(()) => saved = Some(state.clone()),
+                    Ok(()) => {
+                        *member.durable_id.lock() = Some(state.id);
+                        saved = Some(state.clone());
+                    }
                     Err(error) => problem = Some(error.to_string()),
                 }
             }

@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -83,6 +83,8 @@ struct Connection {
     started: Once,
     down: AtomicBool,
     sighting: Mutex<Sighting>,
+    /// How many attempts in a row have had no answer.
+    unanswered: AtomicUsize,
     /// Whether the log says, since the peer was last reached, why it refuses this process.
     is_refusal_logged: AtomicBool,
     outbox: Arc<Outbox>,
@@ -173,6 +175,7 @@ impl Network {
                 started: Once::new(),
                 down: AtomicBool::new(false),
                 sighting: Mutex::default(),
+                unanswered: AtomicUsize::new(0),
                 is_refusal_logged: AtomicBool::new(false),
                 outbox: Arc::default(),
                 next_call: AtomicU64::new(0),
@@ -362,10 +365,14 @@ impl Connection {
 
     async fn connect(&self) -> io::Result<(TcpStream, Introduction)> {
         let greeted = self.greet().await;
-        *self.sighting.lock() = match &greeted {
-            Ok((_, them)) => them.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member),
-            Err(_) => Sighting::Unreachable,
-        };
+        if let Ok((_, them)) = &greeted {
+            self.unanswered.store(0, Relaxed);
+            *self.sighting.lock() = them.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member);
+        } else if self.unanswered.fetch_add(1, Relaxed) + 1 >= self.addresses.lock().len() {
+            // A dead address must not hide what another has shown, or several peers that have moved
+            // might never be seen at the same time.
+            *self.sighting.lock() = Sighting::Unreachable;
+        }
         let (stream, introduction) = greeted?;
         introduction.check()?;
         self.is_refusal_logged.store(false, Relaxed);
