@@ -10,6 +10,7 @@ Both worked once every member was given the new address.
 and the others prefer the address that they were configured with, which may be a proxy's.
 
 **Fix.** Each member saves the address that each store first announced, and tries any other that it announces later. Trying every announced address would have bypassed the proxies.
+So that all have heard it, a store announces itself more often for its first 2 s. A member that never has, such as one that was emptied too, must be given the new address.
 
 A store that has moved sends its address to the nodes that have its former id, if it can prove that it is no copy: it runs in the same folder, at the same path, and the kernel has not restarted. It holds that folder's lock, so its last run has ended.
 This serves for stores that all move at once too, and for PostgreSQL's relay.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::identity::forwarding;
@@ -31,6 +31,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Announcements are this far apart, and further in a large cluster.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
+/// A store announces itself sooner for this long after it has an id. Its peers notice that it has
+/// moved with an empty folder only if they have heard from it before.
+const EAGER_PERIOD: Duration = Duration::from_secs(2);
+const EAGER_INTERVAL_PER_PEER: Duration = Duration::from_millis(8);
 
 /// Asks any member what it knows of the cluster.
 #[derive(Serialize, Deserialize)]
@@ -153,6 +157,7 @@ impl NodeDiscovery {
     }
 
     async fn announce(&self, member: &Member) {
+        let mut has_id_since = None;
         loop {
             let map = self.map.get();
             let cluster = self.cluster();
@@ -168,7 +173,13 @@ impl NodeDiscovery {
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
             }
-            sleep(ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32).await;
+            has_id_since = has_id_since.or(cluster.identity.id().map(|_| Instant::now()));
+            let is_eager = is_store && has_id_since.is_none_or(|at| at.elapsed() < EAGER_PERIOD);
+            let pause = match is_eager {
+                true => EAGER_INTERVAL_PER_PEER * cluster.members().count() as u32,
+                false => ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32,
+            };
+            sleep(pause).await;
         }
     }
 
