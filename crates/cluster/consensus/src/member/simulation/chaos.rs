@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -330,15 +330,15 @@ fn seeds() -> Range<u64> {
 
 /// Runs one seed, and returns how many commits, ReadIndex calls, imports, changes and abandoned logs
 /// it saw.
-fn run(seed: u64, size: usize, spares: usize, has_witness: bool) -> [u64; 5] {
-    let mut chaos = RandomFaultInjector::new(seed, size, spares, has_witness);
+fn run(mut chaos: RandomFaultInjector) -> [u64; 5] {
+    let spares = chaos.world.size() - chaos.size;
     while chaos.world.now < SECONDS * STEPS_PER_SECOND {
         chaos.step();
     }
     let SimulatedGroup { checker, imports, abandoned, .. } = &chaos.world;
     let counts = [checker.acknowledged, checker.confirmed, *imports, checker.changes(), *abandoned];
     chaos.world.checker.is_witness_behind = false;
-    if has_witness && spares == 0 {
+    if chaos.world.options.has_witness && spares == 0 {
         chaos.commit_without_a_minority();
     }
     let mut world = chaos.world;
@@ -358,9 +358,16 @@ fn survives(size: usize, spares: usize) {
 }
 
 fn survives_with(size: usize, spares: usize, has_witness: bool) {
-    let outcomes: Vec<_> = seeds()
-        .map(|seed| catch_unwind(|| run(seed, size, spares, has_witness)).map_err(|_| seed))
-        .collect();
+    survives_each(size, spares, |seed| RandomFaultInjector::new(seed, size, spares, has_witness));
+}
+
+fn survives_each(
+    size: usize,
+    spares: usize,
+    chaos: impl Fn(u64) -> RandomFaultInjector + RefUnwindSafe,
+) {
+    let outcomes: Vec<_> =
+        seeds().map(|seed| catch_unwind(|| run(chaos(seed))).map_err(|_| seed)).collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "{} seeds failed with {size} members: {failed:?}", failed.len());
     let [commits, read_indexes, imports, changes, abandoned] =
@@ -448,6 +455,15 @@ fn members_with_a_witness_survive_moves() {
     survives_with(3, 3, true);
 }
 
+/// With no disk lost, every invariant is checked to the end of each run.
+#[test]
+fn members_with_a_witness_that_keep_their_disks_survive_moves() {
+    survives_each(3, 3, |seed| RandomFaultInjector {
+        loses_disks: false,
+        ..RandomFaultInjector::new(seed, 3, 3, true)
+    });
+}
+
 /// Runs one seed with restores, and returns how many logs were given up.
 fn run_with_restores(seed: u64, size: usize) -> u64 {
     let mut chaos = RandomFaultInjector::new(seed, size, 0, false);
@@ -501,7 +517,8 @@ fn restores_catch_members_that_trust_any_log() {
 
 #[test]
 fn a_seed_replays() {
-    assert_eq!(run(1, 5, 2, false), run(1, 5, 2, false));
+    let chaos = || RandomFaultInjector::new(1, 5, 2, false);
+    assert_eq!(run(chaos()), run(chaos()));
 }
 
 /// A peer that lies can break the group, so nothing is judged here. It must not cause a panic.

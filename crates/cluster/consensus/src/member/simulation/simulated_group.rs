@@ -338,9 +338,10 @@ impl SimulatedGroup {
         self.run_until(|world| !world.checker.is_waiting() && world.has_arrived());
         self.commit();
         self.run_until(|world| {
-            // A member may have to wait for a peer's next checkpoint.
+            // A member whose checkpoint was abandoned may have to wait for a peer's next one.
             let processes = world.machines.iter().flat_map(|machine| &machine.process);
-            if processes.into_iter().any(|it| it.member.status().needs_checkpoint)
+            if world.checker.may_abandon_entries()
+                && processes.into_iter().any(|it| it.member.status().needs_checkpoint)
                 && world.now.is_multiple_of(CHECKPOINT_STEPS)
             {
                 world.machines.iter_mut().for_each(Machine::checkpoint);
