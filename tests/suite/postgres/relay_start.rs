@@ -114,6 +114,7 @@ fn it_serves_beside_builds_that_wait_for_a_standby() -> Result<()> {
         assert_eq!(cluster.http(0).get("/items/_count")?.ok()?["count"], 10);
         assert_fails(sql.search("others", "{}"), "42P01", "");
     }
+    expect_wal_released_after_a_stop(&mut sql)?;
     let rival = sql.run(&format!("SELECT snapdex.create_index('shop.others', '{BODY}')"));
     assert_fails(rival, "22023", "is being built");
 
@@ -140,6 +141,7 @@ fn it_takes_commits_but_answers_no_search_while_the_catalogue_is_rewritten() -> 
         sql.run(&format!("DELETE FROM items WHERE id = {id}"))?;
     }
     sql.run("COMMIT PREPARED 'p'")?;
+    expect_wal_released_after_a_stop(&mut sql)?;
     // It cannot know whether an index was changed while no relay ran.
     assert_eq!(cluster.http(0).get("/items/_search?timeout=1s")?.status, 503);
 
