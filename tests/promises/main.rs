@@ -12,10 +12,10 @@ use std::path::Path;
 use snapdex_tests::promises::Fault::{self, *};
 use snapdex_tests::promises::history::RequestError;
 use snapdex_tests::promises::{
-    self, FaultSchedule, RunHistory, RunPlan, RunStatistics, judge, timeline,
+    self, FaultSchedule, Promise, RunHistory, RunPlan, RunStatistics, judge, timeline,
 };
 
-use falsified_histories::{is_fresh, last};
+use falsified_histories::{expect_of, is_fresh, last};
 
 fn check(seed: u64, faults: &[Fault]) -> RunHistory {
     run(RunPlan { seed, schedule: FaultSchedule::Listed(faults.to_vec()), postgres: false })
@@ -33,6 +33,11 @@ fn a_record_survives_being_kept_and_its_timeline_shows_the_fault_and_a_violation
     let mut record = check(6, &[KillLeader]);
     let kept = serde_json::to_vec(&record).unwrap();
     assert!(judge(&serde_json::from_slice(&kept).unwrap()).is_empty());
+
+    // The checker also finds a wrong answer in a record that is not scripted.
+    expect_of(&record, Promise::Exact, "lane 2 has", |record| {
+        last(record, is_fresh).reply.as_mut().unwrap().lanes.get_mut(&2).unwrap().rows += 1
+    });
 
     last(&mut record, is_fresh).reply = Err(RequestError::Malformed("<html>".into()));
     let picture = timeline("a run", &record, &judge(&record));

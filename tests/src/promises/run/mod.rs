@@ -284,11 +284,12 @@ fn sabotage(mut injector: FaultInjector) -> Result<()> {
     shared.command(&["verify", "items"]).context("verify, under load")
 }
 
-/// Goes on for as long as the run gains something that it lacks, however slow the machine is.
+/// Goes on for as long as the run gains something that it lacks, unless the cluster only crawls.
 fn wait_for_enough(shared: &SharedRunState) -> Result<()> {
+    let deadline = Instant::now() + 5 * TIMEOUT;
     let mut holder = Client::new(shared, 0, TIMEOUT);
     let mut shortfalls = RunStatistics::shortfalls(&shared.record());
-    while !shortfalls.is_empty() {
+    while !shortfalls.is_empty() && Instant::now() < deadline {
         shortfalls = wait_for("more to happen", || {
             if shortfalls.iter().any(|it| it.contains("across a")) {
                 holder.read_across_a_cleanup();
