@@ -9,7 +9,7 @@ use std::net::{Shutdown, TcpStream};
 use anyhow::{Context, Result, ensure};
 use snapdex_protocol::{FrameKey, Network};
 use snapdex_tests::random::Random;
-use snapdex_tests::{Cluster, TIMEOUT};
+use snapdex_tests::{Cluster, TIMEOUT, wait_for};
 
 use super::survives;
 
@@ -133,8 +133,9 @@ fn noise_in_peer_frames() -> Result<()> {
         let member = cluster.as_member()?;
         for callee in member.members() {
             let connect = || {
-                let greeting = Network::connect_at(&member, &callee.address, Some(callee.id()));
-                let (stream, keys) = runtime.block_on(greeting)?;
+                // A handshake has a time limit, which a busy machine can exceed.
+                let greeting = || Network::connect_at(&member, &callee.address, Some(callee.id()));
+                let (stream, keys) = wait_for("a handshake", || Ok(runtime.block_on(greeting())?))?;
                 let stream = stream.into_std()?;
                 stream.set_nonblocking(false)?;
                 anyhow::Ok((stream, keys.sending))

@@ -164,5 +164,7 @@ async fn memory_levels_off_under_updates_deletions_and_insertions_beside_a_pin()
     println!("bytes a row: {levels:?}, then {released} without the pin; {each:?} to clean a write");
     assert!(levels[3] * 100 <= levels[1] * 103 && levels[3] <= 3 * levels[0]);
     assert!(released * 10 <= levels[0] * 13);
+    // As in the other test.
+    std::mem::forget(database);
     Ok(())
 }
