@@ -59,6 +59,29 @@ fn an_emptied_store_at_a_new_address_rejoins() -> Result<()> {
 }
 
 #[test]
+fn a_node_joins_after_most_stores_have_moved() -> Result<()> {
+    let mut cluster = Cluster::start()?;
+    let moved = ["store-2", "store-3"];
+    for store in moved {
+        cluster.wait_for_green()?;
+        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
+        restart(&cluster, &[store], |_| Ok(()))?;
+    }
+    cluster.wait_for_green()?;
+    // Only the first store is still where the seeds say, and it was started with the old addresses.
+    join(&mut cluster)?;
+
+    // While the others are down, it cannot say where they are.
+    moved.iter().try_for_each(|store| cluster.kill(store))?;
+    let late = cluster.spare_node(None)?;
+    cluster.restart(&late)?;
+    let known = cluster.process(&late)?.dir.join("known-stores");
+    wait_for("the cluster to be described", || Ok(fs::metadata(&known)?))?;
+    moved.iter().try_for_each(|store| cluster.restart(store))?;
+    wait_until_listed(&cluster, &late)
+}
+
+#[test]
 fn the_nodes_follow_the_only_store_to_a_new_address() -> Result<()> {
     if !can_tell_folders_apart()? {
         return Ok(());

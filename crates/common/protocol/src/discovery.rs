@@ -61,7 +61,7 @@ pub struct ClusterDescription {
     pub id: Option<ClusterId>,
     /// The nodes, as far as it knows them.
     pub nodes: Vec<Member>,
-    /// The stores.
+    /// The stores, at the addresses where it has reached them, or else where it was told they are.
     pub stores: Vec<Member>,
     /// The sender's own details, if it is a node that has never seen a map.
     pub newcomer: Option<NodeInfo>,
@@ -212,7 +212,13 @@ impl NodeDiscovery {
         let newcomer = node.filter(|_| map.is_placeholder()).cloned();
         let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
         let removed = (!map.is_placeholder()).then(|| removed.collect());
-        let Cluster { identity, nodes, stores, .. } = self.cluster();
+        let Cluster { identity, nodes, mut stores, .. } = self.cluster();
+        // A node that joins cannot hear from a store that has moved, until it has reached most stores.
+        for store in &mut stores {
+            if let Some(address) = self.network.reached_at(store.id()) {
+                store.address = address;
+            }
+        }
         ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed }
     }
 

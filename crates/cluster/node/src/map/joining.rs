@@ -119,6 +119,8 @@ async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<ClusterDesc
 /// A database that moves takes a new id, and a node follows it only if each is configured with the
 /// other's address. For a node that has joined, that is so if the database calls it by name and one
 /// of its `seeds` belongs to that database.
+///
+/// A node that has no id yet keeps asking its seeds, since stores that have moved cannot call it.
 pub async fn follow_seeds(network: &Network, seeds: &[String]) {
     let cluster = network.cluster();
     let stores_by = async |addresses: &[String], id| {
@@ -126,16 +128,25 @@ pub async fn follow_seeds(network: &Network, seeds: &[String]) {
         let members = replies.into_iter().flatten().filter(|reply| reply.id == Some(id));
         members.flat_map(|reply| reply.stores).collect::<Vec<_>>()
     };
+    let learn = |mut stores: Vec<Member>| {
+        stores.retain(|store| cluster.stores.iter().any(|known| known.name == store.name));
+        stores.iter().for_each(|store| network.learn(store));
+    };
     loop {
         sleep(SEED_CHECK_INTERVAL).await;
+        if cluster.identity.id().is_none()
+            && let Ok(described) =
+                ask_for_description(cluster, &seeds.iter().cloned().collect()).await
+        {
+            learn(described.stores);
+        }
         let Some(id) = cluster.identity.claimant() else { continue };
         let mut stores = stores_by(seeds, id).await;
         if !stores.is_empty() {
             // A seed that has joined too may still describe the old addresses.
             let nodes: Vec<_> = network.nodes().into_iter().map(|node| node.address).collect();
             stores.extend(stores_by(&nodes, id).await);
-            stores.retain(|store| cluster.stores.iter().any(|known| known.name == store.name));
-            stores.iter().for_each(|store| network.learn(store));
+            learn(stores);
         }
     }
 }

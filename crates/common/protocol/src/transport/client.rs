@@ -158,6 +158,12 @@ impl Network {
         nodes
     }
 
+    /// The address at which the member `id` answers, unless it is down.
+    pub(crate) fn reached_at(&self, id: MemberId) -> Option<String> {
+        let address = self.peers.read().get(&id)?[Channel::Control as usize].0.address();
+        (!self.is_down(id)).then_some(address)
+    }
+
     /// The name of the member `id`, for people to read.
     pub fn name_of(&self, id: MemberId) -> String {
         self.peer(id).map_or_else(|| id.to_string(), |peer| peer.0.name.clone())
