@@ -1,15 +1,21 @@
 # One rolled-back disk and a partition cost an index
 
 Harm: a needless rebuild
-State: open
+State: fixed
 
 **How it showed.** In one simulation of 900, every replica of two shards failed with "writer 4.14 committed, but its changes were lost", and the index was given up. No answer was wrong, and the table lost nothing. The simulation counts any lost index as a failure.
 
-**Cause.** As far as the event log shows: two replicas acknowledged an open transaction's changes while the third was cut off. One of the two then came back with an older disk, the other was cut off, and the shard went on with [the database as its witness](../../docs/failures.md#the-database-as-a-witness), which
-does not cover changes that have not committed. The transaction committed on the strength of the earlier acknowledgement, and the leading store stepped down before it had sent the changes again.
+**Cause.** Two replicas acknowledged a transaction's changes while the third was cut off. One of the two then came back with an older disk, the other was cut off, and the shard went on with
+[the database as its witness](../../docs/failures.md#the-database-as-a-witness). An attestation covered only the commits in a fresh snapshot, and this one was still waiting for other shards. The link went on trusting the
+earlier acknowledgement, so the transaction committed, and the leading store stepped down before it had sent the changes again.
 
-**Fix.** None yet. An attestation could be made to cover every change that the link has seen acknowledged, and not only the marks of commits.
+**Fix.** Before it attests, a replica has the link void its shard's acknowledgements, including those on their way. Commits then wait until the shard has answered a new batch, and what it lacks is sent again.
+The link replies with the last change for which that is too late, because a commit has been told that it is durable, and the attestation must cover that too. So it only ever asks for more than before.
+A replica voids once for each boot that needs an attestation. Otherwise one that is cut off would keep a slow shard's answers from ever counting.
 
-**Test.** None. A seed takes another course whenever the code changes.
+An attestation still covers nothing of a generation that serves no index yet. If the same faults strike while a build commits, the new index can be lost and is built again.
 
-**Cost.** None.
+**Test.** `witness::` among the link's tests. The simulation's run cannot be repeated, because a seed takes another course whenever the code changes, so no test plays the whole sequence.
+
+**Cost.** A new request to the database, and one more round trip before a replica first attests. If a commit was under way, and only the silent member has its changes, the shard now waits for that member, as it does for a finished commit.
+It does so even if that commit fails later.

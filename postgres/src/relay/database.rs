@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use snapdex_link::{CommitFeed, Database, FeedTrim, Token};
+use snapdex_link::{CommitFeed, Database, FeedTrim, Link, Token};
 use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Membership;
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -31,6 +31,10 @@ impl Database for Relay {
 
     fn feed(&self) -> &CommitFeed {
         &self.feed
+    }
+
+    fn link(&self) -> Option<Link> {
+        self.link.get().cloned()
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {

@@ -115,8 +115,20 @@ pub struct Status {
 }
 
 /// Marks the moment after which the witness must be asked, for one attestation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Challenge(pub(crate) u64);
+#[derive(Clone, Copy, Debug)]
+pub struct Challenge {
+    pub(crate) number: u64,
+    pub(crate) boot: u64,
+    /// How many boots of peers had asked this boot for an attestation.
+    pub(crate) askers: u64,
+}
+
+impl Challenge {
+    /// Whether every boot that can use an answer to this challenge was running at the `earlier` one.
+    pub fn repeats(self, earlier: Challenge) -> bool {
+        (self.boot, self.askers) == (earlier.boot, earlier.askers)
+    }
+}
 
 /// The state of a group's log and membership.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

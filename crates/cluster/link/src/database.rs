@@ -12,11 +12,11 @@ use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
     GetStoreReport, HorizonLease, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin,
-    ResolveToken, SearchSnapshot, SetCleanup, UnpinSnapshots,
+    ReliedOn, ResolveToken, SearchSnapshot, SetCleanup, UnpinSnapshots, VoidAcknowledgements,
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
-use crate::{CommitFeed, FeedTrim};
+use crate::{CommitFeed, FeedTrim, Link};
 
 /// One process of a database, leader or not. A process that is not the leader answers
 /// [`DatabaseError::NotLeading`].
@@ -31,6 +31,9 @@ pub trait Database: Send + Sync + 'static {
 
     /// The feed, as far as this process has applied its log.
     fn feed(&self) -> &CommitFeed;
+
+    /// The link of the incarnation that this process runs, if it has started one.
+    fn link(&self) -> Option<Link>;
 
     /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError>;
@@ -124,6 +127,21 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         .request(async |ReadLatencies| CommitLatencies::of_this_process())
         .request_with(&database, async |db, GetStoreReport| db.describe().await)
         .request_with(&database, read_feed)
+        .request_with(&database, void_acknowledgements)
+}
+
+async fn void_acknowledgements(
+    database: Arc<dyn Database>,
+    VoidAcknowledgements { shard }: VoidAcknowledgements,
+) -> Result<ReliedOn, DatabaseError> {
+    // A link that starts after this has heard nothing yet. One that runs both before and after the
+    // snapshot is of the snapshot's incarnation.
+    let link = database.link();
+    let nonce = database.fresh().await?.snapshot.nonce;
+    if link.as_ref().is_some_and(Link::has_stopped) {
+        return Err(DatabaseError::NotLeading);
+    }
+    Ok(ReliedOn { nonce, mark: link.and_then(|link| link.void_acknowledgements(shard)) })
 }
 
 async fn read_feed(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_mvcc::{Generation, Incarnation, Serial, Snapshot, Writer};
+use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{NodeReport, RebuildStatus, ReplicaReport};
 use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, SearchAtSnapshot};
@@ -105,6 +105,18 @@ impl Link {
         for index in self.0.indexes.lock().values() {
             index.streams().iter().for_each(|stream| stream.close_fenced());
         }
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.0.stopped.is_cancelled()
+    }
+
+    /// Makes commits wait until `shard` has acknowledged their changes again. Returns the last change
+    /// for which that is too late, because a commit has been told that it is durable.
+    pub fn void_acknowledgements(&self, shard: ShardId) -> Option<(Incarnation, Serial)> {
+        let index = self.index(shard.generation)?;
+        let relied_on = index.streams().get(usize::from(shard.number))?.void_acknowledgements();
+        Some((self.0.incarnation, relied_on))
     }
 
     /// Opens a writer. No other in this incarnation may have the same `id`.

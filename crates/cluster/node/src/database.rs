@@ -18,8 +18,9 @@ use snapdex_mvcc::{FeedCursor, Position, ShardId};
 use snapdex_protocol::status::PinStatus;
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
-    HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ResolveToken,
-    SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots, token_is_not_open,
+    HorizonLease, LEASE, LeaseReply, ListPins, PinSnapshot, ReadFeed, ReleasePin, ReliedOn,
+    ResolveToken, SearchSnapshot, SetCleanup, TOKEN_BYTES, UnpinSnapshots, VoidAcknowledgements,
+    token_is_not_open,
 };
 use snapdex_protocol::to_node::{LONG_POLL, NotLeader};
 use snapdex_protocol::{
@@ -102,6 +103,7 @@ impl DatabaseClient {
         let router = self.relay::<ReleasePin, _>(router, Channel::Search, RELAY_TIMEOUT);
         let router = self.relay::<AdvanceHorizon, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router = self.relay::<SetCleanup, _>(router, Channel::Control, RELAY_TIMEOUT);
+        let router = self.relay::<VoidAcknowledgements, _>(router, Channel::Control, RELAY_TIMEOUT);
         let router =
             router.request_with(&self.stores, async |stores, request: ExchangeBookmark| {
                 stores.pass_on(Channel::Control, &request, 2 * LONG_POLL, RELAY_TIMEOUT).await
@@ -205,6 +207,11 @@ impl DatabaseClient {
     /// Turns cleanup on or off, for the whole cluster.
     pub async fn set_cleanup(&self, automatic: bool) -> Result<()> {
         self.stores.call(&SetCleanup { automatic }, HEDGE_AFTER).await
+    }
+
+    /// Voids what `shard` has acknowledged, and returns what commits rely on nevertheless.
+    pub async fn void_acknowledgements(&self, shard: ShardId) -> Result<ReliedOn> {
+        self.stores.call(&VoidAcknowledgements { shard }, HEDGE_AFTER).await
     }
 
     /// The feed after a cursor. If there is nothing yet, it waits a while for something.

@@ -3,18 +3,20 @@
 //! A majority of a group may go on without its silent members if one of them attests that it holds
 //! all that the database relies on (see `consensus/member/rejoin.rs`). For a shard, that is the
 //! backfill and the marks of every commit up to a fresh snapshot, which is also what a replica must
-//! have before it answers. For the map, it is every change that the stores have heard of, and every
-//! generation that serves an index.
+//! have before it answers, and the marks of the commits that are on their way to the database's log.
+//! The link sends the shard's other changes again, unless the shard acknowledges them anew. For the
+//! map, it is every change that the stores have heard of, and every generation that serves an index.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use snapdex_consensus::{Challenge, Group};
-use snapdex_mvcc::Generation;
+use snapdex_mvcc::{Generation, ShardId};
 use snapdex_protocol::Network;
 use snapdex_protocol::discovery::GetMapId;
 use snapdex_protocol::map::{ClusterMap, MapId};
-use snapdex_protocol::to_database::SearchSnapshot;
+use snapdex_protocol::to_database::{ReliedOn, SearchSnapshot};
 use tokio::time::{sleep, timeout};
 
 use crate::coalesced_poll::CoalescedPoll;
@@ -35,6 +37,35 @@ pub struct Testimony {
     /// The maps of the stores that answered.
     maps: Vec<MapId>,
     stores: usize,
+}
+
+/// The last time that one replica had its shard's acknowledgements voided.
+///
+/// Only those from before a boot can rest on what that boot has forgotten. So a replica that attests
+/// again and again, because it is cut off, does not keep the rest of its group from being heard.
+#[derive(Default)]
+pub struct Voiding(Mutex<Option<(Challenge, ReliedOn)>>);
+
+impl Voiding {
+    /// What commits that `testimony` may lack rely on. All later ones wait for new acknowledgements.
+    pub async fn relied_on(
+        &self,
+        shard: ShardId,
+        challenge: Challenge,
+        testimony: &Testimony,
+        database: &DatabaseClient,
+    ) -> Option<ReliedOn> {
+        // Only a snapshot of the same incarnation has all the commits of the earlier ones.
+        let fits = |relied_on: &ReliedOn| relied_on.nonce == testimony.fresh.snapshot.nonce;
+        let last = self.0.lock().filter(|(earlier, it)| challenge.repeats(*earlier) && fits(it));
+        if let Some((_, relied_on)) = last {
+            return Some(relied_on);
+        }
+        let voiding = timeout(SNAPSHOT_TIMEOUT, database.void_acknowledgements(shard));
+        let relied_on = voiding.await.ok()?.ok()?;
+        *self.0.lock() = Some((challenge, relied_on));
+        Some(relied_on).filter(fits)
+    }
 }
 
 impl Witness {

@@ -7,7 +7,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedBatch, FeedCursor, Position, ShardId};
+use snapdex_mvcc::{
+    FeedBatch, FeedCursor, Incarnation, IncarnationNonce, Position, Serial, ShardId,
+};
 use snapdex_schema::{Error, ErrorKind, Result};
 
 pub use crate::search_snapshot::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
@@ -25,6 +27,7 @@ requests! {
     ReadFeed = 5 => Result<FeedReply, DatabaseError>;
     GetStoreReport = 6 => StoreReport;
     ExchangeBookmark = 7 => Result<Option<FeedBookmark>, DatabaseError>;
+    VoidAcknowledgements = 8 => Result<ReliedOn, DatabaseError>;
     HorizonLease = 10 => Result<LeaseReply, DatabaseError>;
     AdvanceHorizon = 11 => Result<Position, DatabaseError>;
     SetCleanup = 12 => Result<(), DatabaseError>;
@@ -83,6 +86,23 @@ pub struct ReadFeed {
     pub after: FeedCursor,
     /// The shards that it reads for, unless it wants every record. Commits to others are left out.
     pub shards: Option<Vec<ShardId>>,
+}
+
+/// Has the link disregard all that a shard has acknowledged so far, until the shard says it again.
+/// A replica asks this before it attests, because its group may then go on without those changes.
+#[derive(Serialize, Deserialize)]
+pub struct VoidAcknowledgements {
+    /// The shard.
+    pub shard: ShardId,
+}
+
+/// The acknowledgements that [`VoidAcknowledgements`] came too late for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReliedOn {
+    /// The nonce of the incarnation that answered. It has confirmed that it leads.
+    pub nonce: IncarnationNonce,
+    /// Commits that may be in no snapshot yet rely on this stream up to this change, if on any.
+    pub mark: Option<(Incarnation, Serial)>,
 }
 
 /// A place that the database has reached. The nodes keep it, in case the stores forget.

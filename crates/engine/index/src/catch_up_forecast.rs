@@ -4,7 +4,9 @@
 //! the last few are not. The forecast follows the stream and the feed as the replica would, but
 //! changes nothing and keeps no rows.
 
-use snapdex_mvcc::{Change, ChangeBatch, FeedBatch, FeedCursor, IncarnationNonce, ShardId};
+use snapdex_mvcc::{
+    Change, ChangeBatch, FeedBatch, FeedCursor, Incarnation, IncarnationNonce, Serial, ShardId,
+};
 
 use crate::error::FeedGap;
 use crate::pending_feed_events::PendingFeedEventQueue;
@@ -36,6 +38,11 @@ impl CatchUpForecast {
     pub fn apply(&mut self, batch: ChangeBatch) {
         let mut changes = self.streams.admit(batch);
         self.has_backfill |= changes.any(|change| matches!(change, Change::BackfillComplete(_)));
+    }
+
+    /// Whether it has the changes of `incarnation` up to `mark`.
+    pub fn has_reached(&self, incarnation: Incarnation, mark: Serial) -> bool {
+        self.streams.reached(incarnation, mark)
     }
 
     /// Whether it has the backfill, and the changes of every commit that it has received.

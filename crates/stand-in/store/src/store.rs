@@ -286,6 +286,10 @@ impl snapdex_link::Database for Store {
         &self.replica.state.feed
     }
 
+    fn link(&self) -> Option<snapdex_link::Link> {
+        Some(self.leader().ok()?.link.clone())
+    }
+
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
         Ok(self.leader()?.fresh().await?)
     }

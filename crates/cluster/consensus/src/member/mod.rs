@@ -199,7 +199,7 @@ impl Member {
             options,
             rejoin,
             pairing: PartnerPromises::default(),
-            attestations: Attestations::default(),
+            attestations: Attestations::new(boot),
             provenance,
             is_foreign,
             compared: ComparedLog::default(),

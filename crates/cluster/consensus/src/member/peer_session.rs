@@ -96,10 +96,10 @@ impl PeerSessions {
         }
     }
 
-    pub fn note_attestation_request(&mut self, peer: MemberId, last: Challenge) {
-        if let Some(session) = self.all.iter_mut().find(|session| session.peer == peer) {
-            session.asked_after.get_or_insert(last);
-        }
+    /// Returns whether it is the first request of this boot of the peer.
+    pub fn note_attestation_request(&mut self, peer: MemberId, last: Challenge) -> bool {
+        let is_first = |it: &&mut PeerSession| it.peer == peer && it.asked_after.is_none();
+        self.all.iter_mut().find(is_first).map(|it| it.asked_after = Some(last)).is_some()
     }
 
     /// Judges the history that each peer last showed again.

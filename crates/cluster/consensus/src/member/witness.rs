@@ -19,7 +19,6 @@ use crate::types::{Challenge, Entry};
 const REQUEST_TICKS: u64 = 10;
 
 /// One member's dealings with the witness.
-#[derive(Default)]
 pub struct Attestations {
     last_challenge: Challenge,
     latest: Option<(Challenge, Attestation)>,
@@ -27,10 +26,17 @@ pub struct Attestations {
     requested_until: u64,
 }
 
+impl Attestations {
+    pub fn new(boot: u64) -> Attestations {
+        let last_challenge = Challenge { number: 0, boot, askers: 0 };
+        Attestations { last_challenge, latest: None, requested_until: 0 }
+    }
+}
+
 impl Member {
     /// Begins an attestation. The caller must ask the witness only after this.
     pub fn challenge(&mut self) -> Challenge {
-        self.attestations.last_challenge.0 += 1;
+        self.attestations.last_challenge.number += 1;
         self.attestations.last_challenge
     }
 
@@ -66,12 +72,14 @@ impl Member {
 
     pub(super) fn note_attestation_request(&mut self, peer: MemberId) {
         self.attestations.requested_until = self.ticks + REQUEST_TICKS;
-        self.sessions.note_attestation_request(peer, self.attestations.last_challenge);
+        if self.sessions.note_attestation_request(peer, self.attestations.last_challenge) {
+            self.attestations.last_challenge.askers += 1;
+        }
     }
 
     pub(super) fn attestation_for(&self, peer: MemberId) -> Option<Attestation> {
         let asked_after = self.sessions.get(peer)?.asked_after?;
         let (challenge, attestation) = self.attestations.latest.as_ref()?;
-        (*challenge > asked_after).then(|| attestation.clone())
+        (challenge.number > asked_after.number).then(|| attestation.clone())
     }
 }

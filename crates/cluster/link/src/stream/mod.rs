@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use snapdex_mvcc::{Change, Incarnation, Serial, ShardId};
 use snapdex_protocol::latency::CommitStage;
 use snapdex_protocol::map::ReplicaGroup;
@@ -66,7 +66,10 @@ pub struct ChangeStream {
     state: watch::Sender<StreamState>,
     /// The callers that wait for a change to be durable. Several batches are in flight at once, so
     /// if all of them watched `state`, most wake-ups would be useless.
-    waiters: Mutex<Vec<(Serial, DurabilityWaiter)>>,
+    waiters: Mutex<Waiters>,
+    /// Tells the sender that no answer to what it has sent so far counts. Like `state`, it changes
+    /// only under the lock of `waiters`.
+    voided: watch::Sender<()>,
     advanced_at: Mutex<Instant>,
     /// Whether a writer has waited for [`BLOCKED_WRITER_DELAY`] since this was last asked.
     has_blocked_writer: AtomicBool,
@@ -79,6 +82,13 @@ pub struct ReplicationProgress {
     pub everywhere: Serial,
     /// The leader has them up to here, if one answered.
     pub at_leader: Option<Serial>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    waiting: Vec<(Serial, DurabilityWaiter)>,
+    /// The last change of which a caller has been told that it is durable.
+    relied_on: Serial,
 }
 
 enum DurabilityWaiter {
@@ -113,6 +123,7 @@ impl ChangeStream {
             replicated: watch::Sender::default(),
             state: watch::Sender::new(StreamState::Durable(Serial(0))),
             waiters: Mutex::default(),
+            voided: watch::Sender::default(),
             advanced_at: Mutex::new(Instant::now()),
             has_blocked_writer: AtomicBool::new(false),
         }
@@ -181,14 +192,28 @@ impl ChangeStream {
         let now = *self.state.borrow();
         match now {
             StreamState::Durable(durable) if durable < serial => {
-                waiters.push((serial, DurabilityWaiter::Latch(latch.clone())));
+                waiters.waiting.push((serial, DurabilityWaiter::Latch(latch.clone())));
             }
             StreamState::Durable(_) | StreamState::Dropped => {
+                waiters.relied_on = waiters.relied_on.max(serial);
                 drop(waiters);
                 latch.count_down();
             }
             StreamState::Fenced | StreamState::Lost => {}
         }
+    }
+
+    /// Takes no change for durable any more that nobody relies on yet, until the shard has answered a
+    /// batch that is sent from now on. Returns the last change that somebody does rely on.
+    pub fn void_acknowledgements(&self) -> Serial {
+        let waiters = self.waiters.lock();
+        self.state.send_modify(|state| {
+            if let StreamState::Durable(durable) = state {
+                *durable = waiters.relied_on.min(*durable);
+            }
+        });
+        self.voided.send_replace(());
+        waiters.relied_on
     }
 
     /// Waits until `is_done` holds. It is tested now, and after each advance that reaches `least`.
@@ -199,7 +224,10 @@ impl ChangeStream {
                 let mut waiters = self.waiters.lock();
                 let now = *self.state.borrow();
                 match now {
-                    StreamState::Durable(serial) if is_done(serial) => return Ok(()),
+                    StreamState::Durable(serial) if is_done(serial) => {
+                        waiters.relied_on = waiters.relied_on.max(least);
+                        return Ok(());
+                    }
                     StreamState::Durable(_) | StreamState::Lost => {}
                     StreamState::Dropped => return Ok(()),
                     StreamState::Fenced => {
@@ -207,13 +235,13 @@ impl ChangeStream {
                     }
                 }
                 // Remove waiters that have given up, so that they do not pile up on a stuck shard.
-                if waiters.len() == waiters.capacity() {
-                    waiters.retain(
+                if waiters.waiting.len() == waiters.waiting.capacity() {
+                    waiters.waiting.retain(
                         |(_, it)| !matches!(it, DurabilityWaiter::Task(task) if task.is_closed()),
                     );
                 }
                 let (waiter, woken) = oneshot::channel();
-                waiters.push((least, DurabilityWaiter::Task(waiter)));
+                waiters.waiting.push((least, DurabilityWaiter::Task(waiter)));
                 woken
             };
             if !self.wait_while_advancing(woken).await {
@@ -278,13 +306,13 @@ impl ChangeStream {
     }
 
     fn close(&self, end: StreamState) {
-        self.advance(end);
+        self.advance(self.waiters.lock(), end);
         self.queue.lock().close();
     }
 
     /// Moves to `next`, unless the stream has ended. A lost one can still be dropped or fenced. Only
     /// progress restarts a waiter's timeout.
-    fn advance(&self, next: StreamState) {
+    fn advance(&self, mut waiters: MutexGuard<Waiters>, next: StreamState) {
         let has_moved = self.state.send_if_modified(|state| {
             let moves = match state {
                 StreamState::Durable(_) => *state != next,
@@ -300,8 +328,11 @@ impl ChangeStream {
             *self.advanced_at.lock() = Instant::now();
             let is_due =
                 |least: Serial| !matches!(next, StreamState::Durable(serial) if serial < least);
-            let due: Vec<_> =
-                self.waiters.lock().extract_if(.., |(least, _)| is_due(*least)).collect();
+            let due: Vec<_> = waiters.waiting.extract_if(.., |(least, _)| is_due(*least)).collect();
+            // A task looks at the state again, but a latch does not.
+            let latches = due.iter().filter(|(_, it)| matches!(it, DurabilityWaiter::Latch(_)));
+            waiters.relied_on = latches.map(|(least, _)| *least).fold(waiters.relied_on, Ord::max);
+            drop(waiters);
             for (_, waiter) in due {
                 match (waiter, next) {
                     (DurabilityWaiter::Task(task), _) => _ = task.send(()),
@@ -351,6 +382,7 @@ impl ChangeStream {
         let mut notify_timer = Box::pin(sleep(NOTIFY_DELAY));
         let mut read_waits_for = self.read_waits_for.subscribe();
         let mut announced = Serial(0);
+        let mut voided = self.voided.subscribe();
         let mut next_changes = Box::pin(self.next_changes());
         loop {
             if let Some(logged) = unannounced.take_if(|_| *read_waits_for.borrow() > announced) {
@@ -364,6 +396,12 @@ impl ChangeStream {
             }
             let (sent, AppendReply { applied, logged }) = tokio::select! {
                 biased;
+                Ok(()) = voided.changed() => {
+                    calls.clear();
+                    window.rewind();
+                    window.probe();
+                    continue;
+                }
                 Some(answered) = calls.next() => answered,
                 changes = &mut next_changes, if window.has_room() => {
                     window.add(changes);
@@ -402,7 +440,10 @@ impl ChangeStream {
                     return StreamState::Lost;
                 }
             }
-            self.advance(StreamState::Durable(window.durable()));
+            let waiters = self.waiters.lock();
+            if !voided.borrow().has_changed() {
+                self.advance(waiters, StreamState::Durable(window.durable()));
+            }
         }
     }
 

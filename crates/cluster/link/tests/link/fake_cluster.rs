@@ -13,8 +13,8 @@ use snapdex_protocol::to_database::{
     DatabaseError, HorizonLease, LeaseReply, PinSnapshot, SearchSnapshot,
 };
 use snapdex_protocol::to_node::{
-    AppendBatch, AppendReply, AppliedSerial, CommitNotice, MapAuthority, MapOffer, NotLeader,
-    WatchMap,
+    AppendBatch, AppendReply, AppliedSerial, CommitNotice, LogEntryId, MapAuthority, MapOffer,
+    NotLeader, WatchMap,
 };
 use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
 use snapdex_schema::{
@@ -31,6 +31,8 @@ pub struct FakeCluster {
     pub index: Index,
     /// How often a node has been told that an entry is committed.
     pub tellings: watch::Receiver<usize>,
+    /// The highest serial in an answer that the link has passed on to the followers.
+    pub heard: watch::Receiver<Serial>,
     deliveries: mpsc::Receiver<DeliveredBatch>,
 }
 
@@ -79,16 +81,19 @@ impl FakeCluster {
         });
         let (delivered, deliveries) = mpsc::channel(1);
         let (told, tellings) = watch::channel(0);
+        let (hear, heard) = watch::channel(Serial(0));
         for (name, listener) in listeners {
-            let told = told.clone();
-            let node = node(name, &map, delivered.clone())
-                .message(move |_: CommitNotice| told.send_modify(|count| *count += 1));
+            let (told, hear) = (told.clone(), hear.clone());
+            let node = node(name, &map, delivered.clone()).message(move |notice: CommitNotice| {
+                told.send_modify(|count| *count += 1);
+                hear.send_modify(|heard| *heard = Serial(notice.logged.index).max(*heard));
+            });
             tokio::spawn(node.serve(listener, &cluster));
         }
         let database = Arc::new(IdleDatabase::default());
         let indexes = [(generation, definition.into())];
         let link = Link::start(INCARNATION, database, Network::new(&cluster), indexes);
-        FakeCluster { index: link.index(generation).unwrap(), link, tellings, deliveries }
+        FakeCluster { index: link.index(generation).unwrap(), link, tellings, heard, deliveries }
     }
 
     pub async fn delivery(&mut self) -> DeliveredBatch {
@@ -133,7 +138,7 @@ fn node(
             let (delivered, (reply, replied)) = (delivered.clone(), oneshot::channel());
             let batch: ChangeBatch = postcard::from_bytes(&batch).unwrap();
             let applied = async move {
-                if batch.changes.is_empty() {
+                if batch.changes.is_empty() && batch.first == Serial(1) {
                     return Ok(AppliedSerial { incarnation: batch.incarnation, serial: Serial(0) });
                 }
                 _ = delivered
@@ -141,7 +146,10 @@ fn node(
                     .await;
                 replied.await.unwrap_or(Err(NotLeader::default()))
             };
-            async { Ok(AppendReply { applied: applied.await?, logged: Default::default() }) }
+            async {
+                let applied = applied.await?;
+                Ok(AppendReply { applied, logged: LogEntryId { term: 1, index: applied.serial.0 } })
+            }
         })
 }
 
@@ -175,6 +183,10 @@ impl Database for IdleDatabase {
 
     fn feed(&self) -> &CommitFeed {
         &self.0
+    }
+
+    fn link(&self) -> Option<Link> {
+        None
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {

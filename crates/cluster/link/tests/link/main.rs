@@ -2,6 +2,7 @@
 
 mod fake_cluster;
 mod histories;
+mod witness;
 
 use std::pin::pin;
 

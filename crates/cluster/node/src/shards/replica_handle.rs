@@ -25,7 +25,7 @@ use super::input_batching::ReplicaWaker;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use crate::database::DatabaseClient;
 use crate::raft_group_helpers;
-use crate::witness::Testimony;
+use crate::witness::{Testimony, Voiding};
 
 /// How often a batch that waits for the replica checks whether it may be acknowledged early now.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -42,6 +42,7 @@ pub struct ReplicaHandle {
     waker: ReplicaWaker,
     early_ack: watch::Sender<EarlyAck>,
     forecasts: mpsc::Sender<ForecastRequest>,
+    voiding: Voiding,
     /// The last position that a search waited for until it timed out.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
@@ -64,6 +65,7 @@ impl ReplicaHandle {
             waker,
             early_ack: watch::Sender::default(),
             forecasts,
+            voiding: Voiding::default(),
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
         }
@@ -108,6 +110,7 @@ impl ReplicaHandle {
         if !testimony.is_current(&map) {
             return None;
         }
+        let relied_on = self.voiding.relied_on(self.shard, challenge, &testimony, database).await?;
         let (request, forecast) = oneshot::channel();
         self.forecasts.send(request).await.ok()?;
         let (applied, mut forecast) = forecast.await.ok()?;
@@ -122,7 +125,9 @@ impl ReplicaHandle {
             if let Some(batch) = entry.and_then(|entry| postcard::from_bytes(&entry.data).ok()) {
                 forecast.apply(batch);
             }
-            let is_enough = !is_serving || forecast.is_caught_up();
+            let is_enough = !is_serving
+                || (forecast.is_caught_up()
+                    && relied_on.mark.is_none_or(|(of, mark)| forecast.has_reached(of, mark)));
             is_enough.then(|| map.member_nodes(ReplicaGroup::Shard(self.shard)))
         };
         self.group.attest(challenge, applied, judge).await;
