@@ -11,4 +11,4 @@ State: fixed
 
 **Test.** `postgres::relay_start::it_does_not_wait_for_a_client_that_has_stopped_reading`.
 
-**Cost.** The backend's buffer grows to hold the messages of one commit.
+**Cost.** The backend's buffer grows to hold the messages of one commit. That needed [a limit and a flush](postgres-buffered-client-output.md).

@@ -7,8 +7,12 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_int};
 use std::ptr::null;
 
-use pgrx::pg_guard;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::{pg_guard, pg_sys};
+
+/// Notices beyond this are left out. The buffer cannot grow past 1 GiB, and the error that says so
+/// would be a `PANIC` after the commit record.
+const MAX_NOTICE_BYTES: usize = 64 << 20;
 
 /// `PQcommMethods` of `libpq.h`, which pgrx does not cover.
 #[repr(C)]
@@ -29,10 +33,14 @@ unsafe extern "C" {
 thread_local! {
     static BLOCKING: Cell<*const Methods> = const { Cell::new(null()) };
     static NON_BLOCKING: Cell<Option<Methods>> = const { Cell::new(None) };
+    static NOTICE_BYTES: Cell<usize> = const { Cell::new(0) };
+    static HAS_ERROR: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Until this is dropped, messages that the client's socket has no room for stay in the backend's
-/// buffer. PostgreSQL sends them before it next says that it is ready for a query.
+/// buffer. PostgreSQL sends them before it next says that it is ready for a query. After an error it
+/// ignores a client's `Flush`, so dropping this then waits until they have been sent, unless the
+/// process is exiting.
 pub struct NonBlockingOutput(());
 
 impl NonBlockingOutput {
@@ -51,13 +59,25 @@ impl NonBlockingOutput {
 
 impl Drop for NonBlockingOutput {
     fn drop(&mut self) {
+        NOTICE_BYTES.set(0);
         // SAFETY: these are the methods that `begin` found.
-        unsafe { PqCommMethods = BLOCKING.replace(null()) }
+        unsafe {
+            PqCommMethods = BLOCKING.replace(null());
+            if HAS_ERROR.take() && !pg_sys::proc_exit_inprogress {
+                pg_guard_ffi_boundary(|| ((*PqCommMethods).flush)());
+            }
+        }
     }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length: usize) -> c_int {
+    match kind as u8 {
+        b'N' if NOTICE_BYTES.get() + length > MAX_NOTICE_BYTES => return 0,
+        b'N' => NOTICE_BYTES.set(NOTICE_BYTES.get() + length),
+        b'E' => HAS_ERROR.set(true),
+        _ => {}
+    }
     // SAFETY: the method gets our own arguments. It makes room in the buffer and then calls the
     // current `putmessage`, which must not be this one.
     unsafe {

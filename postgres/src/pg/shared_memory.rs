@@ -30,7 +30,8 @@ pub struct RelaySharedCounters {
 /// Keeps the next incarnation from beginning, while a writer of this one commits.
 pub struct IncarnationCommitFence {
     xid: &'static AtomicU64,
-    /// A client could otherwise keep the fence for good, by reading nothing.
+    /// A client could otherwise keep the fence for good, by reading nothing. Dropping this may
+    /// wait for the client, which is after the fence has been released.
     _output: NonBlockingOutput,
 }
 

@@ -1,6 +1,7 @@
 //! PostgreSQL as the database: what cannot be told as a script in `scenarios/postgres`.
 
 mod cleanup;
+mod client_output;
 mod concurrent_index_build;
 mod dev;
 mod health;
