@@ -205,6 +205,79 @@ fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Resul
     wait_until_listed(&cluster, &survivor)
 }
 
+#[test]
+fn the_nodes_do_not_follow_a_folder_that_a_copy_has_succeeded() -> Result<()> {
+    if !can_tell_folders_apart()? {
+        return Ok(());
+    }
+    let mut cluster = Cluster::options().stores(1).nodes(1).start()?;
+    let dir = cluster.process("store-1")?.dir.clone();
+    let [first, second] = ["first", "second"].map(|name| cluster.dir().join(name));
+    let heard = cluster.process("node-1")?.dir.join("store-addresses");
+    let heard_of_first = wait_for("the node to hear from the store", || Ok(fs::read(&heard)?))?;
+    let id = wait_for("the node to save its id", || saved_id(&cluster, "node-1"))?;
+    wait_for("the store to save its id", || saved_id(&cluster, "store-1"))?;
+
+    restart(&cluster, &["store-1"], |_| {
+        fs::rename(&dir, &first)?;
+        copy(&first, &dir)
+    })?;
+    wait_for("the node to hear from the copy", || {
+        ensure!(fs::read(&heard)? != heard_of_first);
+        Ok(())
+    })?;
+
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| {
+        fs::rename(&dir, &second)?;
+        Ok(fs::rename(&first, &dir)?)
+    })?;
+    // This commit waits for the node until it gives up on it.
+    wait_for("a commit", || {
+        cluster.sql()?.run("CREATE TABLE IF NOT EXISTS other (id bigint PRIMARY KEY)")
+    })?;
+    ensure!(saved_id(&cluster, "node-1")? == id, "the node has followed the old folder");
+    Ok(())
+}
+
+#[test]
+fn nodes_that_restart_stay_with_a_moved_store_although_a_copy_has_its_old_address() -> Result<()> {
+    if !can_tell_folders_apart()? {
+        return Ok(());
+    }
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let store = cluster.process("store-1")?.clone();
+    let nodes = ["node-1", "node-2", "node-3"];
+    let old_id = wait_for("the store to save its id", || saved_id(&cluster, "store-1"))?;
+
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| copy(&store.dir, &cluster.dir().join("twin-store-1")))?;
+    expect_service(&cluster, 1)?;
+    wait_for("the nodes to save the new id", || {
+        let id = saved_id(&cluster, "store-1")?;
+        ensure!(id != old_id);
+        for node in nodes {
+            ensure!(saved_id(&cluster, node)? == id);
+        }
+        Ok(())
+    })?;
+
+    cluster.start_twin("store-1", store.flag("--nodes")?, store.flag("--stores")?)?;
+    wait_for("the copy to lead", || {
+        let log = fs::read_to_string(cluster.dir().join("logs/twin-store-1.log"))?;
+        ensure!(log.contains("leading, as incarnation"));
+        Ok(())
+    })?;
+    restart(&cluster, &nodes, |_| Ok(()))?;
+    expect_service(&cluster, 2)
+}
+
+fn saved_id(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
+    Ok(fs::read(cluster.process(name)?.dir.join("cluster-id"))?[..16].to_vec())
+}
+
 /// Whether this system lets a store prove that it is no copy.
 fn can_tell_folders_apart() -> Result<bool> {
     let born = tempfile::tempdir()?.path().metadata()?.created();

@@ -7,6 +7,9 @@
 //!
 //! Such a store remembers the ids that it had, and sends its address to the nodes that still have one
 //! of them. They then meet it as if they had been configured with that address.
+//!
+//! The lock does not show that no copy has taken the store's place since. The nodes know that, because
+//! each store announces its folder. They follow only the folder that they last heard from.
 
 use std::fs::File;
 use std::io::Read;
@@ -22,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{ClusterId, ClusterIdentity, Sighting};
 use crate::discovery::DescribeCluster;
+use crate::store_addresses::StoreAddresses;
 use crate::{Cluster, Member, Network, Router, requests};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -38,6 +42,7 @@ pub struct FolderFingerprint([u8; 32]);
 #[derive(Serialize, Deserialize)]
 struct ForwardingAddress {
     store: Member,
+    folder: Option<FolderFingerprint>,
     former_ids: Vec<ClusterId>,
 }
 
@@ -72,12 +77,16 @@ impl FolderFingerprint {
 }
 
 /// Adds a node's handler.
-pub fn routes(router: Router, network: &Network) -> Router {
-    router.allow_by_address::<ForwardingAddress>().request_with(network, follow)
+pub fn routes(router: Router, network: &Network, heard: &StoreAddresses) -> Router {
+    let state = (network.clone(), heard.clone());
+    router.allow_by_address::<ForwardingAddress>().request_with(&state, follow)
 }
 
-async fn follow(network: Network, forwarding: ForwardingAddress) -> ForwardingReply {
-    let ForwardingAddress { store, former_ids } = forwarding;
+async fn follow(
+    (network, heard): (Network, StoreAddresses),
+    forwarding: ForwardingAddress,
+) -> ForwardingReply {
+    let ForwardingAddress { store, folder, former_ids } = forwarding;
     let Cluster { identity, stores, .. } = network.cluster();
     let is_former = |id: Option<ClusterId>| id.is_some_and(|id| former_ids.contains(&id));
     let own_id = identity.id().or_else(|| Some(identity.0.as_ref()?.saved.as_ref()?.id));
@@ -86,7 +95,12 @@ async fn follow(network: Network, forwarding: ForwardingAddress) -> ForwardingRe
     }
     match timeout(PROBE_TIMEOUT, network.call(store.id(), &DescribeCluster)).await {
         Ok(Ok(description)) if is_former(description.id) => return ForwardingReply::Replaced,
-        _ => network.learn(&store),
+        // This node may only have missed a restart of the machine, so the store does not give up.
+        _ if heard.was_last_in_another_folder(&store, folder) => {}
+        _ => {
+            identity.0.iter().for_each(|me| me.superseded_ids.lock().clone_from(&former_ids));
+            network.learn(&store);
+        }
     }
     ForwardingReply::Noted
 }
@@ -112,7 +126,8 @@ pub async fn keep_forwarding(network: &Network, me: &Member) {
             Sighting::Unaffiliated => true,
             Sighting::Untried | Sighting::Unreachable => false,
         });
-        let request = ForwardingAddress { store: me.clone(), former_ids };
+        let request =
+            ForwardingAddress { store: me.clone(), folder: member.fingerprint, former_ids };
         let calls = nodes.iter().map(|node| Network::call_at(&as_client, &node.address, &request));
         let mut replies = join_all(calls).await.into_iter().flatten();
         if replies.any(|reply| reply == ForwardingReply::Replaced) {

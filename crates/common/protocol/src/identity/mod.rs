@@ -35,6 +35,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Stores that have moved wait this long for the others, before a majority goes on without them.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that has followed its database to another address misses it for this many checks, which is
+/// 30 s, before it goes back to a copy at the old address.
+const CHECKS_BEFORE_GOING_BACK: u32 = 120;
 /// A node that was down for more of a store's moves than this must be given its address.
 const MAX_FORMER_IDS: usize = 16;
 
@@ -76,6 +79,8 @@ struct MemberIdentity {
     fingerprint: Option<FolderFingerprint>,
     /// For a store, the ids that it had before it moved, as far as it is certain to be no copy.
     former_ids: Mutex<Vec<ClusterId>>,
+    /// For a node, the former ids of the last such store that it has followed.
+    superseded_ids: Mutex<Vec<ClusterId>>,
     id: watch::Sender<Option<ClusterId>>,
     /// The id that the folder holds now.
     durable_id: Mutex<Option<ClusterId>>,
@@ -92,6 +97,7 @@ struct SavedIdentity {
     has_changed_address: bool,
     fingerprint: Option<FolderFingerprint>,
     former_ids: Vec<ClusterId>,
+    superseded_ids: Vec<ClusterId>,
 }
 
 /// Where a member was told that it and its cluster are.
@@ -148,6 +154,7 @@ impl ClusterIdentity {
             Some(saved) => saved.former_ids.clone(),
             None => Vec::new(),
         };
+        let superseded_ids = saved.as_ref().map_or(Vec::new(), |it| it.superseded_ids.clone());
         ClusterIdentity(Some(Arc::new(MemberIdentity {
             me: me.id(),
             is_store,
@@ -156,6 +163,7 @@ impl ClusterIdentity {
             location,
             fingerprint,
             former_ids: Mutex::new(former_ids),
+            superseded_ids: Mutex::new(superseded_ids),
             id: watch::Sender::new(id),
             durable_id: Mutex::new(id),
             claims_nodes: AtomicBool::new(has_moved),
@@ -183,6 +191,11 @@ impl ClusterIdentity {
     /// Whether this member's folder has ever been used at another address.
     pub(crate) fn has_changed_address(&self) -> bool {
         self.0.as_ref().is_some_and(|member| member.has_changed_address())
+    }
+
+    /// That of this member's folder, if it is a store.
+    pub(crate) fn fingerprint(&self) -> Option<FolderFingerprint> {
+        self.0.as_ref()?.fingerprint
     }
 
     pub(crate) fn affiliation(&self) -> Affiliation {
@@ -218,8 +231,12 @@ impl ClusterIdentity {
         let start = Instant::now();
         let mut next_warning = start + WARNING_INTERVAL;
         let mut saved = member.saved.clone();
+        let mut missed_checks = 0_u32;
         loop {
-            let choice = member.evidence(&network, &map, start).choose();
+            let evidence = member.evidence(&network, &map, start, missed_checks);
+            missed_checks =
+                if evidence.meets_own_database() { 0 } else { missed_checks.saturating_add(1) };
+            let choice = evidence.choose();
             let chosen = match choice {
                 Choice::Found => random_bytes().ok().map(ClusterId),
                 Choice::Take(id) => Some(id),
@@ -269,10 +286,17 @@ impl MemberIdentity {
             has_changed_address: self.has_changed_address(),
             fingerprint: self.fingerprint,
             former_ids: self.former_ids.lock().clone(),
+            superseded_ids: self.superseded_ids.lock().clone(),
         })
     }
 
-    fn evidence(&self, network: &Network, map: &CachedMap, start: Instant) -> Evidence {
+    fn evidence(
+        &self,
+        network: &Network,
+        map: &CachedMap,
+        start: Instant,
+        missed_checks: u32,
+    ) -> Evidence {
         let mut stores = network.cluster().stores.clone();
         stores.sort_by(|a, b| a.name.cmp(&b.name));
         let sightings = |members: &[Member]| {
@@ -288,6 +312,8 @@ impl MemberIdentity {
             caller: *self.caller.lock(),
             has_indexes: !map.get().routings.is_empty(),
             has_waited: start.elapsed() >= STORE_TIMEOUT,
+            superseded_ids: self.superseded_ids.lock().clone(),
+            has_long_missed_database: missed_checks >= CHECKS_BEFORE_GOING_BACK,
         }
     }
 }
