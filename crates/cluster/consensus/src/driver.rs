@@ -31,8 +31,8 @@ use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, Fet
 use crate::events::{CheckpointImport, Event, EventSender};
 use crate::log_store::{LogChange, LogFailure};
 use crate::member::{
-    Attestation, CheckpointRequest, LogId, Member, MessageEnvelope, Proposal, ReadIndexWaiter,
-    TICK_MS,
+    Attestation, CheckpointOrigin, CheckpointRequest, History, LogId, Member, MessageEnvelope,
+    Proposal, ReadIndexWaiter, TICK_MS,
 };
 use crate::types::{Challenge, Entry, GroupId, Progress, Status};
 
@@ -88,7 +88,8 @@ pub enum RaftGroupCommand {
     Checkpointed(u64),
     SetTargetMembers(Vec<MemberId>),
     Progress(oneshot::Sender<Progress>),
-    RestartAfter { index: u64, epoch: u64 },
+    MayInstall(History, oneshot::Sender<bool>),
+    RestartAfter { origin: CheckpointOrigin, epoch: u64 },
     Abstain(bool),
     AcceptLoss,
     Challenge(oneshot::Sender<Challenge>),
@@ -96,7 +97,7 @@ pub enum RaftGroupCommand {
     Attest(Challenge, Attestation),
     MadeRoom,
     Fetched { files: FetchedCheckpoint, replaces: bool },
-    Imported(Option<u64>),
+    Imported(Option<CheckpointOrigin>),
     Synced,
 }
 
@@ -171,13 +172,16 @@ impl RunningMember {
             RaftGroupCommand::Checkpointed(index) => self.member.checkpointed(index),
             RaftGroupCommand::SetTargetMembers(members) => self.member.set_target_members(members),
             RaftGroupCommand::Progress(reply) => drop(reply.send(self.member.progress())),
-            RaftGroupCommand::RestartAfter { index, epoch } => {
-                self.member.restart_after(index);
+            RaftGroupCommand::MayInstall(history, reply) => {
+                _ = reply.send(self.member.may_install(&history))
+            }
+            RaftGroupCommand::RestartAfter { origin, epoch } => {
+                self.member.restart_after(origin.clone());
                 self.event_sender.epoch = epoch;
                 // If the new state still needs an import, the member will ask again.
                 if let Some(import) = self.fetching.take_if(|_| !self.installing) {
                     import.abort();
-                    self.member.imported(Some(index));
+                    self.member.imported(Some(origin));
                 }
             }
             RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
@@ -190,16 +194,24 @@ impl RunningMember {
                 self.member.attest(challenge, attestation)
             }
             RaftGroupCommand::MadeRoom => {}
+            RaftGroupCommand::Fetched { files, .. }
+                if !self.member.may_install(&files.origin.history) =>
+            {
+                self.call(RaftGroupCommand::Imported(None), inbox)
+            }
             RaftGroupCommand::Fetched { files, replaces } => {
                 let inbox = inbox.clone();
                 let join_id = self.join_id;
-                let report = move |index| inbox.call(join_id, RaftGroupCommand::Imported(index));
+                let origin = files.origin.clone();
+                let report = move |is_done: bool| {
+                    inbox.call(join_id, RaftGroupCommand::Imported(is_done.then_some(origin)))
+                };
                 self.event_sender
                     .push(Event::Import(CheckpointImport::new(files, replaces, report)));
                 self.installing = true;
             }
-            RaftGroupCommand::Imported(index) => {
-                self.member.imported(index);
+            RaftGroupCommand::Imported(origin) => {
+                self.member.imported(origin);
                 (self.fetching, self.installing) = (None, false);
             }
             RaftGroupCommand::Synced => self.member.synced(),
@@ -328,8 +340,12 @@ impl RaftDriver {
                     }
                 }
             }
-            DriverInput::Export(group, export) => {
-                if let Some(running) = self.groups.get(&group).filter(|it| it.member.may_export()) {
+            DriverInput::Export(group, mut export) => {
+                if let Some(running) = self.groups.get(&group)
+                    && running.member.may_export()
+                    && !running.installing
+                {
+                    export.history = running.member.checkpoint_history();
                     running.event_sender.push(Event::Export(export));
                 }
             }

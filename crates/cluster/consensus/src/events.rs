@@ -39,18 +39,18 @@ pub struct CheckpointImport {
 }
 
 /// Reports how an import ended, exactly once.
-struct CheckpointImportReporter(Option<Box<dyn FnOnce(Option<u64>) + Send + Sync>>);
+struct CheckpointImportReporter(Option<Box<dyn FnOnce(bool) + Send + Sync>>);
 
 impl CheckpointImport {
     pub(crate) fn new(
         files: FetchedCheckpoint,
         replaces: bool,
-        report: impl FnOnce(Option<u64>) + Send + Sync + 'static,
+        report: impl FnOnce(bool) + Send + Sync + 'static,
     ) -> Self {
         let outcome = CheckpointImportReporter(Some(Box::new(report)));
         CheckpointImport {
             dir: files.dir.clone(),
-            index: files.index,
+            index: files.origin.index,
             replaces,
             _files: files,
             outcome,
@@ -60,26 +60,27 @@ impl CheckpointImport {
     /// Reports that the checkpoint is durably installed, or that the state was already past it.
     /// Delivery continues from the state that the caller now has.
     pub fn done(mut self) {
-        self.outcome.report(Some(self.index));
+        self.outcome.report(true);
     }
 }
 
 impl CheckpointImportReporter {
-    fn report(&mut self, index: Option<u64>) {
+    fn report(&mut self, is_done: bool) {
         if let Some(report) = self.0.take() {
-            report(index);
+            report(is_done);
         }
     }
 }
 
 impl Drop for CheckpointImportReporter {
     fn drop(&mut self) {
-        self.report(None);
+        self.report(false);
     }
 }
 
 /// The driver's end of the queue. The *epoch* increases when the caller asks for entries from
-/// another index, and queued entries of earlier epochs are discarded.
+/// another index. Queued entries and exports of earlier epochs are discarded, since they were meant
+/// for the state that it has replaced.
 pub struct EventSender {
     queue: mpsc::Sender<(u64, Event)>,
     wants_room: Arc<AtomicBool>,
@@ -124,7 +125,7 @@ impl EventReceiver {
             if self.wants_room.swap(false, SeqCst) {
                 made_room();
             }
-            if epoch == self.epoch || !matches!(event, Event::Committed(_)) {
+            if epoch == self.epoch || matches!(event, Event::Import(_)) {
                 return Some(event);
             }
         }

@@ -10,7 +10,7 @@ use tokio::sync::{oneshot, watch};
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
 use crate::driver::{DriverInbox, GroupJoinId, RaftGroupCommand};
 use crate::events::{Event, EventReceiver};
-use crate::member::{Attestation, LogId, Proposal};
+use crate::member::{Attestation, CheckpointOrigin, LogId, Proposal};
 use crate::types::{
     Challenge, Entry, Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status,
 };
@@ -197,11 +197,18 @@ impl Group {
         }
     }
 
-    /// Copies the checkpoint of the member `from`. A caller that installs it then calls
-    /// [`Events::restart_after`]. No other copy of the group begins until the result is dropped,
-    /// because installing this one will probably make the other unnecessary.
+    /// Copies the checkpoint of the member `from`, unless it is of another history. A caller that
+    /// installs it then calls [`Events::restart_after`]. No other copy of the group begins until the
+    /// result is dropped, because installing this one will probably make the other unnecessary.
     pub async fn fetch(&self, from: MemberId) -> Result<FetchedCheckpoint, Error> {
-        self.fetcher.fetch_exclusively(from, self.join_id.group, 0).await
+        let fetched = self.fetcher.fetch_exclusively(from, self.join_id.group, 0).await?;
+        let (reply, may_install) = oneshot::channel();
+        let history = fetched.origin.history.clone();
+        self.inbox.call(self.join_id, RaftGroupCommand::MayInstall(history, reply));
+        match may_install.await {
+            Ok(true) => Ok(fetched),
+            _ => Err(self.fetcher.error(from, "it is of another history")),
+        }
     }
 }
 
@@ -212,11 +219,11 @@ impl Events {
         self.event_receiver.next(|| inbox.call(*join_id, RaftGroupCommand::MadeRoom)).await
     }
 
-    /// Says that the caller has durably replaced its state with one at `index`, earlier or later.
+    /// Says that the caller has durably replaced its state with a checkpoint, earlier or later.
     /// The next entry follows that. If the log was compacted beyond it, an import comes first.
-    pub fn restart_after(&mut self, index: u64) {
+    pub fn restart_after(&mut self, origin: CheckpointOrigin) {
         self.event_receiver.epoch += 1;
-        let call = RaftGroupCommand::RestartAfter { index, epoch: self.event_receiver.epoch };
+        let call = RaftGroupCommand::RestartAfter { origin, epoch: self.event_receiver.epoch };
         self.group.inbox.call(self.group.join_id, call);
     }
 }

@@ -35,7 +35,7 @@ pub use consensus::Consensus;
 pub use events::{CheckpointImport, Event};
 pub use group::{Events, Group};
 pub use log_store::LogFailure;
-pub use member::Lineage;
+pub use member::{CheckpointOrigin, Lineage};
 pub use types::{
     Challenge, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError,
     ReadIndex, StartMode, Status,

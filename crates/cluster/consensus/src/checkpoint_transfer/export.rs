@@ -19,6 +19,7 @@ use super::messages::{
 };
 use super::temp_dir::TempDir;
 use super::throttle::Throttle;
+use crate::member::History;
 use crate::types::GroupId;
 
 /// More peers than this wait their turn.
@@ -29,6 +30,8 @@ const MAX_CONCURRENT_TRANSFERS: usize = 16;
 pub struct CheckpointExportRequest {
     parent: PathBuf,
     at_least: u64,
+    /// That of the caller's state when it receives this.
+    pub(crate) history: History,
     slot: Option<OwnedSemaphorePermit>,
     reply: oneshot::Sender<io::Result<OfferedCheckpoint>>,
 }
@@ -59,7 +62,7 @@ impl CheckpointExportRequest {
     /// Offers the checkpoint at `index`. Its `files` must never change, and must have distinct
     /// names of letters, digits and `._-`. They may be deleted as soon as this returns.
     pub fn provide(self, index: u64, files: &[PathBuf]) {
-        let _ = self.reply.send(hold(&self.parent, self.slot, index, files));
+        let _ = self.reply.send(hold(&self.parent, self.slot, index, self.history, files));
     }
 }
 
@@ -67,10 +70,11 @@ fn hold(
     parent: &Path,
     slot: Option<OwnedSemaphorePermit>,
     index: u64,
+    history: History,
     files: &[PathBuf],
 ) -> io::Result<OfferedCheckpoint> {
     let links = TempDir::new(parent)?;
-    let mut offer = CheckpointOffer { transfer: rand::random(), index, files: Vec::new() };
+    let mut offer = CheckpointOffer { transfer: rand::random(), index, history, files: Vec::new() };
     for file in files {
         let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let link = links.path().join(&name);
@@ -126,7 +130,8 @@ impl CheckpointExporter {
                 false => Some(self.slots.clone().acquire_owned().await.ok()?),
             };
             let (reply, provided) = oneshot::channel();
-            ask(group, CheckpointExportRequest { parent: self.dir.clone(), at_least, slot, reply });
+            let (parent, history) = (self.dir.clone(), History::default());
+            ask(group, CheckpointExportRequest { parent, at_least, history, slot, reply });
             provided.await.ok()
         };
         let Ok(Some(held)) = timeout(self.timeouts.provide, providing).await else {

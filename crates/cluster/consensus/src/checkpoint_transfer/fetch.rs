@@ -24,6 +24,7 @@ use super::messages::{
 };
 use super::temp_dir::TempDir;
 use super::throttle::Throttle;
+use crate::member::CheckpointOrigin;
 use crate::types::{Error, GroupId};
 
 /// Transfers share connections and disks with the log, so only a few run at once.
@@ -39,8 +40,8 @@ type FetchError = Box<dyn std::error::Error + Send + Sync>;
 pub struct FetchedCheckpoint {
     /// Holds its files, already synced. They may be moved; what is left is deleted on drop.
     pub dir: PathBuf,
-    /// The last entry that it includes.
-    pub index: u64,
+    /// Which entries it includes.
+    pub origin: CheckpointOrigin,
     _temp_dir: TempDir,
     /// While this is held, no other copy of the group begins.
     group_permit: Option<OwnedSemaphorePermit>,
@@ -103,10 +104,12 @@ impl CheckpointFetcher {
         group: GroupId,
         at_least: u64,
     ) -> Result<FetchedCheckpoint, Error> {
-        self.pull(from, OpenTransfer { group, at_least }).await.map_err(|problem| Error::Fetch {
-            peer: self.network.name_of(from),
-            reason: problem.to_string(),
-        })
+        let fetched = self.pull(from, OpenTransfer { group, at_least }).await;
+        fetched.map_err(|problem| self.error(from, &problem.to_string()))
+    }
+
+    pub fn error(&self, from: MemberId, reason: &str) -> Error {
+        Error::Fetch { peer: self.network.name_of(from), reason: reason.into() }
     }
 
     async fn pull(
@@ -120,7 +123,7 @@ impl CheckpointFetcher {
         let _slot = if is_urgent { None } else { Some(self.slots.acquire().await?) };
         let offer = call(&peer, &open, self.timeouts.provide + self.timeouts.chunk).await?;
         let transfer = ActiveTransfer { peer, offer, is_urgent };
-        let CheckpointOffer { index, files, .. } = &transfer.offer;
+        let CheckpointOffer { index, history, files, .. } = &transfer.offer;
         transfer.offer.check()?;
         if *index < open.at_least {
             return Err(format!("it reaches entry {index}, and {} is needed", open.at_least).into());
@@ -132,7 +135,7 @@ impl CheckpointFetcher {
         File::open(temp_dir.path()).await?.sync_all().await?;
         Ok(FetchedCheckpoint {
             dir: temp_dir.path().into(),
-            index: *index,
+            origin: CheckpointOrigin { index: *index, history: history.clone() },
             _temp_dir: temp_dir,
             group_permit: Some(group_permit),
         })

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{Message, requests};
 
+use crate::member::History;
 use crate::types::GroupId;
 
 pub const CHUNK_BYTES: u64 = 256 << 10;
@@ -41,6 +42,7 @@ pub struct OpenTransfer {
 pub struct CheckpointOffer {
     pub transfer: u64,
     pub index: u64,
+    pub history: History,
     pub files: Vec<OfferedFile>,
 }
 
@@ -123,7 +125,8 @@ mod tests {
 
     fn check(names: &[&str]) -> Result<(), String> {
         let file = |name: &&str| OfferedFile { name: name.to_string(), size_bytes: 1 };
-        CheckpointOffer { transfer: 0, index: 1, files: names.iter().map(file).collect() }.check()
+        let files = names.iter().map(file).collect();
+        CheckpointOffer { transfer: 0, index: 1, history: History::default(), files }.check()
     }
 
     #[test]

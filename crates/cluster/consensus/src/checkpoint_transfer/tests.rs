@@ -75,7 +75,7 @@ impl TransferFixture {
     {
         let offer = |_: OpenTransfer| async {
             let files = vec![OfferedFile { name: "zeros".into(), size_bytes: FILE_BYTES }];
-            Ok(CheckpointOffer { transfer: 0, index: 9, files })
+            Ok(CheckpointOffer { transfer: 0, index: 9, history: Default::default(), files })
         };
         self.serve(Router::default().request(offer).request(move |read: ReadChunk| {
             let data = vec![0; (FILE_BYTES - read.offset_bytes).min(CHUNK_BYTES) as usize];

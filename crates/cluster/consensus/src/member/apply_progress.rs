@@ -16,13 +16,15 @@
 //!   entries. So is one whose last entry a leader overwrites in the log.
 //!
 //! A group that has a witness can abandon committed entries (see `rejoin.rs`), so there a peer's
-//! checkpoint is replaced too if a later leader lacks its last entry.
+//! checkpoint proves nothing, whoever has asked for it. It comes with its source's history, and is
+//! refused if that conflicts with the log's. Otherwise it is in doubt until the log is committed as
+//! far, and is replaced if a leader, or then the log, lacks its last entry.
 
 use rand::seq::IndexedRandom;
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::{MemberId, Membership};
 
-use super::history::{Lineage, TermStart};
+use super::history::{History, Lineage};
 use super::log::GroupLog;
 use super::wire::{LogId, RaftMessage};
 use super::{BATCH_BYTES, Member};
@@ -44,6 +46,15 @@ pub struct CheckpointRequest {
     pub replaces: bool,
 }
 
+/// What identifies the entries in a peer's checkpoint.
+#[derive(Clone, Debug)]
+pub struct CheckpointOrigin {
+    /// The last entry that it includes.
+    pub index: u64,
+    /// The history of a log that has that entry.
+    pub history: History,
+}
+
 pub struct ApplyProgress {
     /// Everything up to this index has been delivered to the caller, or is in its checkpoint.
     delivered: u64,
@@ -56,20 +67,18 @@ pub struct ApplyProgress {
     import: CheckpointImportState,
     /// Whether the import that is running replaces the caller's state whatever its index.
     is_replacing: bool,
-    /// The lineage that the source of the last import had shown, if the group has a witness.
-    source: Option<Lineage>,
     standing: CheckpointStanding,
 }
 
-/// Whether the checkpoint that the caller started with is of the log's history.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Whether the caller's checkpoint is of the log's history.
+#[derive(PartialEq, Eq)]
 enum CheckpointStanding {
     /// It is, or it has been replaced since.
     Proven,
     /// It is taken to be, for as long as the log keeps the entry at its index.
     Assumed,
-    /// It is a peer's, whose last entry is of the term that begins so.
-    Imported(TermStart),
+    /// It is a peer's, of this history, and the log is not yet committed as far.
+    Imported(History),
     Unknown,
 }
 
@@ -132,7 +141,6 @@ impl ApplyProgress {
             awaited_base: 0,
             import: CheckpointImportState::Idle(0),
             is_replacing: false,
-            source: None,
             standing,
         }
     }
@@ -150,7 +158,12 @@ impl Member {
     /// Whether [`Member::take_committed`] has anything to give.
     pub fn has_committed(&self) -> bool {
         let deliverable = self.raft.raft_log.first_index() - 1..self.deliverable();
-        deliverable.contains(&self.applied.delivered) && !self.is_foreign
+        deliverable.contains(&self.applied.delivered)
+            && !self.is_foreign
+            && matches!(
+                self.applied.standing,
+                CheckpointStanding::Proven | CheckpointStanding::Assumed
+            )
     }
 
     /// The next entries for the caller. Call it only just after a flush.
@@ -181,24 +194,46 @@ impl Member {
         self.applied.checkpointed = self.applied.checkpointed.max(index);
     }
 
-    /// Records that the caller has replaced its state with a checkpoint at `index`, earlier or
-    /// later.
-    pub fn restart_after(&mut self, index: u64) {
-        (self.applied.delivered, self.applied.checkpointed) = (index, index);
-        self.applied.standing = CheckpointStanding::Proven;
+    /// The history that goes with the caller's checkpoint to a peer.
+    pub fn checkpoint_history(&self) -> History {
+        match &self.applied.standing {
+            CheckpointStanding::Imported(history) => history.clone(),
+            _ => self.history(),
+        }
     }
 
-    /// Ends an import: the caller's state has reached `index`, or the attempt failed.
-    pub fn imported(&mut self, index: Option<u64>) {
+    /// Records that the caller has replaced its state with a peer's checkpoint, earlier or later.
+    pub fn restart_after(&mut self, CheckpointOrigin { index, history }: CheckpointOrigin) {
+        (self.applied.delivered, self.applied.checkpointed) = (index, index);
+        self.applied.standing = match self.options.has_witness {
+            true => CheckpointStanding::Imported(history),
+            false => CheckpointStanding::Proven,
+        };
+    }
+
+    /// Ends an import: the caller's state has reached this checkpoint, or the attempt failed.
+    pub fn imported(&mut self, origin: Option<CheckpointOrigin>) {
         self.applied.import =
-            CheckpointImportState::Idle(if index.is_some() { 0 } else { RETRY_TICKS });
+            CheckpointImportState::Idle(if origin.is_some() { 0 } else { RETRY_TICKS });
         let was_replacing = std::mem::take(&mut self.applied.is_replacing);
-        if let Some(index) = index.filter(|&index| was_replacing || index > self.applied.delivered)
+        if let Some(origin) = origin.filter(|it| was_replacing || it.index > self.applied.delivered)
         {
-            self.restart_after(index);
-            if let Some(start) = self.applied.source.take().and_then(|it| it.start_of(index)) {
-                self.applied.standing = CheckpointStanding::Imported(start);
-            }
+            self.restart_after(origin);
+        }
+    }
+
+    /// Compares a peer's checkpoint with the log, once that is committed as far.
+    pub(super) fn compare_checkpoint(&mut self) {
+        let CheckpointStanding::Imported(history) = &self.applied.standing else { return };
+        let index = self.applied.delivered;
+        if index > self.raft.raft_log.committed {
+            return;
+        }
+        if self.lineage().continues(&history.lineage, index) {
+            self.applied.standing = CheckpointStanding::Proven;
+        } else {
+            self.applied.standing = CheckpointStanding::Unknown;
+            self.step_down();
         }
     }
 
@@ -226,9 +261,9 @@ impl Member {
             }
             _ => return false,
         };
-        let is_abandoned = match self.applied.standing {
-            CheckpointStanding::Imported(start) if index > log.committed => {
-                self.shown_lineage(leader).is_some_and(|it| it.start_of(index) != Some(start))
+        let is_abandoned = match &self.applied.standing {
+            CheckpointStanding::Imported(history) => {
+                self.shown_lineage(leader).is_some_and(|it| !it.continues(&history.lineage, index))
             }
             _ => false,
         };
@@ -311,8 +346,6 @@ impl Member {
             self.applied.import = CheckpointImportState::Running;
             let replaces = self.applied.must_be_replaced();
             self.applied.is_replacing = replaces;
-            self.applied.source =
-                self.shown_lineage(from).filter(|_| self.options.has_witness).cloned();
             self.effects.checkpoint_request = Some(CheckpointRequest { from, at_least, replaces });
         }
     }

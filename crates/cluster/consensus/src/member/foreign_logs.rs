@@ -143,7 +143,12 @@ impl Member {
         }
     }
 
-    /// Whether a peer may copy the caller's checkpoint, which it cannot check by itself.
+    /// Whether the caller may install a peer's checkpoint that came with this history.
+    pub fn may_install(&self, history: &History) -> bool {
+        !self.options.has_witness || history.is_well_formed() && !conflict(&self.history(), history)
+    }
+
+    /// Whether a peer may copy the caller's checkpoint.
     pub fn may_export(&self) -> bool {
         self.rejoin.min_term().is_some()
             && !self.applied.must_be_replaced()

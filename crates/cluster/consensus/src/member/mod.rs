@@ -43,7 +43,7 @@ use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
 use self::apply_progress::ApplyProgress;
-pub use self::apply_progress::CheckpointRequest;
+pub use self::apply_progress::{CheckpointOrigin, CheckpointRequest};
 use self::conf_change::DesiredMembership;
 use self::election::ElectionTimer;
 use self::foreign_logs::ComparedLog;
@@ -305,6 +305,7 @@ impl Member {
 
     /// Ends a turn.
     pub fn flush(&mut self) -> MemberEffects {
+        self.compare_checkpoint();
         self.flush_rejections();
         self.flush_leader();
         self.flush_log();

@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use futures::future::join_all;
 use harness::{GROUP, Harness, read_checkpoint, until};
-use snapdex_consensus::{Error, Event, Events, GroupId, ProposeError, StartMode};
+use snapdex_consensus::{CheckpointOrigin, Error, Event, Events, GroupId, ProposeError, StartMode};
 
 const SLACK: u64 = 16 << 20;
 const OTHER: GroupId = GroupId(8);
@@ -228,7 +228,7 @@ async fn a_caller_can_fetch_a_peers_checkpoint() {
     assert!(matches!(group.fetch(peer).await, Err(Error::Fetch { .. })), "it has no file yet");
     let index = harness.process(1).state.lock().checkpoint();
     let fetched = group.fetch(peer).await.unwrap();
-    assert_eq!(fetched.index, index);
+    assert_eq!(fetched.origin.index, index);
     assert!(
         read_checkpoint(&fetched.dir.join("state"))
             == read_checkpoint(&harness.dir(1).join("state"))
@@ -269,7 +269,7 @@ async fn a_slow_caller_holds_nothing_up_and_can_go_back() {
     }
     assert_eq!(indexes_up_to(&mut events, 31).await, Vec::from_iter(1..=31));
     group.propose("x".into(), None).await.unwrap();
-    events.restart_after(10);
+    events.restart_after(CheckpointOrigin { index: 10, history: Default::default() });
     assert_eq!(indexes_up_to(&mut events, 32).await, Vec::from_iter(11..=32));
 }
 

@@ -6,6 +6,7 @@ use snapdex_protocol::status::RejoinObstacle;
 use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
+use crate::member::CheckpointOrigin;
 use crate::member::wire::{LogId, MessageBody};
 
 /// A quiet group of three that joins as the stores do.
@@ -300,7 +301,8 @@ fn a_member_says_when_its_checkpoint_is_from_before_its_log_begins() {
     checkpoint_all(&mut world);
     let member = world.member(C).unwrap();
     assert!(!member.status().needs_checkpoint);
-    member.restart_after(member.progress().base - 1);
+    let index = member.progress().base - 1;
+    member.restart_after(CheckpointOrigin { index, history: member.history() });
     assert!(member.status().needs_checkpoint);
 }
 
@@ -310,6 +312,6 @@ fn a_member_says_when_its_log_ends_before_the_leaders_begins() {
     let member = world.member(C).unwrap();
     let base = LogId { term: member.status().term, index: member.raft.raft_log.last_index() + 5 };
     assert!(!member.can_skip_to(id(A), base) && member.status().needs_checkpoint);
-    member.imported(Some(base.index));
+    member.imported(Some(CheckpointOrigin { index: base.index, history: member.history() }));
     assert!(!member.status().needs_checkpoint);
 }

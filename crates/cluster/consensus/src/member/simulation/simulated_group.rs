@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use snapdex_protocol::MemberId;
@@ -11,7 +12,8 @@ use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
 use crate::member::wire::{MessageBody, PartnerPromiseMessage};
 use crate::member::{
-    Attestation, CheckpointRequest, Member, MemberConfig, MessageEnvelope, TICK_MS,
+    Attestation, CheckpointOrigin, CheckpointRequest, Lineage, Member, MemberConfig,
+    MessageEnvelope, TICK_MS,
 };
 use crate::types::{Options, StartMode};
 
@@ -425,15 +427,32 @@ impl SimulatedGroup {
             return;
         };
         let have = process.state.len();
-        let peer = &self.machines[place(from)];
-        let Disk { checkpoint, lineage, .. } = peer.disk.lock().clone();
-        let may_export = peer.process.as_ref().is_some_and(|it| it.member.may_export());
-        let index = Some(checkpoint.len() as u64).filter(|&i| i >= at_least && may_export);
-        if index.is_some() && (replaces || checkpoint.len() > have) {
-            self.machines[at].install(checkpoint, lineage);
-            self.imports += 1;
-        }
-        self.member(at).unwrap().imported(index);
+        let fetched = self.fetch(at, place(from)).filter(|(origin, ..)| origin.index >= at_least);
+        let origin = fetched.map(|(origin, checkpoint, lineage)| {
+            if replaces || checkpoint.len() > have {
+                self.machines[at].install(checkpoint, lineage);
+                self.imports += 1;
+            }
+            origin
+        });
+        self.member(at).unwrap().imported(origin);
+    }
+
+    /// Has a caller copy a peer of its own accord, as a replica does that repairs itself. Returns
+    /// whether it could.
+    pub fn copy_peer(&mut self, at: usize, from: usize) -> bool {
+        let Some((origin, checkpoint, lineage)) = self.fetch(at, from) else { return false };
+        self.machines[at].install(checkpoint, lineage);
+        self.member(at).unwrap().restart_after(origin);
+        true
+    }
+
+    fn fetch(&self, at: usize, from: usize) -> Option<(CheckpointOrigin, Vec<Bytes>, Lineage)> {
+        let member = |at: usize| Some(&self.machines[at].process.as_ref()?.member);
+        let history = member(from).filter(|it| it.may_export())?.checkpoint_history();
+        let Disk { checkpoint, lineage, .. } = self.disk(from);
+        let origin = CheckpointOrigin { index: checkpoint.len() as u64, history };
+        member(at)?.may_install(&origin.history).then_some((origin, checkpoint, lineage))
     }
 
     /// The witness is the client, which relies on every proposal that was acknowledged.

@@ -268,3 +268,58 @@ fn a_checkpoint_of_a_leader_that_is_then_left_out_is_replaced() {
     world.commit();
     world.recover();
 }
+
+/// A has a checkpoint of entries that B has forgotten, and that B and C are about to go on without.
+fn with_an_abandoned_checkpoint() -> SimulatedGroup {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    world.commit();
+    world.run(1);
+    split(&mut world, &[&[A, B]]);
+    commit_unwitnessed(&mut world);
+    world.machines[A].checkpoint();
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world
+}
+
+#[test]
+fn a_caller_cannot_copy_a_peer_that_was_left_out() {
+    let mut world = with_an_abandoned_checkpoint();
+    (0..5).for_each(|_| _ = world.commit());
+    world.run(1);
+    world.copy_peer(B, A);
+    // Nothing on its disk would show where the checkpoint came from.
+    restart(&mut world, B);
+    world.recover();
+}
+
+#[test]
+fn a_copy_of_a_peer_that_is_then_left_out_is_replaced() {
+    let mut world = with_an_abandoned_checkpoint();
+    assert!(world.copy_peer(B, A));
+    world.machines[C].checkpoint();
+    world.commit();
+    world.recover();
+}
+
+/// A deposed leader copies A, and is then elected again with the entries that A had overwritten.
+#[test]
+fn a_leader_whose_log_contradicts_its_copy_of_a_peer_has_it_replaced() {
+    let mut world = witnessed(3);
+    split(&mut world, &[&[B, C]]);
+    world.run_until(|world| world.leads(B) || world.leads(C));
+    world.run(1);
+    let (old, other) = if world.leads(B) { (B, C) } else { (C, B) };
+    let yesterday = world.disk(other);
+    split(&mut world, &[&[A, other]]);
+    (0..10).for_each(|_| world.propose(old));
+    world.run(5);
+    world.checker.lose_disk_with_witness();
+    world.machines[A].checkpoint();
+    assert!(world.copy_peer(old, A));
+    world.restart_with(other, yesterday);
+    split(&mut world, &[&[B, C]]);
+    world.commit();
+    world.recover();
+}

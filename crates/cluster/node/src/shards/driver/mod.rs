@@ -427,7 +427,7 @@ impl ReplicaDriver {
             tokio::select! {
                 fetched = &mut fetching => {
                     if let Ok(fetched) = fetched && self.install(&fetched.dir).await? {
-                        events.restart_after(self.replica.log_index());
+                        events.restart_after(fetched.origin.clone());
                     }
                     break;
                 }

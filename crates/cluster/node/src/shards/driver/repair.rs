@@ -114,7 +114,6 @@ impl ReplicaDriver {
         self.publish();
         while self.jobs.join_next().await.is_some() {}
         while !self.try_copy_from_peer(events).await? {}
-        events.restart_after(self.replica.log_index());
         self.damage = None;
         self.follow_disk();
         Ok(())
@@ -134,8 +133,11 @@ impl ReplicaDriver {
         loop {
             tokio::select! {
                 fetched = &mut fetching => match fetched {
-                    Some(fetched) => return self.install(&fetched.dir).await,
-                    None => return Ok(false),
+                    Some(fetched) if self.install(&fetched.dir).await? => {
+                        events.restart_after(fetched.origin.clone());
+                        return Ok(true);
+                    }
+                    _ => return Ok(false),
                 },
                 event = events.next() => drop(event.context("its Raft group has stopped")?),
             }
