@@ -1,7 +1,7 @@
-# The map keeps a membership that its group has abandoned
+# The map kept a membership that its group had abandoned
 
 Harm: hang
-State: open
+State: fixed
 
 **How it showed.** A and B commit a change of membership, and the map hears of it. B is rolled back, and goes on with C by an attestation while A is silent, so the change is lost.
 In 2 of 4,000 seeds of the consensus simulation, the group's later changes then all had lower indexes than the lost one, or the same. A model of placement shows what follows: if the lost membership has
@@ -9,9 +9,10 @@ a node that is to leave, that move never ends, and the shard makes no other. Com
 
 **Cause.** The witness does not rely on changes of membership, but the map keeps whichever has the highest index, and hands it to members that start.
 
-**Fix.** None. Ordering memberships by their terms would mend those two seeds, but not a group that makes no further change, nor one whose terms have gone back. The leader should log its membership again
-whenever the map's is not in its log, once that log is longer. Rebuilding the index ends a shard's move.
+**Fix.** Each member is told the membership that the map has. A leader whose own is different, and has no higher index, logs its own again after that index. If its log is too short, it first adds empty entries.
+The map and the members that it starts then take the leader's by their usual rule. The rules for voting are unchanged.
+Ordering memberships by their terms would not have helped a group that makes no further change, nor one whose terms have gone back.
 
-**Test.** `a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows`, in placement's tests, is expected to fail.
+**Test.** `a_leader_supersedes_a_membership_that_the_group_has_abandoned`, and `a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows` for placement's model. The consensus simulation's checker now keeps the highest index, as the map does.
 
-**Cost.** None.
+**Cost.** As many empty entries as were abandoned, at up to 1,024 a tick. The group makes no other change of membership meanwhile.

@@ -5,13 +5,18 @@ State: partly fixed
 
 **How it showed.** B is rolled back while A is silent, and rejoins with C. A returns, is elected, and B copies its checkpoint. C is elected before B has gone on from there.
 B then logged and acknowledged C's entries, but applied none up to the checkpoint's index, so its state differed from its peers' for good. It took 3 of 24,000 runs of the consensus simulation.
-A shard's marks should keep such a replica from answering, which was not tried.
+A replica that repairs itself, or has fallen behind the feed, copies any peer, and came to the same harm even if that peer was already known to be of another history.
+
+By the code, it gives no wrong answer: both histories log the same numbered changes, a replica applies them only without gaps, and it answers only once it has reached each commit's mark. So it stops at the gap. That was not tried in a real cluster.
 
 **Cause.** A peer's checkpoint counted as proven, since it holds only committed entries. With a witness, those can be abandoned.
 
-**Fix.** The member notes the term of the checkpoint's last entry, from the lineage that its source has shown. Until its own log is committed that far, it replaces the checkpoint if a leader's lineage has another term there.
-A replica that repairs itself, or has fallen behind the feed, copies any peer, and that copy is not compared. No run has shown harm from that.
+**Fix.** Every checkpoint is offered with its source's history, and is refused if that conflicts with the copier's log. Otherwise it is in doubt until that log is committed as far, and is replaced if a leader or the log lacks its last entry.
 
-**Test.** `a_checkpoint_of_a_leader_that_is_then_left_out_is_replaced`.
+The doubt is not saved. That matters only if the copier's log has another, uncommitted entry at the checkpoint's index, the copier restarts before its checkpoint is replaced, and that entry is the one that survives.
+The cure is to save the checkpoint's last term with it, which changes the formats of a replica and of the map.
 
-**Cost.** A replica copies twice if its source gave it a checkpoint of a later term than it had shown.
+**Test.** `a_checkpoint_of_a_leader_that_is_then_left_out_is_replaced`, `a_caller_cannot_copy_a_peer_that_was_left_out`, `a_copy_of_a_peer_that_is_then_left_out_is_replaced` and `a_leader_whose_log_contradicts_its_copy_of_a_peer_has_it_replaced`.
+The random runs with a witness copy peers too. `a_copy_that_the_log_contradicts_is_replaced_after_a_restart_too` is expected to fail.
+
+**Cost.** The offer of a checkpoint has a new field. A member offers none while it installs one.

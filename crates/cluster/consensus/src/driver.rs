@@ -22,7 +22,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::failure_detector::HealthObservation;
 use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
-use snapdex_protocol::{MemberId, Message, Network};
+use snapdex_protocol::{MemberId, Membership, Message, Network};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
@@ -87,6 +87,7 @@ pub enum RaftGroupCommand {
     CommitNotice { term: u64, index: u64 },
     Checkpointed(u64),
     SetTargetMembers(Vec<MemberId>),
+    HearOfMembership(Membership),
     Progress(oneshot::Sender<Progress>),
     MayInstall(History, oneshot::Sender<bool>),
     RestartAfter { origin: CheckpointOrigin, epoch: u64 },
@@ -171,6 +172,7 @@ impl RunningMember {
             }
             RaftGroupCommand::Checkpointed(index) => self.member.checkpointed(index),
             RaftGroupCommand::SetTargetMembers(members) => self.member.set_target_members(members),
+            RaftGroupCommand::HearOfMembership(it) => self.member.hear_of_membership(it),
             RaftGroupCommand::Progress(reply) => drop(reply.send(self.member.progress())),
             RaftGroupCommand::MayInstall(history, reply) => {
                 _ = reply.send(self.member.may_install(&history))

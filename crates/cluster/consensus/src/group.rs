@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use snapdex_protocol::MemberId;
 use snapdex_protocol::status::{GroupReport, RejoinObstacle};
+use snapdex_protocol::{MemberId, Membership};
 use tokio::sync::{oneshot, watch};
 
 use crate::checkpoint_transfer::{CheckpointFetcher, FetchedCheckpoint};
@@ -81,6 +81,13 @@ impl Group {
     /// that is empty or has duplicates is ignored.
     pub fn set_target_members(&self, members: &[MemberId]) {
         self.inbox.call(self.join_id, RaftGroupCommand::SetTargetMembers(members.into()));
+    }
+
+    /// Says which membership the caller takes to be the latest committed one. If the group has
+    /// abandoned it, the leader logs its own again, so that [`Progress::membership`] has the higher
+    /// index. The caller repeats this on every member.
+    pub fn hear_of_membership(&self, membership: Membership) {
+        self.inbox.call(self.join_id, RaftGroupCommand::HearOfMembership(membership));
     }
 
     /// Makes this member stop leading, voting and accepting entries, or start again. It forgets

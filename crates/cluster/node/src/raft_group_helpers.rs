@@ -36,8 +36,9 @@ pub fn origin(map: &ClusterMap, replica_group: ReplicaGroup) -> StartMode {
     map.memberships.get(&replica_group).cloned().map_or(StartMode::Unknown, StartMode::Joining)
 }
 
-/// Keeps the group's target members equal to the map's, until a confirmed map says that `me` has no
-/// replica. The map says that only after the group has committed a membership without `me`.
+/// Tells the group the map's target members, and the membership that the map knows, until a confirmed
+/// map says that `me` has no replica. The map says that only after the group has committed a
+/// membership without `me`.
 pub async fn follow_target_members(
     group: &Group,
     replica_group: ReplicaGroup,
@@ -53,6 +54,9 @@ pub async fn follow_target_members(
             if target != told {
                 group.set_target_members(&target);
                 told = target;
+            }
+            if let Some(known) = map.memberships.get(&replica_group) {
+                group.hear_of_membership(known.clone());
             }
         } else if is_confirmed {
             return;

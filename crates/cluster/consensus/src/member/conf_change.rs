@@ -14,7 +14,12 @@
 //!   those that the target has, which are added again when they answer. A new voter would end the
 //!   pairing promises, and a member that then restarted would wait for the silent ones.
 //! - A leader never removes itself. It transfers leadership, and its successor removes it.
+//!
+//! A group that has a witness can abandon a committed change (see `rejoin.rs`), of which the cluster
+//! map may have heard. The map, and the members that it starts, go by the highest index. So a leader
+//! that hears of such a membership *supersedes* it: it logs its own again, at a higher index.
 
+use raft::eraftpb::Entry;
 use snapdex_protocol::{MemberId, Membership};
 
 use super::Member;
@@ -25,6 +30,8 @@ use super::peer_session::PeerSession;
 const LEARNER_SILENT_TICKS: u32 = 200;
 /// A newcomer must have been heard from within this time.
 const NEWCOMER_SILENT_TICKS: u32 = 10;
+/// Empty entries that only lengthen the log reach at most this far beyond the commit index.
+const PADDING_ENTRIES: u64 = 1024;
 
 /// The members that the caller wants, the preferred leader first.
 pub struct DesiredMembership {
@@ -40,6 +47,11 @@ impl Member {
         if Membership::initial(&members).is_well_formed() {
             self.target = DesiredMembership { members, is_named: true };
         }
+    }
+
+    /// Records the membership that the caller now takes to be the group's latest committed one.
+    pub fn hear_of_membership(&mut self, membership: Membership) {
+        self.heard = membership;
     }
 
     /// The target members that are not in the group yet, if this member leads.
@@ -61,11 +73,36 @@ impl Member {
 
     /// Makes one change towards the target members, if one is safe now.
     pub(super) fn advance_membership(&mut self) {
-        if self.target.is_named
-            && self.is_settled()
+        if !self.is_settled() {
+            return;
+        }
+        if let Some(index) = self.abandoned_change() {
+            self.supersede(index);
+        } else if self.target.is_named
             && let Some(next) = self.next_membership()
         {
             self.change_membership(next);
+        }
+    }
+
+    /// The index of a membership that the caller would not give up for the one in force.
+    fn abandoned_change(&self) -> Option<u64> {
+        let now = self.membership();
+        let outranks = |known: &&Membership| known.index >= now.index && *known != now;
+        let known = [&self.given, &self.heard].into_iter().filter(|_| self.options.has_witness);
+        known.filter(outranks).map(|known| known.index).max()
+    }
+
+    /// Takes a step towards having the membership in force after `index`.
+    fn supersede(&mut self, index: u64) {
+        let log = &self.raft.raft_log;
+        let padding = index.min(log.committed + PADDING_ENTRIES).saturating_sub(log.last_index());
+        if padding > 0 {
+            let is_logged = self.raft.append_entry(&mut vec![Entry::default(); padding as usize]);
+            assert!(is_logged, "the crate was given no limit to refuse entries by");
+        }
+        if self.raft.raft_log.last_index() >= index {
+            self.change_membership(self.membership().clone());
         }
     }
 

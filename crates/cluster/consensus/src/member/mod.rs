@@ -106,6 +106,8 @@ pub struct Member {
     raft: Raft<GroupLog>,
     /// The committed membership that the caller knew of at the start, or else the initial members.
     given: Membership,
+    /// The one that the caller has named since.
+    heard: Membership,
     target: DesiredMembership,
     options: Options,
     sessions: PeerSessions,
@@ -195,6 +197,7 @@ impl Member {
             raft,
             sessions: PeerSessions::new(boot),
             given,
+            heard: Membership::default(),
             target: DesiredMembership { members, is_named: false },
             options,
             rejoin,

@@ -151,7 +151,14 @@ impl SimulatedCluster {
     }
 
     /// Adds a node that is up, or else removes one. A live one stays while any that is wanted is not.
+    /// But first it supersedes a membership that only the map has, as a group's leader does.
     fn step(&mut self, replica_group: ReplicaGroup) {
+        let known = &self.map.memberships[&replica_group];
+        let now = self.groups.get_mut(&replica_group).unwrap();
+        if known.index >= now.index && known != now {
+            now.index = known.index + 1;
+            return;
+        }
         let target = self.map.target_members(replica_group);
         let mut voters = self.groups[&replica_group].voters.clone();
         let is_whole = target.iter().all(|&node| self.is_up(node));
@@ -247,9 +254,7 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
-/// This shows an open bug: see `journal/bugs/map-keeps-an-abandoned-membership.md`.
 #[test]
-#[should_panic(expected = "the move has not ended")]
 fn a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows() {
     let mut world = SimulatedCluster::new(3, 0);
     world.add_index(1, 3);

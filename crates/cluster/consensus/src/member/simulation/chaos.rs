@@ -104,10 +104,22 @@ impl RandomFaultInjector {
                 let is_abstaining = self.world.random.random_bool(0.1);
                 self.world.member(at).into_iter().for_each(|it| it.abstain(is_abstaining));
             }
+            77 if self.world.options.has_witness => self.copy_a_peer(at),
             58..70 if self.world.size() > self.size => self.manage(at),
             _ => {}
         }
         at
+    }
+
+    /// Now and then a caller copies any peer. It takes no checkpoint from before its log begins,
+    /// since that could leave no member with a usable one.
+    fn copy_a_peer(&mut self, at: usize) {
+        let world = &mut self.world;
+        let from = world.random.random_range(0..20);
+        let Some(base) = world.member(at).map(|member| member.progress().base) else { return };
+        if from < world.size() && from != at && world.disk(from).checkpoint.len() as u64 >= base {
+            world.copy_peer(at, from);
+        }
     }
 
     fn step(&mut self) {

@@ -35,8 +35,6 @@ pub struct InvariantChecker {
     may_abandon_entries: bool,
     /// The index of the first proposal that was acknowledged after the last such loss.
     first_since_loss: Option<u64>,
-    /// The highest term whose leader has committed its membership since the first such loss.
-    settled_term: u64,
     /// Whether the witness relies on no new proposal for now, as when no transaction commits.
     pub is_witness_behind: bool,
     pub proposed: u64,
@@ -86,7 +84,7 @@ impl InvariantChecker {
         self.terms.last_key_value().map_or(0, |(&index, _)| index).max(self.relied_on.index)
     }
 
-    /// The newest committed membership.
+    /// The committed membership with the highest index, which is the one that a cluster's map keeps.
     pub fn membership(&self) -> Membership {
         self.memberships.values().next_back().cloned().unwrap_or_default()
     }
@@ -125,11 +123,11 @@ impl InvariantChecker {
                 *included = member.membership().index.max(*included);
             }
         }
-        if self.may_abandon_entries {
-            return self.follow_leader(member);
-        }
         let Progress { commit, membership, .. } = member.progress();
         let known = self.memberships.entry(membership.index).or_insert_with(|| membership.clone());
+        if self.may_abandon_entries {
+            return;
+        }
         assert_eq!(*known, membership, "memberships differ");
         let commit = member.log_id(commit);
         let due =
@@ -146,16 +144,6 @@ impl InvariantChecker {
                 boot,
                 "two leaders in a term"
             );
-        }
-    }
-
-    /// A membership may be abandoned too, so that of the latest leader replaces any later ones.
-    fn follow_leader(&mut self, member: &Member) {
-        if member.is_settled() && member.raft.term >= self.settled_term {
-            let membership = member.membership();
-            self.settled_term = member.raft.term;
-            self.memberships.split_off(&membership.index);
-            self.memberships.insert(membership.index, membership.clone());
         }
     }
 

@@ -474,6 +474,7 @@ impl SimulatedGroup {
     fn turn(&mut self, at: usize) {
         let Some(process) = &mut self.machines[at].process else { return };
         if (self.now + at as u64).is_multiple_of(STEPS_PER_TICK) {
+            process.member.hear_of_membership(self.checker.membership());
             process.member.tick();
         }
         let effects = process.member.flush();

@@ -303,23 +303,61 @@ fn a_copy_of_a_peer_that_is_then_left_out_is_replaced() {
     world.recover();
 }
 
-/// A deposed leader copies A, and is then elected again with the entries that A had overwritten.
+/// A is deposed and copies C, and is then elected again with the entries that C had overwritten.
+fn elect_a_log_that_contradicts_its_copy(restarts: bool) {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    world.checker.lose_disk_with_witness();
+    split(&mut world, &[&[B, C]]);
+    (0..10).for_each(|_| world.propose(A));
+    world.run(5);
+    world.machines[C].checkpoint();
+    assert!(world.copy_peer(A, C));
+    if restarts {
+        restart(&mut world, A);
+    }
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[A, B]]);
+    world.run(5);
+    world.machines[B].checkpoint();
+    world.commit();
+    world.recover();
+}
+
 #[test]
 fn a_leader_whose_log_contradicts_its_copy_of_a_peer_has_it_replaced() {
+    elect_a_log_that_contradicts_its_copy(false);
+}
+
+/// This shows an open bug: see `journal/bugs/replica-kept-a-checkpoint-of-an-abandoned-history.md`.
+#[test]
+#[should_panic(expected = "the group is stuck")]
+fn a_copy_that_the_log_contradicts_is_replaced_after_a_restart_too() {
+    elect_a_log_that_contradicts_its_copy(true);
+}
+
+/// A and B add D as a learner, and the map hears of it. B and C go on from before that, with a log
+/// that is much shorter and that nobody adds to.
+#[test]
+fn a_leader_supersedes_a_membership_that_the_group_has_abandoned() {
     let mut world = witnessed(3);
-    split(&mut world, &[&[B, C]]);
-    world.run_until(|world| world.leads(B) || world.leads(C));
-    world.run(1);
-    let (old, other) = if world.leads(B) { (B, C) } else { (C, B) };
-    let yesterday = world.disk(other);
-    split(&mut world, &[&[A, other]]);
-    (0..10).for_each(|_| world.propose(old));
-    world.run(5);
-    world.checker.lose_disk_with_witness();
-    world.machines[A].checkpoint();
-    assert!(world.copy_peer(old, A));
-    world.restart_with(other, yesterday);
-    split(&mut world, &[&[B, C]]);
+    world.add_spares(1);
+    let yesterday = world.disk(B);
     world.commit();
+    world.run(1);
+    split(&mut world, &[&[A, B, D]]);
+    world.checker.lose_disk_with_witness();
+    world.checker.is_witness_behind = true;
+    (0..3000).for_each(|_| world.propose(A));
+    world.run_until(|world| !world.checker.is_waiting());
+    world.checker.is_witness_behind = false;
+    world.set_target_members(&[A, B, C, D]);
+    world.run_until(|world| world.checker.membership().includes(id(D)));
+    assert!(world.checker.membership().index > 3000);
+
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C, D]]);
+    world.set_target_members(&[A, B, C]);
+    world.run_until(|world| !world.checker.membership().includes(id(D)));
     world.recover();
 }
