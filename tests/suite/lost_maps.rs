@@ -47,6 +47,26 @@ fn the_map_is_refounded_when_every_voter_has_lost_its_log() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+/// No map has a majority, so none can be refounded.
+#[test]
+fn nodes_with_maps_of_three_histories_take_the_stores() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    let mut old = Vec::new();
+    for node in &NODES[..2] {
+        cluster.wait_for_green()?;
+        old.push(back_up(&cluster, node)?);
+        restart(&cluster, &["store-1", "node-1", "node-2", "node-3"], |name| cluster.wipe(name))?;
+    }
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &NODES, |name| match name {
+        "node-1" => restore(&cluster, name, &old[0]),
+        "node-2" => restore(&cluster, name, &old[1]),
+        _ => Ok(()),
+    })?;
+    expect_service(&cluster, 1)
+}
+
 #[test]
 fn an_only_node_starts_without_its_log_or_its_map() -> Result<()> {
     let cluster = Cluster::options().nodes(1).stores(1).start()?;

@@ -260,6 +260,7 @@ async fn serve(
         tokio::join!(
             map::bootstrap_if_new(&discovery, me),
             refounding.map_voter.refound_when_stuck(),
+            refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),
             map::follow_seeds(&discovery.network, &peers.seeds)
         );

@@ -12,8 +12,9 @@
 //! | a map that descends from it | a hint |
 //! | a map of another history that most of that map's voters hold | a hint |
 //! | a map of another history that a peer has had confirmed, if the copy is only a hint | a hint |
+//! | a store's map of another history, if the copy is a hint that its voters have long been split over | a hint |
 //!
-//! The last two let a voter with an old disk find the group that cannot elect a leader without it.
+//! The last three let a voter with an old disk find the group that cannot elect a leader without it.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -88,6 +89,11 @@ impl CachedMap {
             map.descends_from(held.id())
                 || (held.id() == asked_with && !is_outnumbered(map, held, network))
         });
+    }
+
+    /// Takes `map` as a hint, if the copy is still the hint `abandoned`.
+    pub fn give_way(&self, abandoned: MapId, map: &Arc<ClusterMap>) -> bool {
+        self.replace_if(map, false, |held, is_confirmed| held.id() == abandoned && !is_confirmed)
     }
 
     /// Replaces the copy unconditionally.

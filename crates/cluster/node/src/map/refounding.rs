@@ -16,11 +16,15 @@
 //! change conflicts with the new map, so a node that has it does not take the new map as a hint. And
 //! the new group's first election needs every voter, since it has no leader, no promises and no replica
 //! that could attest (see `consensus/member/rejoin.rs`).
+//!
+//! A new group does not help if the voters hold maps of several histories, and none has a majority.
+//! The database chooses then: those nodes first take a store's map.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_protocol::discovery::{GetMapCopy, NodeDiscovery};
-use snapdex_protocol::map::ReplicaGroup;
+use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle};
 use snapdex_protocol::to_node::GetNodeReport;
 use snapdex_protocol::{Member, MemberId};
@@ -61,6 +65,39 @@ impl MapVoter {
                 tracing::warn!("the map's voters can elect no leader, so they begin a new log");
             }
         }
+    }
+
+    /// Takes a store's map whenever this node's own has long been left without a majority. It never
+    /// returns.
+    pub async fn give_way_when_split(&self) {
+        let copy = &self.discovery.map;
+        let mut polls = 0;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let (map, is_confirmed) = copy.get_with_confirmation();
+            let rival = if is_confirmed { None } else { self.stores_rival_of(&map).await };
+            polls = if rival.is_some() { polls + 1 } else { 0 };
+            if polls >= LEADERLESS_POLLS && rival.is_some_and(|it| copy.give_way(map.id(), &it)) {
+                tracing::warn!(
+                    "the nodes' maps are of several histories, so this one takes a store's"
+                );
+            }
+        }
+    }
+
+    /// The map of the first store that answers, if that is of another history than `map`, whose
+    /// voters are all up and leaderless, and mostly hold others too.
+    async fn stores_rival_of(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
+        let network = &self.discovery.network;
+        let stores = network.call_all(&network.cluster().stores, &GetMapCopy, POLL_TIMEOUT).await;
+        let (_, rival) = stores.into_iter().min_by_key(|&(store, _)| store)?;
+        let voters = map.member_nodes(ReplicaGroup::Map);
+        if !rival.conflicts_with(map) || !self.are_all_up_and_leaderless(&voters).await {
+            return None;
+        }
+        let copies = network.call_all(&self.members(&voters), &GetMapCopy, POLL_TIMEOUT).await;
+        let dissenters = copies.values().filter(|theirs| theirs.conflicts_with(map)).count();
+        (2 * dissenters >= voters.len()).then_some(rival)
     }
 
     /// Returns whether every voter and most of the stores have shown their copies.
