@@ -271,7 +271,16 @@ fn nodes_that_restart_stay_with_a_moved_store_although_a_copy_has_its_old_addres
         Ok(())
     })?;
     restart(&cluster, &nodes, |_| Ok(()))?;
-    expect_service(&cluster, 2)
+    expect_service(&cluster, 2)?;
+
+    // The store may have been quicker than the copy so far. Now only the copy answers.
+    cluster.kill("store-1")?;
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    wait_for("the node to hold out against the copy", || {
+        let log = fs::read_to_string(cluster.dir().join("logs/node-1.log"))?;
+        ensure!(log.contains("a copy of it answers at its old address"));
+        Ok(())
+    })
 }
 
 fn saved_id(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
