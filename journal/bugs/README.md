@@ -20,6 +20,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Wrong answers
 
+- [A stale folder took the nodes from a store that had moved, or that had succeeded it](stale-folder-took-a-moved-stores-nodes.md) **(partly fixed)**
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)
@@ -48,10 +49,10 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Open doors
 
-- [A stranger could pass a member's handshake on, and take the connection over](handshake-was-passed-on.md) **(partly fixed)**
 - [The HTTP port and the stand-in's SQL port served anybody](clients-needed-no-credentials.md)
 - [Any local user could read the rows in a member's folder](data-folders-were-readable-by-all.md)
 - [`dev --postgres` let any local user run commands as the developer](dev-postgres-was-open-to-local-users.md)
+- [A stranger could pass a member's handshake on, and read the connection or take it over](handshake-was-passed-on.md)
 - [Anybody who could connect to a peer port had full control of the cluster](peer-ports-trusted-anybody.md)
 - [A table called "shop.listings" answered for `shop.listings`](postgres-qualified-name.md)
 - [A role with a grant on `snapdex.indexes` could truncate it](postgres-truncate-of-the-catalogue.md)
@@ -60,13 +61,14 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Crashes
 
-- [Two threads panicked in processes that then restarted themselves](panics-before-a-restart.md) **(open)**
 - [The bodies of searches from SQL waited in a queue without being charged](bodies-of-sql-searches-were-not-charged.md)
 - [The feed grew without limit behind two followers that had lost their links with the database](feed-grew-behind-cut-off-followers.md)
 - [One request from a member could stop every node for good, or exhaust a process](members-requests-were-unchecked.md)
 - [Long texts and arrays made every merge take gigabytes, again after each restart](merges-held-every-occurrence.md)
 - [A `multi_match` copied its text for every field, without a limit](multi-match-copied-its-text.md)
 - [One open transaction filled the heap of every replica](open-transaction-filled-the-nodes.md)
+- [Two threads panicked in processes that then restarted themselves](panics-before-a-restart.md)
+- [Messages that were buffered during a commit could crash PostgreSQL, or never arrive](postgres-buffered-client-output.md)
 - [Nothing bounded the memory of the relay](postgres-relay-memory.md)
 - [A large transaction filled PostgreSQL's data disk](postgres-spool-fills-the-disk.md)
 - [A terminated backend panicked as it exited](postgres-terminated-backend-panics.md)
@@ -82,52 +84,63 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A long script took gigabytes of a store's memory](stand-in-script-memory.md)
 - [Splitting a long text into tokens took gigabytes that were not charged](stand-in-tokenizer-memory.md)
 - [A transaction's tokens, row locks and DDL filled a store's memory](stand-in-transaction-memory.md)
+- [Short statements made a store hold gigabytes that nothing had charged](stand-in-uncharged-copies.md)
 - [One transaction's tokens were copied by every replica of every index](tokens-filled-the-horizon.md)
 - [An index with 64 or more replicas made every node exit, at every start](too-many-copies.md)
 
 ## Hangs
 
-- [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md)
-- [The map is not made again when no voter has a usable copy](map-without-a-usable-copy.md) **(open)**
-- [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(open)**
-- [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
-- [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md) **(partly fixed)**
-- [Two stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(open)**
+- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md) **(open)**
+- [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
+- [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
+- [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
+- [On the stand-in, a large commit delays other bulk commits](stand-in-bulk-commits-wait.md) **(open)**
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
 - [A change that was cancelled forked the map, and its leader never changed it again](cancelled-change-forked-the-map.md)
 - [Keys that were chosen to share a bucket stopped their shard's commits](chosen-keys-shared-a-bucket.md)
+- [Under writes, `snapdex cleanup` could wait for ever behind other merges](cleanup-waited-behind-other-merges.md)
 - [Another cluster of the same name, or a copy of the cluster, broke the original's indexes](cluster-has-no-identity.md)
 - [A node that was cut off from the database opened no pin, ended no long search, and made the feed grow](cut-off-node-relayed-only-snapshots.md)
 - [A store with a damaged log waited for a dead store, although its partner had every commit](damaged-log-beside-a-dead-store.md)
 - [A damaged batch at the end of an older log file restarted its member for ever](damaged-older-log-file.md)
+- [`dev` waited for ever for a rebuild that no operator could start](dev-waited-for-a-rebuild.md)
 - [A node whose disk failed as it stood for election was never fully replaced](failed-candidate-never-leaves.md)
 - [A group of four could not survive one member down and another restarting](four-voters-made-no-promises.md)
 - [One transaction that updated one row many times stopped other commits and searches](hot-row-stops-commits.md)
 - [An intact majority of a shard or of the map waited for an operator](intact-majority-waited-for-vouch.md)
 - [Nodes that had joined through another node never found a database that had moved](joined-nodes-lost-a-database-that-moved.md)
+- [A large commit stopped all other commits to its shard](large-commit-stopped-its-shard.md)
 - [Large replies reset the connection between members, and were retried until the timeout](large-replies-reset-the-connection.md)
-- [`dev` waited for ever for a rebuild that no operator could start](dev-waited-for-a-rebuild.md)
-- [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md)
 - [A lost index stopped the commits to its table until an operator rebuilt it](lost-index-is-never-rebuilt.md)
+- [The map kept a membership that its group had abandoned](map-keeps-an-abandoned-membership.md)
+- [The map took a shard's membership from a disk of an abandoned history](map-took-an-abandoned-membership.md)
+- [The map was not made again when no voter had a usable copy](map-without-a-usable-copy.md)
+- [Nodes with maps of several histories never agreed on one](maps-of-several-histories-never-agreed.md)
+- [A replica of another history held up a majority that could attest](member-of-another-history-held-up-a-majority.md)
 - [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
+- [A node could not join after half of the stores had moved](node-could-not-join-after-stores-moved.md)
 - [After a restore, a map of the abandoned history replaced the live one, and the nodes deleted their indexes](old-map-outranks-the-live-one.md)
 - [One client could use up every other client's pins](one-client-uses-up-pins.md)
 - [A million truncations stopped `TRUNCATE` for everybody](postgres-a-million-truncations.md)
+- [A client that read nothing could keep a new relay from starting](postgres-client-keeps-its-fence.md)
 - [A clock that was once ahead kept a new server from building any index](postgres-clock-was-ahead.md)
 - [`COMMIT PREPARED` needed a privilege, or waited for itself](postgres-commit-prepared-needs-a-view.md)
 - [After a switchover, the old primary's slot kept all WAL](postgres-demoted-primary-keeps-wal.md)
 - [The slot of a dropped database kept all WAL](postgres-dropped-database-keeps-wal.md)
+- [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md)
 - [A healthy relay lost its slot, and every index with it](postgres-healthy-relay-loses-its-slot.md)
 - [Any role could stop searches by holding the lock on `snapdex.indexes`](postgres-held-lock-on-the-catalogue.md)
 - [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
 - [A prepared transaction and a lost index waited for each other](postgres-prepared-beside-a-lost-index.md)
 - [After a promotion on another host, indexed tables could not be written](postgres-promoted-standby-cannot-write.md)
 - [Any role could stop searches by queueing for the lock on `snapdex.indexes`](postgres-queued-lock-on-the-catalogue.md)
+- [A starting relay waited without limit for things that a running one ignores](postgres-relay-start-waits.md)
 - [A relay that waited to start kept all WAL](postgres-waiting-relay-keeps-wal.md)
 - [A power cut while the log was being rewritten kept a lone store from ever starting again](power-cut-during-a-log-rewrite.md)
 - [A client with no key could make a node refuse every search](public-routes-read-bodies.md)
+- [A recovering replica waited for ever for a leader that had died](recovering-member-waited-for-a-dead-leader.md)
 - [A repeated `_source` parameter held a thread for minutes](repeated-source-parameter.md)
 - [After a restore, every replica of a shard could end with a checkpoint that no log continues](replicas-copied-an-older-checkpoint.md)
 - [A survivor that restarted while a dead node was being replaced stopped commits for good](restart-during-a-replacement.md)
@@ -136,11 +149,13 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A store that crashed while it set its files aside restarted for ever](set-aside-cut-short.md)
 - [An index build beside a large commit stopped all other commits](stand-in-build-beside-large-commit.md)
 - [DDL in a large commit, or `CREATE INDEX`, stopped all other commits](stand-in-ddl-stopped-commits.md)
+- [Dropping a large table stalled all other commits](stand-in-drop-stalled-commits.md)
 - [A long JSON path kept a thread of the store for hours](stand-in-json-path.md)
 - [An `INSERT` with many `DEFAULT`s kept its thread for minutes](stand-in-many-defaults.md)
 - [A short valid statement was parsed for ever, and a few stopped all SQL](stand-in-parsed-for-ever.md)
 - [The stand-in had no limit on a transaction's rolled-back ranges](stand-in-rolled-back-ranges.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
+- [Comparisons of long values kept a thread of the store, and could not be cancelled](stand-in-uncounted-comparisons.md)
 - [One folder from an abandoned history stopped a shard of two copies for good](tied-histories-stopped-a-group-of-two.md)
 - [A shard of an unfinished rebuild could stop other sessions' commits](unfinished-rebuild-stops-commits.md)
 - [A file that gave EIO restarted its process every five seconds, for ever](unreadable-file-restart-loop.md)
@@ -149,13 +164,17 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Other broken promises
 
-- [A REPEATABLE READ transaction was told that its own new index did not exist](builder-could-not-search-its-index.md) **(partly fixed)**
+- [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md) **(partly fixed)**
+- [Health is green while a new relay cannot answer searches](postgres-health-misses-a-locked-catalogue.md) **(open)**
 - [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
+- [A replica kept a checkpoint of an abandoned history, and skipped committed entries](replica-kept-a-checkpoint-of-an-abandoned-history.md) **(partly fixed)**
+- [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md) **(partly fixed)**
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
 - [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)
 - [A replica that had failed went on leading, was never repaired, and gave its state to its peers](failed-replica-is-never-repaired.md)
 - [A node at rest sometimes kept 30% more memory than a fresh one](huge-pages-kept-memory.md)
 - [A member that was left out acknowledged entries of the new history](left-out-member-acknowledged-a-new-history.md)
+- [A partner that had been left out made a sound replica delete itself](left-out-partner-made-a-sound-replica-give-way.md)
 - [An `_msearch` outlasted its `timeout`, and `_count` ignored the one in its body](msearch-outlasted-its-timeout.md)
 - [An `ALTER TABLE` that was rolled back stopped every writer of its table](postgres-abandoned-build.md)
 - [A build after a search in the same transaction was refused as too old](postgres-build-after-a-search.md)
@@ -169,6 +188,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A token under READ COMMITTED held back all cleanup](postgres-token-holds-all-cleanup.md)
 - [`snapdex.scan` refused a small page of a `composite` over several long arrays](scan-refused-a-small-page-of-a-composite.md)
 - [A search that panicked on one replica was not tried on another](search-that-panics-is-not-retried.md)
+- [Small faults and suspicions that had no reproduction](small-things.md)
 - [A lone search from SQL failed when a rebuild with another mapping overtook it](sql-search-failed-during-a-rebuild.md)
 - [A dead client with a megabyte of unread input kept its locks](stand-in-dead-client-kept-locks.md)
 - [A reader that dropped its table behind another `DROP` got a needless 40P01](stand-in-false-deadlock.md)
@@ -179,14 +199,17 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A member that had just restarted reported a perfect disk, so the leader handed over to it](unmeasured-disk-looked-perfect.md)
 - [`snapdex verify` could not reach a table in another schema](verify-compared-the-wrong-table.md)
 - [`snapdex verify` could not check wide rows](verify-failed-on-wide-rows.md)
+- [`snapdex verify` called an index equal to its table without having compared a value](verify-passed-without-values.md)
 
 ## Faults of tests
 
-- [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
-- [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md) **(partly fixed)**
+- [The tests of the promise checker falsified a run that differed every time](test-falsified-a-run-that-varied.md)
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
+- [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
 - [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)
+- [Runs of the promise checker left to chance some things that they must have](test-runs-left-things-to-chance.md)
 - [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
+- [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
 - [A test ran `verify` while PostgreSQL was still recovering](test-verified-during-recovery.md)

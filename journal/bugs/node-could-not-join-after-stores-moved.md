@@ -1,6 +1,6 @@
 # A node could not join after half of the stores had moved
 
-Harm: a new node never joins
+Harm: hang
 State: fixed
 
 **How it showed.** In a recorded run, two of four stores moved, one after the other. A node that joined later said for good that it "waits for a majority of the stores to say which cluster it is in".
@@ -9,7 +9,7 @@ State: fixed
 
 **Fix.** A member describes each store at the address where it reaches it. A node that has no id yet asks its seeds again every second, in case those stores were down at first.
 
-A founding node has no seeds. If its folder is emptied after most stores have moved, its command line must be given their addresses.
+A founding node has no seeds. If its folder is emptied after most stores have moved, it [does not find them](members-do-not-pass-on-the-stores-addresses.md).
 
 **Test.** `addresses::a_node_joins_after_most_stores_have_moved`.
 

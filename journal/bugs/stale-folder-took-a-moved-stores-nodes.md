@@ -14,6 +14,9 @@ State: partly fixed
 
 A node that never heard of the successor, or of the move, has nothing to go by. Nor can a node tell a stray copy at its configured address from a restore, once the moved store has been silent for 30 s. Giving the nodes the new address ends the second risk.
 
+Following a moved store was kept although this remains. The old folder would take such a node at the configured address in any case, as a restore must, so following only adds other addresses to a mistake that
+needs two diverged folders of one store. Without it, every move of an only store stops all commits to indexed tables until an operator acts.
+
 **Test.** In `tests/suite/addresses.rs`: `the_nodes_do_not_follow_a_folder_that_a_copy_has_succeeded` and `nodes_that_restart_stay_with_a_moved_store_although_a_copy_has_its_old_address`. A unit test in `identity/choice.rs`.
 What remains is shown by `a_node_that_missed_a_succession_follows_the_old_folder` in `tests/known-issues`, which is expected to fail.
 

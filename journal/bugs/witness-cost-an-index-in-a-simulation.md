@@ -1,7 +1,7 @@
 # One rolled-back disk and a partition cost an index
 
-Harm: a needless rebuild
-State: fixed
+Harm: broken promise
+State: partly fixed
 
 **How it showed.** In one simulation of 900, every replica of two shards failed with "writer 4.14 committed, but its changes were lost", and the index was given up. No answer was wrong, and the table lost nothing. The simulation counts any lost index as a failure.
 
