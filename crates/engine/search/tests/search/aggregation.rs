@@ -211,6 +211,21 @@ fn bodies_for_large_parts(random: &mut Random) -> Vec<String> {
     aggregations.map(|it| json!({"size": 0, "query": query, "aggs": {"a": it}}).to_string()).into()
 }
 
+/// Such a `terms` has a group for every value of the table in each of the histogram's buckets. With
+/// thousands of each, one search takes minutes. The tests of small parts still draw it.
+fn drop_empty_terms_below_histograms(aggregations: &mut Json, is_below: bool) {
+    for aggregation in aggregations.as_object_mut().into_iter().flat_map(|all| all.values_mut()) {
+        if is_below && aggregation.pointer("/terms/min_doc_count") == Some(&json!(0)) {
+            aggregation["terms"]["min_doc_count"] = 1.into();
+        }
+        let is_histogram =
+            ["histogram", "date_histogram"].iter().any(|it| aggregation.get(it).is_some());
+        if let Some(subs) = aggregation.get_mut("aggs") {
+            drop_empty_terms_below_histograms(subs, is_below || is_histogram);
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..Default::default() })]
 
@@ -235,7 +250,9 @@ proptest! {
         let mut requests = RequestGenerator::new(random.fork(0));
         let body = |number| {
             let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
-            json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()
+            let mut aggregations = requests.aggregations(2, true);
+            drop_empty_terms_below_histograms(&mut aggregations, false);
+            json!({"size": 0, "query": query, "aggs": aggregations}).to_string()
         };
         let mut bodies: Vec<_> = (0..10).map(body).collect();
         bodies.extend(bodies_for_large_parts(random));

@@ -1,0 +1,14 @@
+# A seed of the simulation no longer replayed exactly
+
+Harm: test fault
+State: fixed
+
+**How it showed.** `a_seed_replays_exactly` failed every time, once stores began to [announce their folders](stale-folder-took-a-moved-stores-nodes.md). The events were the same, but the hash of the bytes sent was not.
+
+**Cause.** A folder's fingerprint covers its real path, which is new in each run.
+
+**Fix.** A simulated machine has no boot id, so its store announces no fingerprint.
+
+**Test.** `a_seed_replays_exactly`, which is unchanged.
+
+**Cost.** None. Simulated stores never change their addresses, which is all that a fingerprint is for.
