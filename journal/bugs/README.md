@@ -203,12 +203,14 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Faults of tests
 
+- [A property test could draw a search that took many minutes](test-drew-a-search-of-minutes.md)
 - [The tests of the promise checker falsified a run that differed every time](test-falsified-a-run-that-varied.md)
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
 - [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
 - [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)
 - [Runs of the promise checker left to chance some things that they must have](test-runs-left-things-to-chance.md)
+- [A seed of the simulation no longer replayed exactly](test-simulation-sent-a-real-path.md)
 - [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
 - [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
