@@ -156,6 +156,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [The stand-in had no limit on a transaction's rolled-back ranges](stand-in-rolled-back-ranges.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
 - [Comparisons of long values kept a thread of the store, and could not be cancelled](stand-in-uncounted-comparisons.md)
+- [After a restore, a replica that was stuck behind two failed ones kept its index from being rebuilt](stuck-replica-seemed-sound.md)
 - [One folder from an abandoned history stopped a shard of two copies for good](tied-histories-stopped-a-group-of-two.md)
 - [A shard of an unfinished rebuild could stop other sessions' commits](unfinished-rebuild-stops-commits.md)
 - [A file that gave EIO restarted its process every five seconds, for ever](unreadable-file-restart-loop.md)

@@ -11,4 +11,4 @@ State: fixed
 
 **Test.** The test itself.
 
-**Cost.** That shape is no longer compared on large parts.
+**Cost.** That shape is no longer compared on large parts. The engine is still five times slower than the oracle on it, which docs/limits.md now lists.

@@ -5,10 +5,10 @@ State: fixed
 
 **How it showed.** `a_seed_replays_exactly` failed every time, once stores began to [announce their folders](stale-folder-took-a-moved-stores-nodes.md). The events were the same, but the hash of the bytes sent was not.
 
-**Cause.** A folder's fingerprint covers its real path, which is new in each run.
+**Cause.** A folder's fingerprint covers the real machine's boot id and device, and the folder's real path, which is new in each run.
 
 **Fix.** A simulated machine has no boot id, so its store announces no fingerprint.
 
 **Test.** `a_seed_replays_exactly`, which is unchanged.
 
-**Cost.** None. Simulated stores never change their addresses, which is all that a fingerprint is for.
+**Cost.** The simulation does not exercise fingerprints. Its stores never change their addresses, which is what those are for.

@@ -4,6 +4,7 @@
 //!
 //! - it lacks changes that its stream can no longer send;
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
+//! - it has no leader, most of its replicas have failed, and the sound ones are stuck behind those;
 //! - it has no leader, and waits for nodes that the cluster map has given up.
 //!
 //! A node that is merely silent may come back with a sound replica, so it is waited for until the
@@ -13,7 +14,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId};
+use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup, RosterEntry};
 use snapdex_protocol::status::{DiskState, NodeReport, ReplicaReport};
@@ -133,7 +134,19 @@ impl<'a> NodePoll<'a> {
         let replicas: Vec<_> =
             nodes.iter().map(|&node| self.condition(shard, node, backfill_end)).collect();
         let leads = |node| self.replica(shard, node).is_some_and(|report| report.group.leading);
-        judge(&replicas, self.map.member_nodes(group).into_iter().any(leads))
+        let has_leader = self.map.member_nodes(group).into_iter().any(leads);
+        let positions = |wanted| -> Vec<_> {
+            let nodes = nodes.iter().zip(&replicas).filter(|(_, condition)| **condition == wanted);
+            nodes.filter_map(|(&node, _)| Some(self.replica(shard, node)?.position)).collect()
+        };
+        match judge(&replicas, has_leader) {
+            ShardVerdict::MayServe if !has_leader => judge_refill(
+                &positions(ReplicaCondition::Sound),
+                &positions(ReplicaCondition::Failed),
+                nodes.len(),
+            ),
+            verdict => verdict,
+        }
     }
 
     fn condition(
@@ -203,6 +216,20 @@ fn judge(replicas: &[ReplicaCondition], has_leader: bool) -> ShardVerdict {
     }
 }
 
+/// Judges a shard that has no leader by the positions of its sound and its failed replicas.
+///
+/// A replica that has not reached the commit at which the others failed may only seem sound. If the
+/// fault is in the stream, they fail again after each copy of it, and so never elect a leader that
+/// could take it as far.
+fn judge_refill(sound: &[Position], failed: &[Position], replicas: usize) -> ShardVerdict {
+    match sound.iter().max() {
+        Some(best) if failed.len() > replicas / 2 && failed.iter().all(|at| best < at) => {
+            ShardVerdict::Stalled("has failed, but for replicas that are stuck behind", best.0)
+        }
+        _ => ShardVerdict::MayServe,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::ReplicaCondition::{Failed, Filling, Gone, Sound, Unknown, Unusable};
@@ -231,6 +258,14 @@ mod tests {
             assert_eq!(verdict(replicas, false), "may serve", "{replicas:?}");
         }
         assert_eq!(verdict(&[Sound, Sound, Gone, Gone], true), "may serve");
+    }
+
+    #[test]
+    fn a_sound_replica_that_is_behind_a_failed_majority_must_make_progress() {
+        let [early, late] = [Position(5), Position(500)];
+        assert!(matches!(judge_refill(&[early], &[late, late], 3), ShardVerdict::Stalled(_, 5)));
+        assert_eq!(judge_refill(&[late], &[early, late], 3), ShardVerdict::MayServe);
+        assert_eq!(judge_refill(&[early], &[late], 3), ShardVerdict::MayServe);
     }
 
     #[test]
