@@ -20,7 +20,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Wrong answers
 
-- [A stale folder took the nodes from a store that had moved, or that had succeeded it](stale-folder-took-a-moved-stores-nodes.md) **(partly fixed)**
+- [A stale folder took the nodes from a store that had moved, or that had succeeded it](stale-folder-took-a-moved-stores-nodes.md)
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)

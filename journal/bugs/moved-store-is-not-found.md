@@ -12,14 +12,15 @@ and the others prefer the address that they were configured with, which may be a
 **Fix.** Each member saves the address that each store first announced, and tries any other that it announces later. Trying every announced address would have bypassed the proxies.
 So that all have heard it, a store announces itself more often for its first 2 s. A member that never has, such as one that was emptied too, must be given the new address.
 
-A store that has moved sends its address to the nodes that have its former id, if it can prove that it is no copy: it runs in the same folder, at the same path, and the kernel has not restarted. It holds that folder's lock, so its last run has ended.
-This serves for stores that all move at once too, and for PostgreSQL's relay.
+For the only store, or all of them at once, no safe fix exists. A clone that starts while its original is down or cut off has the same bytes as a moved original, and gets the same answers from every node.
+If the nodes followed it, they would answer without the original's later commits. We tried following only a store that holds the lock on the very folder that it last ran in, which no clone does. That
+[gave a wrong answer](stale-folder-took-a-moved-stores-nodes.md) too, and was undone.
 
-What remains is a store that has also changed its machine or its folder, or whose machine has restarted. The folder's birthmark would tell that from a copy that was made file by file, but not from a clone of the disk, which is the usual way to refresh a
-staging cluster. A clone that starts while its original is down or cut off has the same bytes as a moved original, and gets the same answers from every node. If the nodes followed it, the original would lose them and its indexes. So no rule is safe for both,
-and the operator says which it is by giving the nodes the address. A host name that follows the store avoids the question.
+So the operator says which it is, by [giving the nodes the address](../../docs/operations.md#moving-the-database). The store's log has the flag to give them. A node that misses its stores while another database calls it says so
+in its log and in the status. A host name that follows the store avoids the question.
 
-**Test.** In `tests/suite/addresses.rs`: `an_emptied_store_at_a_new_address_rejoins`, `the_nodes_follow_the_only_store_to_a_new_address`, `the_nodes_follow_stores_that_all_move_at_once` and `the_nodes_do_not_follow_a_copy_while_its_original_is_down`.
+**Test.** In `tests/suite/addresses.rs`: `an_emptied_store_at_a_new_address_rejoins`, `the_nodes_follow_the_only_store_when_they_are_given_its_new_address`,
+`the_nodes_follow_stores_that_all_move_at_once_when_they_are_given_the_addresses` and `the_nodes_do_not_follow_a_copy_while_its_original_is_down`.
 What remains is shown by `an_only_store_on_another_machine_never_meets_its_nodes` in `tests/known-issues`, which is expected to fail.
 
-**Cost.** A new request, a small file in each member's folder, and two more fields in `cluster-id`.
+**Cost.** A small file in each member's folder.

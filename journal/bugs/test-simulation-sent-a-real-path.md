@@ -7,8 +7,8 @@ State: fixed
 
 **Cause.** A folder's fingerprint covers the real machine's boot id and device, and the folder's real path, which is new in each run.
 
-**Fix.** A simulated machine has no boot id, so its store announces no fingerprint.
+**Fix.** A simulated machine was given no boot id, so its store announced no fingerprint. Fingerprints have since been removed, and this with them.
 
 **Test.** `a_seed_replays_exactly`, which is unchanged.
 
-**Cost.** The simulation does not exercise fingerprints. Its stores never change their addresses, which is what those are for.
+**Cost.** None.

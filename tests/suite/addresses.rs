@@ -1,9 +1,8 @@
 //! Members that come back at other addresses, and addresses that pass to other members.
 
 use std::fs;
-use std::time::UNIX_EPOCH;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
 use crate::map_histories::{copy, expect_service, restart};
@@ -82,41 +81,35 @@ fn a_node_joins_after_most_stores_have_moved() -> Result<()> {
 }
 
 #[test]
-fn the_nodes_follow_the_only_store_to_a_new_address() -> Result<()> {
-    if !can_tell_folders_apart()? {
-        return Ok(());
-    }
-    let mut cluster = Cluster::options().stores(1).start()?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let generation = cluster.status()?["indexes"][0]["generation"].clone();
-    cluster.kill("node-3")?;
-    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
-    restart(&cluster, &["store-1"], |_| Ok(()))?;
-    wait_for("an answer", || sample_table::expect_prices(&cluster.http(0), 0))?;
-
-    // One node has missed the move, and another restarts with the old address.
-    restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
-    cluster.restart("node-3")?;
-    expect_service(&cluster, 1)?;
-    assert_eq!(cluster.status()?["indexes"][0]["generation"], generation);
-    Ok(())
+fn the_nodes_follow_the_only_store_when_they_are_given_its_new_address() -> Result<()> {
+    move_the_database_as_advised(&["store-1"])
 }
 
 #[test]
-fn the_nodes_follow_stores_that_all_move_at_once() -> Result<()> {
-    if !can_tell_folders_apart()? {
-        return Ok(());
-    }
-    let mut cluster = Cluster::options().stores(2).start()?;
+fn the_nodes_follow_stores_that_all_move_at_once_when_they_are_given_the_addresses() -> Result<()> {
+    move_the_database_as_advised(&["store-1", "store-2"])
+}
+
+fn move_the_database_as_advised(stores: &[&str]) -> Result<()> {
+    let mut cluster = Cluster::options().stores(stores.len()).start()?;
     sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let stores = ["store-1", "store-2"];
+    expect_service(&cluster, 1)?;
+    let generation = cluster.status()?["indexes"][0]["generation"].clone();
     for store in stores {
         move_store(&mut cluster, store, |name| name.starts_with("store"))?;
     }
-    restart(&cluster, &stores, |_| Ok(()))?;
-    expect_service(&cluster, 1)
+    restart(&cluster, stores, |_| Ok(()))?;
+    let addresses = wait_for_advice(&cluster)?;
+
+    let nodes = ["node-1", "node-2", "node-3"];
+    for process in cluster.processes_mut().iter_mut().filter(|it| nodes.contains(&&*it.name)) {
+        process.set_flag("--stores", &addresses)?;
+    }
+    nodes.iter().try_for_each(|node| restart(&cluster, &[node], |_| Ok(())))?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(0), 1))?;
+    expect_service(&cluster, 2)?;
+    assert_eq!(cluster.status()?["indexes"][0]["generation"], generation);
+    Ok(())
 }
 
 #[test]
@@ -205,26 +198,22 @@ fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Resul
     wait_until_listed(&cluster, &survivor)
 }
 
+/// Nothing that the node or the old folder holds shows that the store has gone on elsewhere.
 #[test]
-fn the_nodes_do_not_follow_a_folder_that_a_copy_has_succeeded() -> Result<()> {
-    if !can_tell_folders_apart()? {
-        return Ok(());
-    }
+fn a_node_that_missed_a_succession_does_not_follow_the_old_folder() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).nodes(1).start()?;
     let dir = cluster.process("store-1")?.dir.clone();
     let [first, second] = ["first", "second"].map(|name| cluster.dir().join(name));
-    let heard = cluster.process("node-1")?.dir.join("store-addresses");
-    let heard_of_first = wait_for("the node to hear from the store", || Ok(fs::read(&heard)?))?;
     let id = wait_for("the node to save its id", || saved_id(&cluster, "node-1"))?;
     wait_for("the store to save its id", || saved_id(&cluster, "store-1"))?;
 
+    cluster.kill("node-1")?;
     restart(&cluster, &["store-1"], |_| {
         fs::rename(&dir, &first)?;
         copy(&first, &dir)
     })?;
-    wait_for("the node to hear from the copy", || {
-        ensure!(fs::read(&heard)? != heard_of_first);
-        Ok(())
+    wait_for("a commit", || {
+        cluster.sql()?.run("CREATE TABLE IF NOT EXISTS other (id bigint PRIMARY KEY)")
     })?;
 
     move_store(&mut cluster, "store-1", |name| name == "store-1")?;
@@ -232,65 +221,35 @@ fn the_nodes_do_not_follow_a_folder_that_a_copy_has_succeeded() -> Result<()> {
         fs::rename(&dir, &second)?;
         Ok(fs::rename(&first, &dir)?)
     })?;
+    cluster.restart("node-1")?;
+    wait_for_advice(&cluster)?;
     // This commit waits for the node until it gives up on it.
     wait_for("a commit", || {
-        cluster.sql()?.run("CREATE TABLE IF NOT EXISTS other (id bigint PRIMARY KEY)")
+        cluster.sql()?.run("CREATE TABLE IF NOT EXISTS third (id bigint PRIMARY KEY)")
     })?;
     ensure!(saved_id(&cluster, "node-1")? == id, "the node has followed the old folder");
+    assert_eq!(cluster.status()?["health"], "red");
     Ok(())
 }
 
-#[test]
-fn nodes_that_restart_stay_with_a_moved_store_although_a_copy_has_its_old_address() -> Result<()> {
-    if !can_tell_folders_apart()? {
-        return Ok(());
-    }
-    let mut cluster = Cluster::options().stores(1).start()?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
-    let store = cluster.process("store-1")?.clone();
-    let nodes = ["node-1", "node-2", "node-3"];
-    let old_id = wait_for("the store to save its id", || saved_id(&cluster, "store-1"))?;
-
-    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
-    restart(&cluster, &["store-1"], |_| copy(&store.dir, &cluster.dir().join("twin-store-1")))?;
-    expect_service(&cluster, 1)?;
-    wait_for("the nodes to save the new id", || {
-        let id = saved_id(&cluster, "store-1")?;
-        ensure!(id != old_id);
-        for node in nodes {
-            ensure!(saved_id(&cluster, node)? == id);
-        }
-        Ok(())
-    })?;
-
-    cluster.start_twin("store-1", store.flag("--nodes")?, store.flag("--stores")?)?;
-    wait_for("the copy to lead", || {
-        let log = fs::read_to_string(cluster.dir().join("logs/twin-store-1.log"))?;
-        ensure!(log.contains("leading, as incarnation"));
-        Ok(())
-    })?;
-    restart(&cluster, &nodes, |_| Ok(()))?;
-    expect_service(&cluster, 2)?;
-
-    // The store may have been quicker than the copy so far. Now only the copy answers.
-    cluster.kill("store-1")?;
-    restart(&cluster, &["node-1"], |_| Ok(()))?;
-    wait_for("the node to hold out against the copy", || {
-        let log = fs::read_to_string(cluster.dir().join("logs/node-1.log"))?;
-        ensure!(log.contains("a copy of it answers at its old address"));
-        Ok(())
+/// Waits until the status, a node and a store all say that the database may have moved. It returns
+/// the value of `--stores` that the store advises.
+fn wait_for_advice(cluster: &Cluster) -> Result<String> {
+    let log = |name| fs::read_to_string(cluster.dir().join(format!("logs/{name}.log")));
+    wait_for("advice", || {
+        let advice = "restart each node with the new addresses in --stores";
+        let problems = cluster.status()?["problems"].to_string();
+        ensure!(problems.contains(advice), "{problems}");
+        ensure!(log("node-1")?.contains(advice), "the node gives none");
+        let log = log("store-1")?;
+        let addresses = log.split_once("restart each with --stores ");
+        let addresses = addresses.and_then(|(_, rest)| rest.split_once(". "));
+        Ok(addresses.context("the store gives none")?.0.to_string())
     })
 }
 
 fn saved_id(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
     Ok(fs::read(cluster.process(name)?.dir.join("cluster-id"))?[..16].to_vec())
-}
-
-/// Whether this system lets a store prove that it is no copy.
-fn can_tell_folders_apart() -> Result<bool> {
-    let born = tempfile::tempdir()?.path().metadata()?.created();
-    Ok(born.is_ok_and(|born| born > UNIX_EPOCH) && fs::exists("/proc/sys/kernel/random/boot_id")?)
 }
 
 fn join(cluster: &mut Cluster) -> Result<String> {

@@ -7,19 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use snapdex_protocol::MemberId;
 use snapdex_protocol::failure_detector::{PeerHealthReport, median};
 use snapdex_protocol::fitness::LeaderFitness;
 use snapdex_protocol::status::{
     ClusterProblem, ClusterStatus, Health, MemberStatus, ProblemKind, RejoinObstacle,
 };
+use snapdex_protocol::{MOVED_DATABASE_ADVICE, MemberId, Network};
 
 /// The problems that the members' `reports` show, in a cluster whose `status` is otherwise complete.
-/// `is_foreign` says whether another cluster of the same name answers at a member's address.
 pub fn diagnose(
     status: &ClusterStatus,
     reports: &HashMap<MemberId, PeerHealthReport>,
-    is_foreign: impl Fn(MemberId) -> bool,
+    network: &Network,
 ) -> Vec<ClusterProblem> {
     // A node that holds nothing may be switched off, or cut off, without harm.
     let members = status.stores.iter().chain(&status.nodes);
@@ -31,9 +30,15 @@ pub fn diagnose(
             || reports.values().any(|report| report.reachable.contains(&id))
     };
     let (running, down): (Vec<_>, Vec<_>) = members.into_iter().partition(is_running);
-    let absence = |member: &MemberStatus| match is_foreign(MemberId::of(&member.name)) {
-        true => is_replaced(member),
-        false => is_down(status, member),
+    let absence = |member: &MemberStatus| {
+        let is_store = status.stores.iter().any(|store| store.name == member.name);
+        if network.is_foreign(MemberId::of(&member.name)) {
+            is_replaced(member)
+        } else if is_store && network.may_have_missed_move() {
+            may_have_moved(member)
+        } else {
+            is_down(status, member)
+        }
     };
     let mut problems: Vec<_> = down.into_iter().map(absence).collect();
     problems.extend(broken_links(&running, reports));
@@ -88,6 +93,15 @@ fn is_replaced(member: &MemberStatus) -> ClusterProblem {
     let message = format!(
         "The {name} at {address} belongs to another cluster of the same name. Check its address and \
          its folder. If it is a new database, the nodes join it when it creates an index."
+    );
+    let members = vec![name.clone()];
+    ClusterProblem { kind: ProblemKind::Down, members, health: Health::Green, message }
+}
+
+fn may_have_moved(store: &MemberStatus) -> ClusterProblem {
+    let MemberStatus { name, address, .. } = store;
+    let message = format!(
+        "{name} does not answer at {address}. {MOVED_DATABASE_ADVICE} Otherwise start {name} again."
     );
     let members = vec![name.clone()];
     ClusterProblem { kind: ProblemKind::Down, members, health: Health::Green, message }

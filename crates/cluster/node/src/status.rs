@@ -37,8 +37,7 @@ pub async fn gather(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus {
     for member in status.stores.iter_mut().chain(&mut status.nodes) {
         member.disk = disks.remove(&MemberId::of(&member.name));
     }
-    let of_members =
-        problem_diagnosis::diagnose(&status, &links, |id| discovery.network.is_foreign(id));
+    let of_members = problem_diagnosis::diagnose(&status, &links, &discovery.network);
     status.problems.extend(of_members);
     status.health =
         status.problems.iter().map(|problem| problem.health).fold(status.health, Ord::min);

@@ -18,7 +18,6 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::identity::forwarding::{self, FolderFingerprint};
 use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::store_addresses::StoreAddresses;
 use crate::{
@@ -75,8 +74,6 @@ struct AddressAnnouncement {
     has_moved: bool,
     /// From a store, the nodes that have announced another address than the roster has.
     moved_nodes: Vec<Member>,
-    /// From a store, the folder that it runs in.
-    folder: Option<FolderFingerprint>,
 }
 
 impl Message for AddressAnnouncement {
@@ -133,11 +130,6 @@ impl NodeDiscovery {
     pub fn routes(&self, router: Router, node: Option<NodeInfo>) -> Router {
         let discovery = self.clone();
         let listener = self.clone();
-        let router = if node.is_some() {
-            forwarding::routes(router, &self.network, &self.store_addresses)
-        } else {
-            router
-        };
         router
             .allow_by_address::<DescribeCluster>()
             .request(move |DescribeCluster| {
@@ -156,7 +148,6 @@ impl NodeDiscovery {
             self.keep_peers_updated(),
             self.keep_saving(),
             self.store_addresses.keep_saving(),
-            forwarding::keep_forwarding(&self.network, &me),
             self.announce(&me)
         );
     }
@@ -173,9 +164,8 @@ impl NodeDiscovery {
             let is_store = cluster.stores.contains(member);
             let moved_nodes =
                 self.moved_nodes.lock().values().filter(|_| is_store).cloned().collect();
-            let folder = cluster.identity.fingerprint();
             let announcement =
-                AddressAnnouncement { member: member.clone(), has_moved, moved_nodes, folder };
+                AddressAnnouncement { member: member.clone(), has_moved, moved_nodes };
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
             }
@@ -190,11 +180,11 @@ impl NodeDiscovery {
     }
 
     fn hear(&self, announcement: AddressAnnouncement) {
-        let AddressAnnouncement { member, has_moved, moved_nodes, folder } = announcement;
+        let AddressAnnouncement { member, has_moved, moved_nodes } = announcement;
         // A member with an empty folder cannot know that it has moved.
         let store = self.network.cluster().stores.iter().find(|store| store.name == member.name);
-        let is_moved_store = store
-            .is_some_and(|store| self.store_addresses.has_moved(store, &member.address, folder));
+        let is_moved_store =
+            store.is_some_and(|store| self.store_addresses.has_moved(store, &member.address));
         let is_elsewhere = is_listed_elsewhere(&self.map.get(), &member);
         learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
         moved_nodes.iter().for_each(|node| self.network.learn(node));

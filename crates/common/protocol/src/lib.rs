@@ -37,7 +37,7 @@ pub use cached_map::CachedMap;
 pub use cluster::{Cluster, Member, MemberId, stable_hash};
 pub use data_folder::{DataFolder, FolderError};
 pub use essential_task::essential;
-pub use identity::{ClusterId, ClusterIdentity};
+pub use identity::{ClusterId, ClusterIdentity, MOVED_DATABASE_ADVICE};
 pub use leader_lookup::LeaderLookup;
 pub use membership::Membership;
 pub use routing::shard_of;

@@ -1,7 +1,7 @@
 //! Files. Reading and writing are left to the real system; durability, free space and
 //! failure are simulated.
 
-use std::ffi::{CStr, c_char, c_int, c_uint};
+use std::ffi::{c_char, c_int, c_uint};
 
 use super::{real, take_over, to_c};
 use crate::host::threads::sleep;
@@ -24,13 +24,6 @@ take_over! {
     // Without it, a file's length is what has been written.
     fn fallocate(_file: c_int, _mode: c_int, _offset: i64, _bytes: i64) -> c_int {
         Some(0)
-    }
-
-    // Without the kernel's boot id, a store announces no fingerprint of its folder, whose real path
-    // differs from run to run. Only a store that changes its address needs one.
-    fn open64(path: *const c_char, _flags: c_int, _mode: libc::mode_t) -> c_int {
-        let is_boot_id = CStr::from_ptr(path) == c"/proc/sys/kernel/random/boot_id";
-        if is_boot_id { to_c(Err(libc::ENOENT)) } else { None }
     }
 
     fn statx(

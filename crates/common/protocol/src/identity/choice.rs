@@ -23,9 +23,6 @@ pub struct Evidence {
     pub has_indexes: bool,
     /// Whether the other stores have had time to start.
     pub has_waited: bool,
-    /// For a node, the ids that its database had before it moved, and told it the new address.
-    pub superseded_ids: Vec<ClusterId>,
-    pub has_long_missed_database: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,10 +44,6 @@ impl Evidence {
         }
     }
 
-    pub fn meets_own_database(&self) -> bool {
-        self.id.is_some() && self.database_id() == self.id
-    }
-
     /// A member gives up its id if the nodes agree with the database, as when its own folder is from
     /// before the cluster was loaded again. A node also follows a database that has replaced its
     /// own, but it keeps its indexes from one that has no use for it, such as a store that was
@@ -59,13 +52,6 @@ impl Evidence {
         let Some(other) = self.database_id().filter(|&other| other != id) else {
             return Choice::Keep;
         };
-        // A node still tries the address that it was configured with, and tries it first at a start.
-        if self.superseded_ids.contains(&other) && !self.has_long_missed_database {
-            return Choice::Wait(
-                "the database has moved, and a copy of it answers at its old address. This node \
-                 joins the copy if it cannot reach the database for 30 s",
-            );
-        }
         let nodes = count(&self.nodes, other);
         let is_claimed = self.store_rank.is_none()
             && self
@@ -213,19 +199,6 @@ mod tests {
         assert_eq!(seeing("XYX", "Y?").choose(), Choice::Take(X));
         assert_eq!(store(0, "YX", "XX?").choose(), Choice::Take(X));
         assert_eq!(store(0, "?X", "X??").choose(), Choice::Take(X));
-    }
-
-    #[test]
-    fn a_node_goes_back_to_a_superseded_id_only_when_it_has_long_missed_its_database() {
-        let node = |has_long_missed_database| Evidence {
-            id: Some(X),
-            caller: Some(Affiliation { role: Role::ClaimingStore, id: Some(Y) }),
-            superseded_ids: vec![Y],
-            has_long_missed_database,
-            ..seeing("Y", "YY")
-        };
-        assert!(waits(node(false)));
-        assert_eq!(node(true).choose(), Choice::Take(Y));
     }
 
     #[test]

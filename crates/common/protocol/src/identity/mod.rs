@@ -5,12 +5,14 @@
 //! moved to other addresses, since nothing shows whether it was moved or copied. Each member keeps
 //! the id in its folder, and talks only to members that have the same.
 //!
+//! Nodes never follow such a database by themselves, since it may be a stale copy. Both sides say
+//! what they see, and an operator chooses by giving the nodes the new addresses.
+//!
 //! The handshake shows a peer's id even when it refuses the peer. From that a member decides which
 //! id to take (`choice.rs`). Taking another id deletes nothing: it only changes whom the member
 //! talks to. What becomes of its data is for the rules on maps and on Raft logs to say.
 
 mod choice;
-pub(crate) mod forwarding;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -24,7 +26,6 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use self::choice::{Choice, Evidence};
-use self::forwarding::FolderFingerprint;
 use crate::secret::random_bytes;
 use crate::{CachedMap, Cluster, Member, MemberId, Network, state_file};
 
@@ -35,11 +36,13 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Stores that have moved wait this long for the others, before a majority goes on without them.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A node that has followed its database to another address misses it for this many checks, which is
-/// 30 s, before it goes back to a copy at the old address.
-const CHECKS_BEFORE_GOING_BACK: u32 = 120;
-/// A node that was down for more of a store's moves than this must be given its address.
-const MAX_FORMER_IDS: usize = 16;
+/// A refused store calls again many times per second, so one that has not for this long has stopped.
+const CALLER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a node tells an operator while it misses its database, and another one calls it.
+pub const MOVED_DATABASE_ADVICE: &str = "A database of the same name calls from other addresses. It may be a copy, so the nodes do not \
+     follow it. If it is this cluster's database and has moved, restart each node with the new \
+     addresses in --stores. The nodes keep their folders.";
 
 /// A cluster's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,17 +79,12 @@ struct MemberIdentity {
     /// What the folder held at the start.
     saved: Option<SavedIdentity>,
     location: Location,
-    fingerprint: Option<FolderFingerprint>,
-    /// For a store, the ids that it had before it moved, as far as it is certain to be no copy.
-    former_ids: Mutex<Vec<ClusterId>>,
-    /// For a node, the former ids of the last such store that it has followed.
-    superseded_ids: Mutex<Vec<ClusterId>>,
     id: watch::Sender<Option<ClusterId>>,
-    /// The id that the folder holds now.
-    durable_id: Mutex<Option<ClusterId>>,
     claims_nodes: AtomicBool,
     /// The last database of another cluster that has called this member by its name.
     caller: Mutex<Option<Affiliation>>,
+    /// When such a database last called.
+    called_at: Mutex<Option<Instant>>,
 }
 
 /// What the file holds.
@@ -95,9 +93,6 @@ struct SavedIdentity {
     id: ClusterId,
     location: Location,
     has_changed_address: bool,
-    fingerprint: Option<FolderFingerprint>,
-    former_ids: Vec<ClusterId>,
-    superseded_ids: Vec<ClusterId>,
 }
 
 /// Where a member was told that it and its cluster are.
@@ -113,17 +108,6 @@ impl Location {
     fn has_moved_from(&self, earlier: &Location) -> bool {
         self.address != earlier.address
             || !self.contacts.iter().any(|contact| earlier.contacts.contains(contact))
-    }
-}
-
-impl SavedIdentity {
-    /// The former ids of a store that has moved, and now runs in the folder with this `fingerprint`.
-    fn former_ids_after_move(&self, fingerprint: Option<FolderFingerprint>) -> Vec<ClusterId> {
-        if fingerprint.is_none() || fingerprint != self.fingerprint {
-            return Vec::new();
-        }
-        let earlier = self.former_ids.iter().copied().filter(|&id| id != self.id);
-        [self.id].into_iter().chain(earlier).take(MAX_FORMER_IDS).collect()
     }
 }
 
@@ -148,26 +132,16 @@ impl ClusterIdentity {
         let saved = saved.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
         let has_moved = saved.as_ref().is_some_and(|it| location.has_moved_from(&it.location));
         let id = saved.as_ref().filter(|_| !has_moved).map(|saved| saved.id);
-        let fingerprint = is_store.then(|| FolderFingerprint::of(dir)).flatten();
-        let former_ids = match &saved {
-            Some(saved) if has_moved => saved.former_ids_after_move(fingerprint),
-            Some(saved) => saved.former_ids.clone(),
-            None => Vec::new(),
-        };
-        let superseded_ids = saved.as_ref().map_or(Vec::new(), |it| it.superseded_ids.clone());
         ClusterIdentity(Some(Arc::new(MemberIdentity {
             me: me.id(),
             is_store,
             path,
             saved,
             location,
-            fingerprint,
-            former_ids: Mutex::new(former_ids),
-            superseded_ids: Mutex::new(superseded_ids),
             id: watch::Sender::new(id),
-            durable_id: Mutex::new(id),
             claims_nodes: AtomicBool::new(has_moved),
             caller: Mutex::default(),
+            called_at: Mutex::default(),
         })))
     }
 
@@ -193,11 +167,6 @@ impl ClusterIdentity {
         self.0.as_ref().is_some_and(|member| member.has_changed_address())
     }
 
-    /// That of this member's folder, if it is a store.
-    pub(crate) fn fingerprint(&self) -> Option<FolderFingerprint> {
-        self.0.as_ref()?.fingerprint
-    }
-
     pub(crate) fn affiliation(&self) -> Affiliation {
         let role = match &self.0 {
             None => Role::Client,
@@ -211,6 +180,9 @@ impl ClusterIdentity {
     /// Notes that `caller` has asked for this member by name, and was refused.
     pub(crate) fn note_refused(&self, caller: Affiliation) {
         let Some(member) = self.0.as_ref().filter(|_| caller.role >= Role::Store) else { return };
+        if caller.id.is_some() && self.id().is_some() {
+            *member.called_at.lock() = Some(Instant::now());
+        }
         let mut last = member.caller.lock();
         // Only the leading store claims the nodes, and the others call too.
         if last.is_none_or(|last| last.id != caller.id || last.role < caller.role) {
@@ -230,13 +202,10 @@ impl ClusterIdentity {
         let Some(member) = self.0 else { return };
         let start = Instant::now();
         let mut next_warning = start + WARNING_INTERVAL;
+        let mut next_advice = start;
         let mut saved = member.saved.clone();
-        let mut missed_checks = 0_u32;
         loop {
-            let evidence = member.evidence(&network, &map, start, missed_checks);
-            missed_checks =
-                if evidence.meets_own_database() { 0 } else { missed_checks.saturating_add(1) };
-            let choice = evidence.choose();
+            let choice = member.evidence(&network, &map, start).choose();
             let chosen = match choice {
                 Choice::Found => random_bytes().ok().map(ClusterId),
                 Choice::Take(id) => Some(id),
@@ -247,6 +216,7 @@ impl ClusterIdentity {
                     tracing::warn!("the database has another cluster id, which this member takes");
                 }
                 *member.caller.lock() = None;
+                *member.called_at.lock() = None;
             }
 
             let state = member.state();
@@ -256,10 +226,7 @@ impl ClusterIdentity {
             };
             if let Some(state) = state.as_ref().filter(|_| state != saved) {
                 match block_in_place(|| state_file::write(&member.path, state)) {
-                    Ok(()) => {
-                        *member.durable_id.lock() = Some(state.id);
-                        saved = Some(state.clone());
-                    }
+                    Ok(()) => saved = Some(state.clone()),
                     Err(error) => problem = Some(error.to_string()),
                 }
             }
@@ -267,12 +234,57 @@ impl ClusterIdentity {
                 tracing::warn!("{problem}");
                 next_warning = Instant::now() + WARNING_INTERVAL;
             }
+            if Instant::now() >= next_advice
+                && let Some(advice) = member.advice_on_move(&network)
+            {
+                tracing::warn!("{advice}");
+                next_advice = Instant::now() + WARNING_INTERVAL;
+            }
             sleep(if state.is_some() { CHECK_INTERVAL } else { SEARCH_INTERVAL }).await;
         }
     }
 }
 
+impl Network {
+    /// Whether this is a node that most of its stores do not answer, while another database calls it.
+    pub fn may_have_missed_move(&self) -> bool {
+        let Cluster { identity, stores, .. } = self.cluster();
+        let Some(member) = identity.0.as_ref().filter(|member| !member.is_store) else {
+            return false;
+        };
+        let is_silent = |store: &&Member| self.sighting(store.id()) == Sighting::Unreachable;
+        let called_at = *member.called_at.lock();
+        called_at.is_some_and(|at| at.elapsed() < CALLER_TIMEOUT)
+            && 2 * stores.iter().filter(is_silent).count() >= stores.len()
+    }
+}
+
 impl MemberIdentity {
+    /// What to tell an operator, if the database may have moved without its nodes being told.
+    fn advice_on_move(&self, network: &Network) -> Option<String> {
+        if !self.is_store {
+            let advice = || format!("the stores do not answer. {MOVED_DATABASE_ADVICE}");
+            return network.may_have_missed_move().then(advice);
+        }
+        // A store that has not moved may only have met the nodes of a namesake.
+        if !self.has_changed_address() {
+            return None;
+        }
+        let nodes = network.nodes().into_iter().filter(|node| network.is_foreign(node.id()));
+        let names: Vec<_> = nodes.map(|node| node.name).collect();
+        let stores = network.cluster().stores.iter();
+        let stores: Vec<_> = stores.map(|it| format!("{}={}", it.name, it.address)).collect();
+        (!names.is_empty()).then(|| {
+            format!(
+                "this database has changed its address, so it may be a copy, and these nodes do \
+                 not follow it: {}. If it has moved, restart each with --stores {}. They keep \
+                 their folders. If it is a copy, give it nodes of its own",
+                names.join(", "),
+                stores.join(",")
+            )
+        })
+    }
+
     fn has_changed_address(&self) -> bool {
         self.saved.as_ref().is_some_and(|saved| {
             saved.has_changed_address || saved.location.address != self.location.address
@@ -284,19 +296,10 @@ impl MemberIdentity {
             id: (*self.id.borrow())?,
             location: self.location.clone(),
             has_changed_address: self.has_changed_address(),
-            fingerprint: self.fingerprint,
-            former_ids: self.former_ids.lock().clone(),
-            superseded_ids: self.superseded_ids.lock().clone(),
         })
     }
 
-    fn evidence(
-        &self,
-        network: &Network,
-        map: &CachedMap,
-        start: Instant,
-        missed_checks: u32,
-    ) -> Evidence {
+    fn evidence(&self, network: &Network, map: &CachedMap, start: Instant) -> Evidence {
         let mut stores = network.cluster().stores.clone();
         stores.sort_by(|a, b| a.name.cmp(&b.name));
         let sightings = |members: &[Member]| {
@@ -312,8 +315,6 @@ impl MemberIdentity {
             caller: *self.caller.lock(),
             has_indexes: !map.get().routings.is_empty(),
             has_waited: start.elapsed() >= STORE_TIMEOUT,
-            superseded_ids: self.superseded_ids.lock().clone(),
-            has_long_missed_database: missed_checks >= CHECKS_BEFORE_GOING_BACK,
         }
     }
 }
