@@ -9,7 +9,7 @@ use std::fs;
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use goldenscript::{Argument, Context};
 use serde_json::Value;
-use snapdex_tests::{Database, Sql, sqlstate, wait_for};
+use snapdex_tests::{Database, Sql, again_if_relay_is_lost, sqlstate, wait_for};
 
 use crate::answer_summaries;
 use crate::command::{Command, Fault, TABLE, index_body};
@@ -19,8 +19,6 @@ use crate::session::Session;
 
 /// The session of the commands that have no prefix.
 const SHARED: &str = "";
-/// What a statement's error says if the relay ends while it runs.
-const RELAY_LOST: &str = "has lost its connection to the Snapdex relay";
 
 pub struct Scenario {
     sessions: BTreeMap<String, Session>,
@@ -78,11 +76,7 @@ impl Scenario {
                 if !tags.contains("may_be_refused") {
                     return search();
                 }
-                // The relay of a restored database may start again once, to repair its incarnation.
-                let outcome = match search() {
-                    Err(error) if format!("{error:#}").contains(RELAY_LOST) => search(),
-                    outcome => outcome,
-                };
+                let outcome = again_if_relay_is_lost(search);
                 return self.allow_refusal(outcome);
             }
             Command::Count => return self.stage.count(),
@@ -181,10 +175,13 @@ impl Scenario {
             };
             return self.session(who)?.run(holds).map(|()| String::new());
         }
+        let may_lose_relay = tags.contains("may_lose_relay");
         let job = move |sql: &mut Sql| {
             // PostgreSQL sends an error before it aborts the transaction, and this driver returns at
             // once. An empty query waits until the failed statement has ended, as libpq does.
-            answer_summaries::rows(&sql.run(&statement).inspect_err(|_| _ = sql.run(""))?)
+            let mut run = || sql.run(&statement).inspect_err(|_| _ = sql.run(""));
+            let rows = if may_lose_relay { again_if_relay_is_lost(run) } else { run() };
+            answer_summaries::rows(&rows?)
         };
         if tags.contains("starts") {
             return self.session(who)?.start(job).map(|()| String::new());

@@ -37,6 +37,7 @@ pub mod random;
 mod sql;
 mod wait;
 
+pub use self::postgres::again_if_relay_is_lost;
 pub use add_nodes::TWIN_PORTS;
 pub use binary::{binary, built_binary, extension};
 pub use cluster::{Cluster, Options, Process, Role, ends_of_logs};

@@ -9,6 +9,18 @@ use nix::unistd::Pid;
 
 use crate::{Cluster, Process, wait_for};
 
+/// What a statement's error says if the relay ends while it runs.
+const RELAY_LOST: &str = "has lost its connection to the Snapdex relay";
+
+/// Makes a second attempt if the relay ends during the first. That of a restored database may start
+/// again once, to repair its incarnation.
+pub fn again_if_relay_is_lost<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    match attempt() {
+        Err(error) if format!("{error:#}").contains(RELAY_LOST) => attempt(),
+        outcome => outcome,
+    }
+}
+
 impl Process {
     /// Whether it is a real PostgreSQL.
     pub fn is_postgres(&self) -> bool {
