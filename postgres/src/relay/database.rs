@@ -178,6 +178,7 @@ impl Database for Relay {
                 versions: TableVersionCounts { live: 0, pinned: 0, removable: 0 },
                 lock_waits: processes.iter().filter(|process| process.waits_for_lock).count()
                     as u64,
+                awaits_catalogue: !main_thread.is_current,
             }
         })
         .await

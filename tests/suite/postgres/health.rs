@@ -1,9 +1,39 @@
-//! Health tells the truth about PostgreSQL's own disk, and the extension does not fill that.
+//! Health tells the truth about PostgreSQL's catalogue and its disk, and the extension does not fill
+//! that disk.
 
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, DiskBehavior, FaultShim, wait_for};
 
-use super::{assert_fails, create_index};
+use super::{assert_fails, create_index, restart_relay, with_items};
+
+#[test]
+fn health_is_red_while_the_relay_cannot_read_the_catalogue() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let mut rewriter = cluster.sql()?;
+    rewriter.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
+    // A relay that has read the catalogue goes on answering.
+    cluster.wait_for_green()?;
+
+    restart_relay(&mut sql)?;
+    wait_for("health to name the catalogue", || {
+        let health = cluster.http(0).get("/_cluster/health")?.ok()?;
+        assert_ne!(health["status"], "green");
+        let problem = &health["problems"][0];
+        ensure!(problem["kind"] == "catalogue" && problem["members"][0] == "store-1", "{health}");
+        assert_eq!(health["status"], "red");
+        Ok(())
+    })?;
+    wait_for("status to give the reason", || {
+        let status = String::from_utf8(cluster.command(&["status"])?.stdout)?;
+        ensure!(status.contains("pg_locks"), "{status}");
+        Ok(())
+    })?;
+
+    rewriter.run("ROLLBACK")?;
+    cluster.wait_for_green()?;
+    cluster.verify("items")
+}
 
 #[test]
 fn health_is_not_green_while_postgres_has_no_room() -> Result<()> {

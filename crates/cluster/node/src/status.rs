@@ -95,10 +95,14 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
     let store =
         |store| member(store, stores.get(&store.id()).map(|report| Some(report.group.clone())));
     let node = |node| member(node, nodes.get(&node.id()).map(|report| report.map.clone()));
+    let awaits_catalogue =
+        |store: &&Member| stores.get(&store.id()).is_some_and(|report| report.awaits_catalogue);
+    let locked_out = cluster.stores.iter().filter(awaits_catalogue).map(locked_catalogue);
+    let broken = broken_indexes.iter().map(|name| broken_index(name, leader));
     ClusterStatus {
         cluster: cluster.name.clone(),
         health: shards.chain(health).min().unwrap_or(Health::Red),
-        problems: broken_indexes.iter().map(|name| broken_index(name, leader)).collect(),
+        problems: locked_out.chain(broken).collect(),
         position,
         stores: cluster.stores.iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
@@ -120,6 +124,17 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
 
 fn leader(stores: &HashMap<MemberId, StoreReport>) -> Option<&StoreReport> {
     stores.values().filter(|store| store.group.leading).max_by_key(|store| store.group.term)
+}
+
+fn locked_catalogue(Member { name, .. }: &Member) -> ClusterProblem {
+    let message = format!(
+        "Searches wait and then fail, because the relay of {name} cannot check that the indexes \
+         still match their tables. A lock on snapdex.indexes or a system catalogue is in its way, \
+         or PostgreSQL's lock table is full. Find the session in pg_locks, and let it finish or \
+         end it."
+    );
+    let members = vec![name.clone()];
+    ClusterProblem { kind: ProblemKind::Catalogue, members, health: Health::Red, message }
 }
 
 /// Says what is being done about an index that cannot answer.

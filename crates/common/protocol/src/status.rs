@@ -69,13 +69,15 @@ pub enum ProblemKind {
     BrokenIndex,
     /// The stores have lost commits or hold different histories, and wait for an operator.
     History,
+    /// PostgreSQL's relay cannot check which indexes are exact, so it allows no search.
+    Catalogue,
 }
 
 /// The health of the cluster or of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Some Raft group has no leader, or some index is broken.
+    /// Some Raft group has no leader, some index is broken, or the database allows no search.
     Red,
     /// Everything works, but some replica is away, behind or not voting, a link is broken, or a
     /// leader is slow.
@@ -256,6 +258,8 @@ pub struct StoreReport {
     pub versions: TableVersionCounts,
     /// How many transactions are waiting for a lock, if it leads.
     pub lock_waits: u64,
+    /// Whether searches must wait until it can read its catalogue.
+    pub awaits_catalogue: bool,
 }
 
 /// The automatic rebuild of a stale index.

@@ -402,6 +402,7 @@ impl snapdex_link::Database for Store {
             rebuilds: self.leader().map_or(Vec::new(), |leader| leader.link.rebuilds()),
             versions: TableVersionCounts { live, pinned, removable },
             lock_waits: self.leader().map_or(0, |leader| leader.database.lock_waits() as u64),
+            awaits_catalogue: false,
         }
     }
 }
