@@ -12,8 +12,8 @@ use pgrx::{is_a, pg_guard};
 use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
-    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, planner,
-    snapshot, string,
+    ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, indexes_table,
+    planner, snapshot, string,
 };
 use crate::error::refuse;
 
@@ -392,9 +392,10 @@ unsafe extern "C-unwind" fn on_utility(
     destination: *mut pg_sys::DestReceiver,
     completion: *mut pg_sys::QueryCompletion,
 ) {
-    // SAFETY: the next hook gets our own arguments.
+    // SAFETY: the next hook gets our own arguments, or a copy of the command.
     unsafe {
         if !intercept((*planned).utilityStmt) {
+            let planned = indexes_table::without_forced_truncation(planned);
             let depth = begin_command((*planned).utilityStmt);
             let next = installed().next_utility.unwrap_or(standard_ProcessUtility);
             next(

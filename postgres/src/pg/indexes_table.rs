@@ -8,13 +8,19 @@
 //! A reader does not queue for the table's lock. Any role can wait for that lock or hold it for good,
 //! because `CREATE RULE` and others take it before they check privileges. A reader that cannot have
 //! it locks the TOAST table instead. Every command that replaces or drops a table's storage must
-//! lock that too, and does so only after it has checked privileges.
+//! lock that too, and does so only after it has checked privileges. `VACUUM` would shorten the file
+//! without that lock, so it is never allowed to.
 
-use pgrx::IntoDatum;
-use pgrx::pg_sys::{self, Oid};
+use std::ffi::CStr;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, NodeTag, Oid};
+use pgrx::{IntoDatum, is_a, pg_guard};
 
 use super::tuple::{Tuple, bytes};
-use super::{LockMode, Snapshot, Table, TableId, extension, is_in_extension, transaction};
+use super::{
+    LockMode, Snapshot, Table, TableId, elements, extension, is_in_extension, transaction,
+};
 
 const COLUMNS: [Oid; 4] = [pg_sys::REGCLASSOID, pg_sys::TEXTOID, pg_sys::BYTEAOID, pg_sys::TEXTOID];
 
@@ -136,6 +142,49 @@ impl IndexesTable {
     }
 }
 
+/// The command itself, unless it is a `VACUUM (TRUNCATE)` that includes the table. That would
+/// override the table's `vacuum_truncate = off`, so the result is then a copy without the option.
+#[pg_guard]
+pub(super) unsafe extern "C-unwind" fn without_forced_truncation(
+    planned: *mut pg_sys::PlannedStmt,
+) -> *mut pg_sys::PlannedStmt {
+    // SAFETY: the node's type is checked before it is used, and the grammar gives its lists these
+    // elements. The copy is in the portal's memory, as PostgreSQL's own would be.
+    unsafe {
+        if !is_a((*planned).utilityStmt, NodeTag::T_VacuumStmt) {
+            return planned;
+        }
+        let forces = |&option: &*mut pg_sys::DefElem| {
+            CStr::from_ptr((*option).defname) == c"truncate" && pg_sys::defGetBoolean(option)
+        };
+        let find = |it: &*mut pg_sys::VacuumRelation| {
+            let flags = pg_sys::RVROption::RVR_MISSING_OK;
+            let name = (**it).relation;
+            pg_sys::RangeVarGetRelidExtended(name, LockMode::Held as _, flags, None, null_mut())
+        };
+        let vacuum = &*(*planned).utilityStmt.cast::<pg_sys::VacuumStmt>();
+        let tables = elements(vacuum.rels);
+        let is_included =
+            |id: TableId| tables.is_empty() || tables.iter().map(find).any(|it| it == id.oid());
+        if !(vacuum.is_vacuumcmd
+            && elements(vacuum.options).iter().any(forces)
+            && IndexesTable::find().is_some_and(is_included))
+        {
+            return planned;
+        }
+        pgrx::notice!(
+            "this VACUUM follows each table's vacuum_truncate, because it includes \
+             snapdex.indexes, which must not be shortened"
+        );
+        let copy = pg_sys::copyObjectImpl(planned.cast()).cast::<pg_sys::PlannedStmt>();
+        let vacuum = &mut *(*copy).utilityStmt.cast::<pg_sys::VacuumStmt>();
+        for option in elements(vacuum.options).into_iter().filter(forces) {
+            vacuum.options = pg_sys::list_delete_ptr(vacuum.options, option.cast());
+        }
+        copy
+    }
+}
+
 /// Locks a table for reading, with the TOAST table that has its long values and that one's indexes.
 /// `REINDEX` locks only the last. It gives up and returns false instead of waiting.
 fn try_lock_with_toast(id: TableId) -> bool {
@@ -152,8 +201,8 @@ fn try_lock_storage(id: TableId) -> Option<TableId> {
         return Some(id);
     }
     let toast = id.toast()?;
-    // `VACUUM (TRUNCATE)` overrides the table's option, and does not lock the TOAST table. But the
-    // relay must not wait once it has been told that it can read.
+    // A superuser may have changed the table's option, and `VACUUM` does not lock the TOAST table.
+    // But the relay must not wait once it has been told that it can read.
     let may_pass = toast.is_locked(LockMode::Read) || !id.is_being_shortened();
     if !(may_pass && toast.try_lock(LockMode::Read)) {
         return None;

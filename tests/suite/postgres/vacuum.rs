@@ -41,6 +41,54 @@ fn a_token_holds_vacuum_back_in_its_own_database_only() -> Result<()> {
     Ok(())
 }
 
+/// A reader that has passed the lock on `snapdex.indexes` is held up at its first row, which has a
+/// long descriptor. The empty pages that it has yet to read must still be there afterwards.
+#[test]
+fn vacuum_does_not_shorten_the_catalogue_under_a_reader() -> Result<()> {
+    let (cluster, mut sql) = with_items(0)?;
+    sql.run(
+        "ALTER TABLE snapdex.indexes SET (autovacuum_enabled = off, toast.autovacuum_enabled = off);
+         INSERT INTO snapdex.indexes
+             SELECT 'items', '', string_agg(md5(n::text), '')::bytea, '' FROM generate_series(1, 500) n",
+    )?;
+    sql.run(
+        "BEGIN;
+         INSERT INTO snapdex.indexes SELECT 'items', '', '', '' FROM generate_series(1, 1000);
+         ROLLBACK",
+    )?;
+    let toast = sql.value(
+        "SELECT reltoastrelid::regclass FROM pg_class WHERE oid = 'snapdex.indexes'::regclass",
+    )?;
+    let size = sql.value("SELECT pg_relation_size('snapdex.indexes')")?;
+
+    for tables in ["snapdex.indexes", "items, snapdex.indexes", ""] {
+        let mut holder = cluster.sql()?;
+        holder.run("BEGIN; LOCK snapdex.indexes")?;
+        let mut reindexer = cluster.sql()?;
+        reindexer.run(&format!("BEGIN; REINDEX INDEX {toast}_index"))?;
+        let mut reader = cluster.sql()?;
+        let pid = reader.value("SELECT pg_backend_pid()")?;
+        // Every DDL command reads the catalogue.
+        let read = thread::spawn(move || reader.run("CREATE TEMP TABLE unrelated ()"));
+        wait_until(&mut sql, &format!("SELECT pg_blocking_pids({pid}) <> '{{}}'"))?;
+        holder.run("ROLLBACK")?;
+
+        sql.run(&format!("VACUUM (TRUNCATE, PROCESS_TOAST false) {tables}"))?;
+        reindexer.run("ROLLBACK")?;
+        read.join().expect("the reader panicked")?;
+        assert_eq!(sql.value("SELECT pg_relation_size('snapdex.indexes')")?, size);
+    }
+
+    // The option still overrides the setting of a table that is vacuumed without the catalogue.
+    sql.run("ALTER TABLE items SET (vacuum_truncate = off)")?;
+    sql.run("BEGIN; INSERT INTO items VALUES (1); ROLLBACK")?;
+    wait_for("VACUUM to shorten another table", || {
+        sql.run("VACUUM (TRUNCATE) items")?;
+        ensure!(sql.value("SELECT pg_relation_size('items')")? == "0");
+        Ok(())
+    })
+}
+
 /// The backend is delayed between the relay's answer and setting its own `xmin`. The relay's exit
 /// frees `VACUUM` meanwhile.
 #[test]
