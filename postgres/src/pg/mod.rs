@@ -15,6 +15,7 @@ mod client_output;
 mod hooks;
 mod indexes_table;
 mod invalidation;
+mod lock_reserve;
 mod planner;
 mod primary_key_check;
 mod progress;
@@ -41,6 +42,7 @@ pub use self::hooks::{
 };
 pub use self::indexes_table::IndexesTable;
 pub use self::invalidation::{InvalidatedTables, has_altered_a_table, listen_for_invalidations};
+pub use self::lock_reserve::try_reserve_locks;
 pub use self::planner::install_planner_hook;
 pub use self::primary_key_check::{PrimaryKeyCheck, is_only_row_with_key};
 pub use self::progress::BuildProgress;

@@ -70,6 +70,8 @@ pub struct MainThread {
     /// Whether `generations` is up to date with the latest snapshot. No search is allowed
     /// otherwise.
     pub is_current: bool,
+    /// Whether it holds the entries of the lock table that the next relay will need.
+    has_lock_reserve: bool,
     /// The worker of the last automatic rebuild.
     pub rebuilder: Option<worker::Rebuilder>,
 }
@@ -101,6 +103,7 @@ impl MainThread {
             wants_catalogue: false,
             must_verify: false,
             is_current: false,
+            has_lock_reserve: false,
             rebuilder: None,
         };
         main_thread.drop_unwanted_generations();
@@ -332,6 +335,7 @@ impl MainThread {
         if self.relay.link.get().is_some_and(Link::is_out_of_generations) {
             pgrx::error!("the Snapdex relay starts again, because it has used up its generations");
         }
+        self.has_lock_reserve = self.has_lock_reserve || pg::try_reserve_locks();
         self.request_catalogue_read();
         self.holds.sweep();
         self.hold_vacuum();

@@ -176,6 +176,34 @@ fn it_takes_commits_while_the_lock_table_is_nearly_full() -> Result<()> {
     Ok(())
 }
 
+/// The first relay's entries become free when it stops, and the second leaves them free.
+#[test]
+fn it_starts_and_answers_searches_although_the_lock_table_was_filled() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    let mut guest = cluster.sql()?;
+    guest.run(
+        "DO $$ BEGIN PERFORM pg_advisory_lock(n) FROM generate_series(1, 1000000) n;
+         EXCEPTION WHEN out_of_memory THEN END $$",
+    )?;
+
+    for (id, total) in [(1, 9), (2, 8)] {
+        let relay = cluster.relay_pid()?;
+        kill(Pid::from_raw(relay), Signal::SIGTERM)?;
+        wait_for("another relay", || {
+            ensure!(cluster.relay_pid()? != relay);
+            Ok(())
+        })?;
+        // Any statement can fail meanwhile, if other processes have the entries that are free.
+        wait_for("a write", || sql.run(&format!("DELETE FROM items WHERE id = {id}")))?;
+        let count = wait_for("a search", || cluster.http(0).get("/items/_count")?.ok())?;
+        assert_eq!(count["count"], total);
+    }
+    Ok(())
+}
+
 /// PostgreSQL drops such a temporary table after the extension's last hook, and tells the client. Each
 /// of its messages quotes the `CALL`, and so is too long for the socket's buffers.
 #[test]

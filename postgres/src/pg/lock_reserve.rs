@@ -1,0 +1,48 @@
+//! Entries of PostgreSQL's lock table that a relay keeps for its successor.
+//!
+//! PostgreSQL needs a few to connect a new relay, which needs some 30 more to read the catalogue.
+//! Any role can take all that are free. So the relay holds some advisory locks that protect nothing,
+//! and their entries become free when it exits.
+
+use pgrx::pg_sys;
+
+const ENTRIES: u32 = 64;
+/// SQL's advisory locks have 1 or 2 here, so none can conflict with ours.
+const KIND: u16 = 0x5d;
+
+/// Takes the entries until this process exits, and returns whether it did. It takes none unless as
+/// many stay free, since the last ones are better left to writers.
+pub fn try_reserve_locks() -> bool {
+    let tag = |number| pg_sys::LOCKTAG {
+        locktag_field3: number,
+        locktag_field4: KIND,
+        locktag_type: pg_sys::LockTagType::LOCKTAG_ADVISORY as u8,
+        locktag_lockmethodid: pg_sys::USER_LOCKMETHOD as u8,
+        ..Default::default()
+    };
+    let mode = pg_sys::ShareLock as _;
+    let is_for_session = true;
+    let try_lock = |&number: &u32| {
+        let does_not_wait = true;
+        let raises_if_full = false;
+        // SAFETY: any tag can be locked.
+        let outcome = unsafe {
+            pg_sys::LockAcquireExtended(
+                &tag(number),
+                mode,
+                is_for_session,
+                does_not_wait,
+                raises_if_full,
+                std::ptr::null_mut(),
+            )
+        };
+        outcome != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+    };
+    let taken = (0..2 * ENTRIES).take_while(try_lock).count() as u32;
+    let kept = if taken == 2 * ENTRIES { ENTRIES } else { 0 };
+    for number in kept..taken {
+        // SAFETY: we took that lock just now.
+        unsafe { pg_sys::LockRelease(&tag(number), mode, is_for_session) };
+    }
+    kept > 0
+}
