@@ -84,7 +84,7 @@ pub enum Call {
         owned: Vec<TableId>,
         is_superuser: bool,
     },
-    /// Completes the backfill, as this snapshot saw it: `Snapshot`.
+    /// Completes the backfill, as this snapshot saw it: `(Snapshot, RewindAllowance)`.
     CompleteBackfill(PgSnapshot),
 }
 
@@ -127,6 +127,8 @@ pub struct StatementSnapshot {
     pub command: Command,
     /// Own commands that were rolled back, or that the snapshot does not see.
     pub hidden: RolledBackCommands,
+    /// Own commands that rewind a backfill to this snapshot.
+    pub rewinds: Vec<Command>,
 }
 
 /// Appends `message`, with its length as a prefix.

@@ -29,6 +29,7 @@ mod postgres;
 mod rebuild;
 mod relays;
 mod restores;
+mod rewinds;
 mod sample_table;
 mod shard_pruning;
 mod slow_searches;

@@ -13,9 +13,10 @@
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
 //! its snapshot. It then searches at B.
 
+use std::cmp::Ordering;
 use std::time::{Duration, Instant};
 
-use snapdex_link::MAX_REWIND_CHANGES;
+use snapdex_link::RewindAllowance;
 use snapdex_mvcc::{self as mvcc, Generation};
 use snapdex_schema::{IndexDefinition, Result};
 
@@ -69,11 +70,25 @@ impl IndexBuild<'_> {
         let connection = session.connection()?;
         send_backfill(connection, table, &snapshot, &projection, &progress)?;
         let scanned = snapshot.to_pg_snapshot();
-        let backfill: mvcc::Snapshot = connection.call(Call::CompleteBackfill(scanned.clone()))?;
+        let (backfill, allowance) = connection.call(Call::CompleteBackfill(scanned.clone()))?;
         let rebuilt_at = predecessor.map(|_| scanned.clone());
-        let rewind = rewind(session, generation, table, &projection, &snapshot, backfill)?;
+        let (rewind, rewind_refusal) =
+            match Difference::find(table, &projection, &snapshot, allowance) {
+                Ok(None) => (None, None),
+                Ok(Some(it)) => {
+                    (Some(it.rewind(session, generation, table, &projection, backfill)?), None)
+                }
+                Err(refusal) => (None, Some(refusal)),
+            };
         let name = definition.name.clone();
-        let built = BuiltGeneration { generation, name, cid: snapshot.cid(), scanned, rewind };
+        let built = BuiltGeneration {
+            generation,
+            name,
+            cid: snapshot.cid(),
+            scanned,
+            rewind,
+            rewind_refusal,
+        };
         session.transaction.index_changes.record(table.id(), retired, Some(built));
         session.transaction.captured_counts.reset(table.id());
 
@@ -132,65 +147,92 @@ fn send_backfill(
     Ok(())
 }
 
-/// Lets the transaction search at its own snapshot, if it has only one, and that is older than
-/// `scanned`. It does nothing if that takes too many changes, or a row that the index cannot hold,
-/// since the build itself needs neither.
-fn rewind(
-    session: &mut BackendSession,
-    generation: Generation,
-    table: &Table,
-    projection: &Projection,
-    scanned: &Snapshot,
-    backfill: mvcc::Snapshot,
-) -> Result<Option<Rewind>> {
-    if transaction::isolation() == Isolation::ReadCommitted {
-        return Ok(None);
-    }
-    let own = Snapshot::of_transaction();
-    // With two command ids, the snapshots would differ in the builder's own changes too.
-    if own.to_pg_snapshot().covers(&scanned.to_pg_snapshot()) || own.cid() != scanned.cid() {
-        return Ok(None);
-    }
-    let Some([only_own, only_scanned]) = differences(table, [&own, scanned]) else {
-        return Ok(None);
-    };
-    if only_own.iter().any(|&tid| projection.check(&table.version(tid)).is_err()) {
-        return Ok(None);
-    }
-    let command =
-        session.transaction.commands.stamp_rewind(scanned.cid(), transaction::subtransaction());
-    // A side record must come before the version with its key.
-    for tuple in only_scanned.into_iter().map(|tid| table.version(tid)) {
-        let side_record = Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?);
-        session.send_stamped(generation, command, side_record)?;
-    }
-    for tuple in only_own.into_iter().map(|tid| table.version(tid)) {
-        let version = Change::Version(projection.routing(&tuple)?, projection.row(&tuple)?);
-        session.send_stamped(generation, command, version)?;
-    }
-    Ok(Some(Rewind { own: own.to_pg_snapshot(), backfill, command }))
+/// The versions in which a transaction's only snapshot differs from a later one that was scanned.
+struct Difference {
+    own: Snapshot,
+    only_own: Vec<Tid>,
+    only_scanned: Vec<Tid>,
 }
 
-/// For each snapshot, the versions that only it sees, unless there are too many for a rewind. The
-/// two scans are merged, since each goes through the table in the order of its TIDs.
-fn differences(table: &Table, snapshots: [&Snapshot; 2]) -> Option<[Vec<Tid>; 2]> {
-    let mut scans = snapshots.map(|snapshot| table.scan(snapshot));
-    let mut next = |side: usize| scans[side].next().map(|tuple| (tuple.tuple_id(), tuple.tid()));
-    let mut heads = [next(0), next(1)];
-    let mut only = [Vec::new(), Vec::new()];
-    while only[0].len() + only[1].len() <= MAX_REWIND_CHANGES {
-        let (side, tid) = match heads {
-            [None, None] => return Some(only),
-            [Some((first, _)), Some((second, _))] if first == second => {
-                heads = [next(0), next(1)];
-                continue;
+impl Difference {
+    /// Returns `None` if the transaction has no older snapshot. It fails if the allowance is too
+    /// small, or the index cannot hold a row. The build itself needs neither.
+    fn find(
+        table: &Table,
+        projection: &Projection,
+        scanned: &Snapshot,
+        mut allowance: RewindAllowance,
+    ) -> Result<Option<Difference>> {
+        if transaction::isolation() == Isolation::ReadCommitted {
+            return Ok(None);
+        }
+        let own = Snapshot::of_transaction();
+        // With two command ids, the snapshots would differ in the builder's own changes too.
+        if own.to_pg_snapshot().covers(&scanned.to_pg_snapshot()) || own.cid() != scanned.cid() {
+            return Ok(None);
+        }
+        let mut only_own = Vec::new();
+        let mut only_scanned = Vec::new();
+        // The two scans are merged, since each goes through the table in the order of its TIDs.
+        let mut own_versions = versions(table, &own).peekable();
+        let mut scanned_versions = versions(table, scanned).peekable();
+        loop {
+            let order = match (own_versions.peek(), scanned_versions.peek()) {
+                (None, None) => break,
+                (Some((first, _)), Some((second, _))) => first.cmp(second),
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+            };
+            match (
+                own_versions.next_if(|_| order.is_le()),
+                scanned_versions.next_if(|_| order.is_ge()),
+            ) {
+                (Some((_, tid)), None) => {
+                    projection.check(&table.version(tid))?;
+                    allowance.spend(None)?;
+                    only_own.push(tid);
+                }
+                (None, Some((_, tid))) => {
+                    allowance.spend(Some(&projection.key(&table.version(tid))?))?;
+                    only_scanned.push(tid);
+                }
+                _ => {}
             }
-            [Some((first, _)), Some((second, tid))] if second < first => (1, tid),
-            [Some((_, tid)), _] => (0, tid),
-            [None, Some((_, tid))] => (1, tid),
-        };
-        only[side].push(tid);
-        heads[side] = next(side);
+        }
+        drop((own_versions, scanned_versions));
+        Ok(Some(Difference { own, only_own, only_scanned }))
     }
-    None
+
+    /// Sends the changes that let the transaction search `backfill` in place of its own snapshot.
+    fn rewind(
+        self,
+        session: &mut BackendSession,
+        generation: Generation,
+        table: &Table,
+        projection: &Projection,
+        backfill: mvcc::Snapshot,
+    ) -> Result<Rewind> {
+        let Difference { own, only_own, only_scanned } = self;
+        let command =
+            session.transaction.commands.stamp_rewind(own.cid(), transaction::subtransaction());
+        for tuple in only_scanned.into_iter().map(|tid| table.version(tid)) {
+            let side_record =
+                Change::SideRecord(projection.routing(&tuple)?, projection.key(&tuple)?);
+            session.send_stamped(generation, command, side_record)?;
+        }
+        for tuple in only_own.into_iter().map(|tid| table.version(tid)) {
+            let version = Change::Version(projection.routing(&tuple)?, projection.row(&tuple)?);
+            session.send_stamped(generation, command, version)?;
+        }
+        Ok(Rewind { own: own.to_pg_snapshot(), backfill, command })
+    }
+}
+
+/// The versions that a snapshot sees, each with its TID in a form that can be compared.
+fn versions<'a>(
+    table: &'a Table,
+    snapshot: &'a Snapshot,
+) -> impl Iterator<Item = ((u32, u16), Tid)> {
+    let mut scan = table.scan(snapshot);
+    std::iter::from_fn(move || scan.next().map(|tuple| (tuple.tuple_id(), tuple.tid()))).fuse()
 }

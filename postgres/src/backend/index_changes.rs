@@ -1,6 +1,7 @@
 //! A transaction's uncommitted changes to indexes: builds, drops, table rewrites and moves.
 
 use snapdex_mvcc::{Command, Generation, Snapshot};
+use snapdex_schema::Error;
 
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{self, CommandId, LockMode, TableId, TableStorage};
@@ -56,6 +57,8 @@ pub struct BuiltGeneration {
     pub scanned: PgSnapshot,
     /// It is there if the transaction's own snapshot is older, and can be searched all the same.
     pub rewind: Option<Rewind>,
+    /// Why that snapshot cannot be searched, if a rewind was tried.
+    pub rewind_refusal: Option<Error>,
 }
 
 /// How a REPEATABLE READ builder searches at its own snapshot, which is older than the backfill.
@@ -173,10 +176,8 @@ impl IndexChanges {
         self.index_changes.iter().filter_map(|edit| edit.retired)
     }
 
-    /// The commands that rewind a backfill to some other snapshot than this.
-    pub fn rewinds_hidden_from(&self, pg_snapshot: &PgSnapshot) -> impl Iterator<Item = Command> {
-        let rewinds = self.built().filter_map(|built| built.rewind.as_ref());
-        rewinds.filter(move |rewind| rewind.own != *pg_snapshot).map(|rewind| rewind.command)
+    pub fn rewinds(&self) -> impl Iterator<Item = &Rewind> {
+        self.built().filter_map(|built| built.rewind.as_ref())
     }
 
     /// The generations that this transaction has built and not dropped. Only it can search them.

@@ -168,6 +168,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
                 return Err(too_early(&built.name));
             }
             let Some(instead) = built.answers(&view.pg_snapshot, snapshot.cid()) else {
+                built.rewind_refusal.clone().map_or(Ok(()), Err)?;
                 refuse!(
                     SERIALIZATION_FAILURE,
                     "could not search index [{}], because its table was written between this \
@@ -223,8 +224,13 @@ fn view(
     }
     let (command, mut hidden) = session.transaction.commands.seen_by(snapshot.cid());
     let pg_snapshot = snapshot.to_pg_snapshot();
-    let rewinds = session.transaction.index_changes.rewinds_hidden_from(&pg_snapshot);
-    rewinds.for_each(|rewind| hidden.insert(rewind));
+    let mut rewinds = Vec::new();
+    for rewind in session.transaction.index_changes.rewinds() {
+        match rewind.own == pg_snapshot {
+            true => rewinds.push(rewind.command),
+            false => hidden.insert(rewind.command),
+        }
+    }
     hidden.expect_short().or_raise();
     // A foreign key's action, and any trigger that it fires, can have a later one.
     let is_only = transaction::isolation() != Isolation::ReadCommitted
@@ -235,5 +241,6 @@ fn view(
         instead: None,
         command,
         hidden,
+        rewinds,
     }
 }

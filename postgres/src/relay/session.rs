@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use snapdex_link::{BackfillSender, Index, Link, Token};
+use snapdex_link::{BackfillSender, Index, Link, RewindAllowance, Token};
 use snapdex_mvcc::{Command, Commit, Generation, RolledBackCommands, Snapshot};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::io::AsyncWriteExt;
@@ -200,10 +200,10 @@ impl RelaySession {
         &self,
         view: &StatementSnapshot,
     ) -> Result<impl FnOnce(&mut MainThread) -> Result<Snapshot> + use<>> {
-        let StatementSnapshot { pg_snapshot, only_snapshot_of, instead, command, hidden } =
+        let StatementSnapshot { pg_snapshot, only_snapshot_of, instead, command, hidden, rewinds } =
             view.clone();
         let writer = self.writer.as_ref().map_err(Error::clone)?.as_ref();
-        let own = writer.and_then(|writer| writer.own(command, hidden));
+        let own = writer.and_then(|writer| writer.own(command, hidden, rewinds));
         let builder = self.builder;
         Ok(move |main_thread: &mut MainThread| {
             builder.map_or(Ok(()), |it| main_thread.generations.expect_no_failed_build(it))?;
@@ -382,7 +382,10 @@ impl RelaySession {
         self.relay.ask(begin).await
     }
 
-    async fn complete_backfill(&mut self, scanned: PgSnapshot) -> Result<Snapshot> {
+    async fn complete_backfill(
+        &mut self,
+        scanned: PgSnapshot,
+    ) -> Result<(Snapshot, RewindAllowance)> {
         let Some((index, backfill)) = std::mem::replace(&mut self.backfill, Ok(None))? else {
             return Err(ErrorKind::Invalid.because("no build has begun"));
         };
@@ -399,7 +402,7 @@ impl RelaySession {
         index.complete_backfill(&snapshot).await?;
         let builder = self.xid;
         self.relay.ask(move |it| it.generations.expect_no_failed_build(builder)).await?;
-        Ok(snapshot)
+        Ok((snapshot, self.link()?.rewind_allowance()))
     }
 
     fn link(&self) -> Result<&Link> {

@@ -50,8 +50,13 @@ impl Writer {
     }
 
     /// The writer's own changes that a snapshot at `command` sees.
-    pub fn own(&self, command: Command, hidden: RolledBackCommands) -> Option<OwnChanges> {
-        self.transaction.own(command).map(|own| OwnChanges { rolled_back: hidden, ..own })
+    pub fn own(
+        &self,
+        command: Command,
+        hidden: RolledBackCommands,
+        rewinds: Vec<Command>,
+    ) -> Option<OwnChanges> {
+        self.transaction.own(command).map(|own| OwnChanges { rolled_back: hidden, rewinds, ..own })
     }
 
     /// Waits until the writer's changes are durable, and returns its record for the feed. The main

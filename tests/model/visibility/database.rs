@@ -230,6 +230,7 @@ impl Database {
             writer: self.name(scope, writer),
             command: Command(self.stream.len() as u32),
             rolled_back: self.rolled_back(writer),
+            rewinds: Vec::new(),
             marks: Default::default(),
         });
         Snapshot { running, own, ..Snapshot::at(Position(view.position.into())) }

@@ -9,10 +9,6 @@ use snapdex_schema::{Result, Row, Value};
 use crate::Index;
 use crate::stream::{EncodedChanges, encode};
 
-/// The most changes that a builder may send to rewind a backfill to its own, older snapshot. The
-/// replicas hold them in memory until it ends. See `docs/visibility.md`.
-pub const MAX_REWIND_CHANGES: usize = 100_000;
-
 const BUFFER_BYTES: usize = 32 << 10;
 const FLUSH_BYTES: usize = 512 << 10;
 

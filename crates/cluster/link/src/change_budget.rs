@@ -11,6 +11,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use serde::{Deserialize, Serialize};
 use snapdex_mvcc::Change;
 use snapdex_schema::{ErrorKind, Key, Result};
 
@@ -29,6 +30,14 @@ pub struct ChangeReservation {
     budget: Arc<ChangeBudget>,
     bytes: u64,
     pub may_be_refused: bool,
+}
+
+/// What a builder may spend on rewinding a backfill to its own, older snapshot: half of the budget
+/// that is free. It may never search, so it leaves room for its own writes and those of others. See
+/// `docs/visibility.md`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RewindAllowance {
+    bytes: u64,
 }
 
 impl ChangeBudget {
@@ -53,11 +62,22 @@ impl ChangeBudget {
         ChangeReservation { budget: self.clone(), bytes: 0, may_be_refused: true }
     }
 
-    fn take(&self, units: u64, may_be_refused: bool) -> Result<()> {
-        let (limit_bytes, setting) = Ord::min(
+    pub fn rewind_allowance(&self) -> RewindAllowance {
+        let (limit_bytes, _) = self.limit();
+        let free_bytes = limit_bytes.saturating_sub(self.taken_units.load(Relaxed) * UNIT_BYTES);
+        RewindAllowance { bytes: (free_bytes / 2).max(UNIT_BYTES - 1) }
+    }
+
+    /// The limit in bytes, and the setting that it comes from.
+    fn limit(&self) -> (u64, &'static str) {
+        Ord::min(
             (self.nodes_limit_bytes.load(Relaxed), "--change-memory on every node"),
             (self.database_limit_bytes.load(Relaxed), "--max-changes"),
-        );
+        )
+    }
+
+    fn take(&self, units: u64, may_be_refused: bool) -> Result<()> {
+        let (limit_bytes, setting) = self.limit();
         let fits = |total: &u64| !may_be_refused || *total <= limit_bytes / UNIT_BYTES;
         let add = |taken: u64| Some(taken + units).filter(fits);
         self.taken_units.try_update(Relaxed, Relaxed, add).map(drop).map_err(|_| {
@@ -74,17 +94,35 @@ impl ChangeBudget {
 impl ChangeReservation {
     /// Makes room for one more change. A refusal changes nothing.
     pub fn add(&mut self, change: &Change) -> Result<()> {
-        let key_bytes = match change {
-            Change::SideRecord(_, Key::Text(key)) => key.len() as u64,
-            _ => 0,
-        };
-        let bytes = self.bytes + CHANGE_BYTES + key_bytes;
+        let ended = if let Change::SideRecord(_, key) = change { Some(key) } else { None };
+        let bytes = self.bytes + change_bytes(ended);
         let units = bytes / UNIT_BYTES - self.bytes / UNIT_BYTES;
         if units > 0 {
             self.budget.take(units, self.may_be_refused)?;
         }
         self.bytes = bytes;
         Ok(())
+    }
+}
+
+impl RewindAllowance {
+    /// Counts a version, or a side record with the key that it has `ended`.
+    pub fn spend(&mut self, ended: Option<&Key>) -> Result<()> {
+        self.bytes = self.bytes.checked_sub(change_bytes(ended)).ok_or_else(|| {
+            ErrorKind::Overloaded.because(
+                "the search nodes have no room for the rows that changed between this \
+                 transaction's snapshot and its build of the index; commit before searching, try \
+                 again, or raise --change-memory on every node",
+            )
+        })?;
+        Ok(())
+    }
+}
+
+fn change_bytes(ended: Option<&Key>) -> u64 {
+    match ended {
+        Some(Key::Text(key)) => CHANGE_BYTES + key.len() as u64,
+        _ => CHANGE_BYTES,
     }
 }
 

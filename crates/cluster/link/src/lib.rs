@@ -50,8 +50,9 @@ mod stream;
 mod token;
 mod transaction;
 
-pub use backfill::{BackfillSender, MAX_REWIND_CHANGES};
+pub use backfill::BackfillSender;
 pub use batcher::{BatchInFlightGuard, Batcher};
+pub use change_budget::RewindAllowance;
 pub use database::{Database, routes};
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
 pub use foreign_history::ForeignHistory;

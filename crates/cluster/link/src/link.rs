@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::change_budget::ChangeBudget;
+use crate::change_budget::{ChangeBudget, RewindAllowance};
 use crate::foreign_history::ForeignHistoryDetector;
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
@@ -131,6 +131,11 @@ impl Link {
     /// Limits what the replicas hold for all open writers to `bytes`, even if every node allows more.
     pub fn limit_changes(&self, bytes: u64) {
         self.0.change_budget.set_database_limit(bytes);
+    }
+
+    /// The room that there is just now for rewinding a backfill.
+    pub fn rewind_allowance(&self) -> RewindAllowance {
+        self.0.change_budget.rewind_allowance()
     }
 
     /// The generation's handle, unless it has been dropped.

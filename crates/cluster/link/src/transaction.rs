@@ -29,8 +29,8 @@ use crate::stream::ChangeStream;
 pub struct Transaction {
     writer: Writer,
     rolled_back: RolledBackCommands,
-    /// A command that the writer's own searches see, and that its commit leaves out.
-    never_committed: Option<Command>,
+    /// The command that rewinds backfills. The writer's own searches see it, and its commit does not.
+    rewind: Option<Command>,
     touched: BTreeMap<ShardId, (Arc<ChangeStream>, Serial)>,
     group_commit: Arc<GroupCommit>,
     replica_memory: ChangeReservation,
@@ -79,7 +79,7 @@ impl Transaction {
         Transaction {
             writer,
             rolled_back: RolledBackCommands::default(),
-            never_committed: None,
+            rewind: None,
             touched: BTreeMap::new(),
             group_commit,
             replica_memory,
@@ -136,10 +136,10 @@ impl Transaction {
         self.rolled_back.add(commands);
     }
 
-    /// Makes the changes of `command` count for the writer's own searches only. It must be the same
-    /// command at every call.
-    pub fn never_commit(&mut self, command: Command) {
-        let earlier = self.never_committed.replace(command);
+    /// Makes `command` the one that rewinds backfills, whose changes count for the writer's own
+    /// searches only. It must be the same command at every call.
+    pub fn rewind_with(&mut self, command: Command) {
+        let earlier = self.rewind.replace(command);
         assert!(earlier.is_none_or(|it| it == command), "the earlier command would be committed");
     }
 
@@ -149,7 +149,8 @@ impl Transaction {
         let Commit { writer, marks, .. } = self.commit()?;
         let rolled_back = self.rolled_back.clone();
         self.touched.values().for_each(|(stream, serial)| stream.flush_for_read(*serial));
-        Some(OwnChanges { writer, command, rolled_back, marks })
+        let rewinds = Vec::from_iter(self.rewind);
+        Some(OwnChanges { writer, command, rolled_back, rewinds, marks })
     }
 
     /// Waits until a majority of each affected shard has this writer's changes on disk, and returns
@@ -194,7 +195,7 @@ impl Transaction {
             marks.advance(*shard, *serial);
         }
         let mut rolled_back = self.rolled_back.clone();
-        self.never_committed.into_iter().for_each(|command| rolled_back.insert(command));
+        self.rewind.into_iter().for_each(|command| rolled_back.insert(command));
         (!marks.is_empty()).then_some(Commit { writer: self.writer, rolled_back, marks })
     }
 }

@@ -47,6 +47,9 @@ pub struct OwnChanges {
     pub command: Command,
     /// The commands undone so far.
     pub rolled_back: RolledBackCommands,
+    /// The commands that rewind a backfill. Others have ended the rows of their versions, so no side
+    /// record of the caller's means one of those.
+    pub rewinds: Vec<Command>,
     /// How much of each shard's stream a replica needs before it may answer.
     pub marks: HighWaterMarks,
 }
@@ -136,8 +139,8 @@ impl OwnChanges {
         command < self.command && !self.rolled_back.contains(command)
     }
 
-    /// A command before which `self` and `other` [include](Self::includes) the same commands.
-    /// Returns `None` if they agree on all commands.
+    /// A command before which `self` and `other` [include](Self::includes) the same commands, and
+    /// have the same rewinds. Returns `None` if they agree on all commands.
     pub fn first_difference(&self, other: &OwnChanges) -> Option<Command> {
         // A list of ranges is a list of the commands at which `contains` changes its answer.
         let [mut ours, mut theirs] = [self, other]
@@ -149,7 +152,9 @@ impl OwnChanges {
             }
         };
         let in_command = (self.command != other.command).then(|| self.command.min(other.command));
-        in_rolled_back.into_iter().chain(in_command).min()
+        let in_rewinds = (self.rewinds != other.rewinds)
+            .then(|| self.rewinds.iter().chain(&other.rewinds).copied().min());
+        in_rolled_back.into_iter().chain(in_command).chain(in_rewinds.flatten()).min()
     }
 }
 

@@ -177,6 +177,7 @@ impl ReplicaBenchmark {
             writer,
             command: Command(0),
             rolled_back: Default::default(),
+            rewinds: Vec::new(),
             marks: HighWaterMarks::default(),
         }
     }

@@ -25,6 +25,7 @@
 //! one difference. A REPEATABLE READ writer may insert a key that another has deleted since its
 //! snapshot, and then end its own version while it still sees the other. A version that a commit has
 //! ended cannot be the one meant, so the search waits until the replica has applied that commit.
+//! Nor can a version that rewinds a backfill be meant, so those are shown and otherwise ignored.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -84,7 +85,7 @@ struct UndoableOverlayChange {
     /// The highest command so far. Commands need not ascend: a trigger's may come before those of
     /// the statement that fired it.
     max_command: Command,
-    /// Its key's place in `keys`, if the change counts.
+    /// Its key's place in `keys`, if the change counts and is not a version of a rewind.
     key: Option<u32>,
     /// The step of that key before this one.
     previous: Option<u32>,
@@ -329,10 +330,10 @@ impl OwnChangesOverlay {
     fn undo_from(&mut self, part_states: &[Arc<PartWithVisibility>], command: Command) {
         let mut flips = VisibilityChanges::new(part_states);
         while let Some(step) = self.steps.pop_if(|step| step.max_command >= command) {
+            step.version.into_iter().for_each(|version| flips.hide(part_states, version));
             let Some(place) = step.key else { continue };
             self.out_of_turn_step.take_if(|step| *step == self.steps.len());
             self.keys[place as usize].side_records -= u32::from(step.version.is_none());
-            step.version.into_iter().for_each(|version| flips.hide(part_states, version));
             if let Some(previous) = step.previous {
                 self.keys[place as usize].last_step = previous;
                 let previous = &mut self.steps[previous as usize];
@@ -386,7 +387,9 @@ impl OwnChangesOverlay {
                 _ if !own.includes(command) => {}
                 &PendingChange::Version(doc) => {
                     let version = DocAddress { part: part_state.id, doc };
-                    self.link(&mut step, part_state.part().key(doc), false);
+                    if !own.rewinds.contains(&command) {
+                        self.link(&mut step, part_state.part().key(doc), false);
+                    }
                     step.version = Some(version);
                     flips.show(part_states, version);
                 }

@@ -87,7 +87,13 @@ fn a_forgotten_writer_is_not_taken_for_one_with_the_same_numbers() {
         }
         let marks = marks(Some(Serial(1)));
         let rolled_back = Default::default();
-        let own = OwnChanges { writer: ours, command: Command(1), rolled_back, marks };
+        let own = OwnChanges {
+            writer: ours,
+            command: Command(1),
+            rolled_back,
+            rewinds: Vec::new(),
+            marks,
+        };
         let asked = Snapshot { own: Some(own.clone()), ..Snapshot::at(Position(10)) };
         let before_commit = read(&replica.state(), &asked);
 

@@ -34,6 +34,7 @@ fn own(snapshot: Snapshot) -> Snapshot {
         writer: writer(9),
         command: Command(5),
         rolled_back,
+        rewinds: Vec::new(),
         marks: HighWaterMarks::default(),
     };
     Snapshot { own: Some(own), ..snapshot }

@@ -401,6 +401,7 @@ impl Transaction {
             writer,
             command,
             rolled_back: self.rolled_back.clone(),
+            rewinds: Vec::new(),
             marks: marks(mark),
         };
         Snapshot { own: Some(own), ..snapshot }

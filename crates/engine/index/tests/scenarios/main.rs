@@ -26,6 +26,8 @@ enum ScriptCommand {
     Insert(Vec<(i64, String)>),
     Update(Vec<(i64, String)>),
     Delete(Vec<i64>),
+    /// Makes the writer's next write one that rewinds the backfill.
+    Rewind,
     /// Inserts a row that does not fit the mapping.
     Misfit(i64),
     Savepoint,

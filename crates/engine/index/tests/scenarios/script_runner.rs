@@ -37,6 +37,7 @@ struct Transaction {
     command: Command,
     savepoints: Vec<Command>,
     rolled_back: RolledBackCommands,
+    rewinds: Vec<Command>,
     mark: Option<Serial>,
 }
 
@@ -156,13 +157,15 @@ impl ScriptRunner {
                 let row = Row { key: Key::Int(*key), values: Vec::new() };
                 self.write(writer, [Change::Version(stamp, row)]);
             }
+            ScriptCommand::Rewind => transaction.rewinds.push(stamp.command),
             ScriptCommand::Savepoint => transaction.savepoints.push(stamp.command),
             ScriptCommand::Rollback => {
                 let savepoint = transaction.savepoints.pop().ok_or("there is no savepoint")?;
                 transaction.rolled_back.add(savepoint..stamp.command);
             }
             ScriptCommand::Commit => {
-                let OwnChanges { rolled_back, marks, .. } = self.own(writer);
+                let OwnChanges { mut rolled_back, rewinds, marks, .. } = self.own(writer);
+                rewinds.into_iter().for_each(|command| rolled_back.insert(command));
                 self.record(FeedEvent::Commit(Commit { writer, rolled_back, marks }));
             }
             ScriptCommand::Abort => _ = self.push([Change::Abort(writer)]),
@@ -228,12 +231,13 @@ impl ScriptRunner {
     }
 
     fn own(&mut self, writer: Writer) -> OwnChanges {
-        let Transaction { command, rolled_back, mark, .. } =
+        let Transaction { command, rolled_back, rewinds, mark, .. } =
             self.transactions.entry(writer).or_default();
         OwnChanges {
             writer,
             command: *command,
             rolled_back: rolled_back.clone(),
+            rewinds: rewinds.clone(),
             marks: marks(*mark),
         }
     }

@@ -65,7 +65,7 @@ impl ChangeForwarder {
         kind: RowChangeKind,
         row: Row,
     ) -> Result<()> {
-        self.link.never_commit(Command(REWIND_COMMAND.0));
+        self.link.rewind_with(Command(REWIND_COMMAND.0));
         self.send(capture, RowChange { command: REWIND_COMMAND, kind, row }).await
     }
 

@@ -21,7 +21,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdex_link::{BackfillSender, MAX_REWIND_CHANGES, admit, failed_build_error};
+use snapdex_link::{BackfillSender, admit, failed_build_error};
 use snapdex_mvcc::Generation;
 use snapdex_rows::{
     CommandId, Isolation, Position, Result, RowChangeKind, RowIterator, Snapshot, SqlState, Table,
@@ -55,6 +55,8 @@ pub struct IndexBuild {
     /// The builder's snapshots from this position to `backfill_snapshot` can be searched at the
     /// latter, because they see the same rows, or because the backfill has been rewound.
     pub answers_since: Position,
+    /// Why the backfill could not be rewound, if that was tried.
+    pub rewind_refusal: Option<snapdex_schema::Error>,
 }
 
 /// Keeps a generation alive for the transaction that builds it. Dropping the guard drops the
@@ -104,7 +106,8 @@ impl IndexBuild {
             .complete_backfill(&leader.sign(backfill_snapshot.position(), None))
             .await?;
         let command = transaction.command();
-        let mut build = IndexBuild { guard, command, backfill_snapshot, answers_since };
+        let mut build =
+            IndexBuild { guard, command, backfill_snapshot, answers_since, rewind_refusal: None };
         let own = transaction.snapshot();
         if transaction.isolation() != Isolation::ReadCommitted && own.position() < answers_since {
             build.rewind(table, &own, forwarder).await?;
@@ -112,44 +115,50 @@ impl IndexBuild {
         build.expect_capturing().map(|()| build)
     }
 
-    /// Makes the builder's searches see the rows of `own`. It does nothing if that takes too many
-    /// changes, or a row that the index cannot hold, since the build itself needs neither.
+    /// Makes the builder's searches see the rows of `own`. It only records why not if the nodes lack
+    /// the room, or the index cannot hold a row, since the build itself needs neither.
     async fn rewind(
         &mut self,
         table: &Table,
         own: &Snapshot,
         forwarder: &mut ChangeForwarder,
     ) -> Result<()> {
-        let capture = &self.guard.capture;
-        // A side record must come before the version with its key.
+        let GenerationKeepAliveGuard { leader, capture } = &self.guard;
         let differences = [
             (RowChangeKind::Ended, TableView::difference(table, &self.backfill_snapshot, own)),
             (RowChangeKind::Created, TableView::difference(table, own, &self.backfill_snapshot)),
         ];
-        let mut changes = Vec::new();
-        for (kind, view) in differences {
-            for piece in view.split() {
-                let permit = SCAN_THREADS.acquire().await;
-                let capture = capture.clone();
-                let scan = move || {
-                    let _permit = permit;
-                    let ChangeCapture { index, projection, .. } = &*capture;
-                    let change = |Version { row, .. }| {
-                        admit(index.definition(), &projection.row(&row)).ok().map(|()| (kind, row))
-                    };
-                    Ok(piece.map(change).collect::<Option<Vec<_>>>())
-                };
-                match spawn_blocking(scan).await.unwrap_or_else(task_failed)? {
-                    Some(found) if changes.len() + found.len() <= MAX_REWIND_CHANGES => {
-                        changes.extend(found);
-                    }
-                    _ => return Ok(()),
+        let pieces = || {
+            let split = differences.iter().map(|(kind, view)| (*kind, view.split()));
+            split.flat_map(|(kind, pieces)| pieces.into_iter().map(move |piece| (kind, piece)))
+        };
+
+        // Nothing is sent unless all can be, since the replicas keep even a change that is undone.
+        let mut allowance = leader.link.rewind_allowance();
+        for (kind, piece) in pieces() {
+            let capture = capture.clone();
+            let check = move || {
+                let ChangeCapture { index, projection, .. } = &*capture;
+                for Version { row, .. } in piece {
+                    admit(index.definition(), &projection.row(&row))?;
+                    let ended = (kind == RowChangeKind::Ended).then(|| projection.key(&row));
+                    allowance.spend(ended.as_ref())?;
+                }
+                Ok(allowance)
+            };
+            match on_scan_thread(check).await? {
+                Ok(left) => allowance = left,
+                Err(refusal) => {
+                    self.rewind_refusal = Some(refusal);
+                    return Ok(());
                 }
             }
         }
-        for (kind, row) in changes {
-            forwarder.send_rewind(capture, kind, row).await?;
-            tokio::task::coop::consume_budget().await;
+        for (kind, piece) in pieces() {
+            for Version { row, .. } in on_scan_thread(|| Vec::from_iter(piece)).await? {
+                forwarder.send_rewind(capture, kind, row).await?;
+                tokio::task::coop::consume_budget().await;
+            }
         }
         self.answers_since = own.position();
         Ok(())
@@ -252,6 +261,15 @@ async fn send_piece(
         sent.fetch_add(count, Ordering::Relaxed);
     }
     Ok(sender)
+}
+
+async fn on_scan_thread<T: Send + 'static>(scan: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    let permit = SCAN_THREADS.acquire().await;
+    let scan = move || {
+        let _permit = permit;
+        scan()
+    };
+    spawn_blocking(scan).await.or_else(task_failed)
 }
 
 /// Sends a progress notice every second until it is dropped, so a short build sends none.

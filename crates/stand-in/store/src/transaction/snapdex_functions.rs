@@ -212,9 +212,11 @@ impl StoreTransaction {
             Some(build) => (build.answers_since, build.backfill_snapshot.position()),
             None => (Position(since.0), Position(since.0)),
         };
+        let refusal = self.own_build(generation).and_then(|build| build.rewind_refusal.as_ref());
         match transaction.snapshot().position() {
             position if position >= since => Ok((generation, position.max(backfill_position))),
             position if self.may_use_new_mapping(transaction, table) => Ok((generation, position)),
+            _ if let Some(refusal) = refusal => Err(refusal.clone().into()),
             _ if self.own_build(generation).is_some() => Err(SqlState::SERIALIZATION_FAILURE
                 .because(format!(
                     "could not search index [{name}], because its table was written between this \
