@@ -9,7 +9,14 @@ State: fixed
 
 **Fix.** A reader locks the TOAST table instead in both cases. That is what keeps the storage in place, and the lock could be granted just after the old check anyway. It still gives way to a `VACUUM` that is shortening the file, which does not lock the TOAST table.
 
-**Test.** The scenario `postgres/failures/a_rule_holds_the_catalogue`.
+That left a race. If the holder ended during such a read, and the database's owner ran `VACUUM (TRUNCATE)` before the read was over, it failed with "could not read block", and a relay then restarted.
+No hook runs when `VACUUM` is about to shorten a table. So a `VACUUM` that includes this table now loses that option, and the table's own `vacuum_truncate = off` decides. Two other fixes were rejected:
+
+- Catching the error would not do. A page that is read just before the file is cut stays in PostgreSQL's buffers, and makes a later insert fail.
+- If readers gave way to any such `VACUUM`, one that queued behind the holder would stop searches again.
+
+**Test.** The scenario `postgres/failures/a_rule_holds_the_catalogue`, and `postgres::vacuum::vacuum_does_not_shorten_the_catalogue_under_a_reader`. That holds up a backend in the same code as the relay runs. The relay's own restart was shown by hand, with SIGSTOP.
 
 **Cost.** `LOCK TABLE snapdex.indexes` no longer keeps Snapdex from reading it. Commands that change an index still wait for the holder.
-If the holder ends during such a read, and the database's owner shortens the table with `VACUUM (TRUNCATE)` before the read is over, the read fails, and a relay then restarts. That was shown only by stopping the relay in a debugger.
+A `VACUUM (TRUNCATE)` of the whole database no longer shortens other tables that have `vacuum_truncate = off`, unless it names them without `snapdex.indexes`.
+The race remains if a superuser changes the table's option, or with a release of PostgreSQL from before mid-2025, where one table's setting could leak to the next in the same `VACUUM`.

@@ -24,7 +24,7 @@ Two waits are needed, and each ends with 57014 or 503:
 
 - A search waits until the new relay has read the catalogue, for up to 10 s. A table may have changed while no relay ran, and PostgreSQL's
   invalidations from that time are gone. So what the last relay knew could give a wrong answer.
-- The relay waits for a fence whose holder is stopped or hangs, and names that process in the log. It may yet commit changes that the shards
+- The relay [waits for a fence](postgres-stopped-committer-keeps-the-relay-down.md) whose holder is stopped or hangs, and names that process in the log. It may yet commit changes that the shards
   would forget in a new incarnation, and then every index would be stale.
 
 **Test.** The tests in `postgres::relay_start`, and the scenarios `postgres/failures/an_open_build_behind_a_lock` and `an_index_lost_behind_a_lock`.

@@ -38,6 +38,6 @@ State: fixed
 
 **Fix.** `capture` checks who called it before it looks at its arguments, so that call gets 42501 like any other.
 
-**Test.** The scenario `postgres/refusals/forged_changes`.
+**Test.** The scenario `postgres/refusals/forged_changes`, which gets XX000 without the fix.
 
 **Cost.** None.
