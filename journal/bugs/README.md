@@ -90,7 +90,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Hangs
 
-- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md) **(open)**
+- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**

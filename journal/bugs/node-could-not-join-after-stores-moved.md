@@ -9,7 +9,7 @@ State: fixed
 
 **Fix.** A member describes each store at the address where it reaches it. A node that has no id yet asks its seeds again every second, in case those stores were down at first.
 
-A founding node has no seeds. If its folder is emptied after most stores have moved, it [does not find them](members-do-not-pass-on-the-stores-addresses.md).
+A founding node has no seeds, and [asks the stores that it reaches](members-do-not-pass-on-the-stores-addresses.md).
 
 **Test.** `addresses::a_node_joins_after_most_stores_have_moved`.
 

@@ -13,9 +13,11 @@ but not that it was the store's last run. And a node that had followed was still
 
 **Fix.** Nodes no longer follow a database to addresses that they were not given, and the code for it is gone. The store, the nodes and the status [say what to do](../../docs/operations.md#moving-the-database) instead.
 
+A node that had joined through other nodes could meet the second way too. It learnt the new address from its seeds, but kept trying the old one, and passed it on while the store was down. It now forgets that address.
+
 A first attempt kept the following. Each store announced its folder, and a node refused a folder if it had last heard from another. That failed for a node that was down while the successor ran.
 No rule can do better. The successor writes to neither the old folder nor that node, so both are exactly as they would be after a plain move, and so is every other node if all were down.
 
-**Test.** `addresses::a_node_that_missed_a_succession_does_not_follow_the_old_folder`. The second way cannot arise, since a node that goes with the move no longer has the old address.
+**Test.** `addresses::a_node_that_missed_a_succession_does_not_follow_the_old_folder` and `a_joined_node_that_has_followed_a_move_ignores_a_backup_at_the_old_address`.
 
 **Cost.** Every move of an only store, or of all the stores at once, stops searches and commits to indexed tables until the nodes are restarted with the new addresses.

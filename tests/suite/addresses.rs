@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
-use crate::map_histories::{copy, expect_service, restart};
+use crate::map_histories::{copy, expect_service, restart, restore};
 use crate::sample_table;
 
 /// What is added to a port to get one that no process uses.
@@ -54,6 +54,35 @@ fn an_emptied_store_at_a_new_address_rejoins() -> Result<()> {
     // The others' commands are still the old ones.
     restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
     cluster.wait_for_green()?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn two_stores_that_were_each_given_only_their_own_new_address_meet() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let moved = ["store-2", "store-3"];
+    for store in moved {
+        cluster.wait_for_green()?;
+        move_store(&mut cluster, store, |name| name == store)?;
+        restart(&cluster, &[store], |_| Ok(()))?;
+    }
+    cluster.wait_for_green()?;
+    restart(&cluster, &moved, |_| Ok(()))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn an_emptied_founding_node_finds_stores_that_have_moved() -> Result<()> {
+    let mut cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    for store in ["store-2", "store-3"] {
+        cluster.wait_for_green()?;
+        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
+        restart(&cluster, &[store], |_| Ok(()))?;
+    }
+    cluster.wait_for_green()?;
+    restart(&cluster, &["node-3"], |name| cluster.wipe(name))?;
     expect_service(&cluster, 1)
 }
 
@@ -155,17 +184,55 @@ fn a_joined_node_follows_its_seeds_when_the_database_moves() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+#[test]
+fn a_joined_node_that_has_followed_a_move_ignores_a_backup_at_the_old_address() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    let old = cluster.process("store-1")?.clone();
+    wait_for("the store to save the roster", || {
+        ensure!(String::from_utf8_lossy(&fs::read(old.dir.join("known-map"))?).contains(&joined));
+        Ok(())
+    })?;
+    let backup = cluster.dir().join("backup");
+    move_store(&mut cluster, "store-1", |_| true)?;
+    restart(&cluster, &["store-1", "node-1"], |name| match name {
+        "store-1" => copy(&old.dir, &backup),
+        _ => Ok(()),
+    })?;
+    expect_service(&cluster, 1)?;
+    let address = cluster.process("store-1")?.flag("--stores")?.replace("store-1=", "");
+    let known = cluster.process(&joined)?.dir.join("known-stores");
+    let id = wait_for("the node to save the move", || {
+        ensure!(String::from_utf8_lossy(&fs::read(&known)?).contains(&address));
+        let id = saved_id(&cluster, &joined)?;
+        ensure!(id == saved_id(&cluster, "store-1")?);
+        Ok(id)
+    })?;
+
+    let store = cluster.processes_mut().iter_mut().find(|process| process.name == old.name);
+    store.context("there is a store")?.command = old.command.clone();
+    restart(&cluster, &["store-1"], |name| restore(&cluster, name, &backup))?;
+    // The second time, the node asks its seed for addresses, which now reaches no store.
+    for _ in 0..2 {
+        wait_for("the node to refuse the backup", || {
+            let status = cluster.http(1).get("/_status")?.ok()?;
+            ensure!(status["problems"].to_string().contains("It may be a copy"), "{status}");
+            Ok(())
+        })?;
+        ensure!(saved_id(&cluster, &joined)? == id, "the node has followed the backup");
+        restart(&cluster, &[&joined], |_| Ok(()))?;
+    }
+    Ok(())
+}
+
 /// No command but the first node's has the database's address.
 #[test]
 fn nodes_that_joined_through_a_node_follow_it_when_the_database_moves() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
     for seed in ["node-1", "node-2"] {
-        let address = format!("127.0.0.1:{}", cluster.process(seed)?.peer_port()?);
-        let name = cluster.spare_node(None)?;
-        let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
-        process.expect("it was just added").set_flag("--join", &address)?;
-        cluster.restart(&name)?;
-        wait_until_listed(&cluster, &name)?;
+        join_through(&mut cluster, seed)?;
     }
     sample_table::create(&cluster, 2)?;
     cluster.wait_for_green()?;
@@ -254,6 +321,16 @@ fn saved_id(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
 
 fn join(cluster: &mut Cluster) -> Result<String> {
     let name = cluster.spare_node(None)?;
+    cluster.restart(&name)?;
+    wait_until_listed(cluster, &name)?;
+    Ok(name)
+}
+
+fn join_through(cluster: &mut Cluster, seed: &str) -> Result<String> {
+    let address = format!("127.0.0.1:{}", cluster.process(seed)?.peer_port()?);
+    let name = cluster.spare_node(None)?;
+    let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
+    process.expect("it was just added").set_flag("--join", &address)?;
     cluster.restart(&name)?;
     wait_until_listed(cluster, &name)?;
     Ok(name)

@@ -256,13 +256,15 @@ async fn serve(
     parts.spawn(discovery.clone().run(info.member.clone()).map(Ok));
     parts.spawn(snapdex_protocol::latency::log_stalls().map(Ok));
     parts.spawn(detector.run(consensus).map(Ok));
+    let dir = folder.path().to_owned();
     parts.spawn(async move {
         tokio::join!(
             map::bootstrap_if_new(&discovery, me),
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),
-            map::follow_seeds(&discovery.network, &peers.seeds)
+            map::follow_seeds(&discovery.network, &peers.seeds),
+            map::forget_former_stores(&dir, &discovery.network, &peers.seeds)
         );
         Ok(())
     });

@@ -5,28 +5,32 @@
 //! other, and a process with an empty folder has no copy to start from. So each member also
 //! announces its address regularly to all the members that it knows, and any process describes the
 //! cluster on request. Two nodes that have both moved know only each other's old addresses, so the
-//! stores pass on what they have heard, until the roster has it.
+//! stores pass on what they have heard, until the roster has it. The stores are in no roster, so every
+//! member passes on the addresses of those that have moved.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::store_addresses::StoreAddresses;
 use crate::{
-    CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
-    state_file,
+    CachedMap, Cluster, ClusterId, ClusterIdentity, Member, MemberId, Message, Network, Router,
+    essential, requests, state_file,
 };
 
 const FILE: &str = "known-map";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Announcements are this far apart, and further in a large cluster.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
@@ -66,6 +70,14 @@ pub struct ClusterDescription {
     pub newcomer: Option<NodeInfo>,
     /// If it has a map, the nodes that have been taken off the roster.
     pub removed: Option<Vec<MemberId>>,
+    /// The stores that it reaches and that have moved, at the addresses that they announce.
+    pub moved_stores: Vec<Member>,
+}
+
+/// Asks whatever member is at `address`, even one with another cluster id.
+pub async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<ClusterDescription> {
+    let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
+    timeout(DESCRIPTION_TIMEOUT, Network::call_at(&client, address, &DescribeCluster)).await?
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +86,9 @@ struct AddressAnnouncement {
     has_moved: bool,
     /// From a store, the nodes that have announced another address than the roster has.
     moved_nodes: Vec<Member>,
+    /// As in [`ClusterDescription`]. The addresses that the sender was configured with are left out,
+    /// since they may be tunnels that are meant for it alone.
+    moved_stores: Vec<Member>,
 }
 
 impl Message for AddressAnnouncement {
@@ -93,6 +108,8 @@ pub struct NodeDiscovery {
     path: PathBuf,
     /// The last address that each node of the roster has announced, if that is not the roster's.
     moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
+    /// The last address that each store has announced, if it has moved.
+    moved_stores: Arc<Mutex<BTreeMap<MemberId, Member>>>,
     store_addresses: StoreAddresses,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
@@ -115,6 +132,7 @@ impl NodeDiscovery {
             saved,
             path: dir.join(FILE),
             moved_nodes: Arc::default(),
+            moved_stores: Arc::default(),
             _identity_task,
         }
     }
@@ -148,8 +166,37 @@ impl NodeDiscovery {
             self.keep_peers_updated(),
             self.keep_saving(),
             self.store_addresses.keep_saving(),
+            self.find_moved_stores(),
             self.announce(&me)
         );
+    }
+
+    /// A node hears no announcement until it has an id, for which it must reach most of the stores.
+    /// Meanwhile it asks those that it does reach where the others are.
+    async fn find_moved_stores(&self) {
+        let cluster = self.network.cluster();
+        while cluster.identity.id().is_none() {
+            sleep(RETRY_PAUSE).await;
+            let Some(id) = cluster.identity.likely_id(&self.network, &self.map) else { continue };
+            let calls = cluster.stores.iter().map(|store| describe_at(cluster, &store.address));
+            for description in join_all(calls).await.into_iter().flatten() {
+                if description.id == Some(id) {
+                    self.learn_stores(&description.moved_stores);
+                }
+            }
+        }
+    }
+
+    fn learn_stores(&self, stores: &[Member]) {
+        let known = &self.network.cluster().stores;
+        let stores = stores.iter().filter(|store| known.iter().any(|it| it.name == store.name));
+        stores.for_each(|store| self.network.learn(store));
+    }
+
+    fn moved_stores(&self) -> Vec<Member> {
+        let mut stores: Vec<_> = self.moved_stores.lock().values().cloned().collect();
+        stores.retain(|store| !self.network.is_down(store.id()));
+        stores
     }
 
     async fn announce(&self, member: &Member) {
@@ -164,8 +211,13 @@ impl NodeDiscovery {
             let is_store = cluster.stores.contains(member);
             let moved_nodes =
                 self.moved_nodes.lock().values().filter(|_| is_store).cloned().collect();
-            let announcement =
-                AddressAnnouncement { member: member.clone(), has_moved, moved_nodes };
+            let moved_stores = self.moved_stores();
+            let announcement = AddressAnnouncement {
+                member: member.clone(),
+                has_moved,
+                moved_nodes,
+                moved_stores,
+            };
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
             }
@@ -180,7 +232,7 @@ impl NodeDiscovery {
     }
 
     fn hear(&self, announcement: AddressAnnouncement) {
-        let AddressAnnouncement { member, has_moved, moved_nodes } = announcement;
+        let AddressAnnouncement { member, has_moved, moved_nodes, moved_stores } = announcement;
         // A member with an empty folder cannot know that it has moved.
         let store = self.network.cluster().stores.iter().find(|store| store.name == member.name);
         let is_moved_store =
@@ -188,6 +240,12 @@ impl NodeDiscovery {
         let is_elsewhere = is_listed_elsewhere(&self.map.get(), &member);
         learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
         moved_nodes.iter().for_each(|node| self.network.learn(node));
+        self.learn_stores(&moved_stores);
+        if store.is_some() && (has_moved || is_moved_store) {
+            self.moved_stores.lock().insert(member.id(), member.clone());
+        } else {
+            self.moved_stores.lock().remove(&member.id());
+        }
         let mut moved = self.moved_nodes.lock();
         if is_elsewhere {
             moved.insert(member.id(), member);
@@ -211,12 +269,9 @@ impl NodeDiscovery {
         let removed = (!map.is_placeholder()).then(|| removed.collect());
         let Cluster { identity, nodes, mut stores, .. } = self.cluster();
         // A node that joins cannot hear from a store that has moved, until it has reached most stores.
-        for store in &mut stores {
-            if let Some(address) = self.network.reached_at(store.id()) {
-                store.address = address;
-            }
-        }
-        ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed }
+        stores.iter_mut().for_each(|store| self.network.update_address(store));
+        let moved_stores = self.moved_stores();
+        ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed, moved_stores }
     }
 
     async fn keep_peers_updated(&self) {

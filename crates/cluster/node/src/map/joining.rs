@@ -1,7 +1,6 @@
 //! How a node finds its cluster, and is added to the roster.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +8,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;
-use snapdex_protocol::discovery::{ClusterDescription, DescribeCluster, NodeDiscovery};
+use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
-use snapdex_protocol::{Cluster, ClusterIdentity, Member, MemberId, Network, state_file};
+use snapdex_protocol::{Cluster, Member, MemberId, Network, state_file};
 use snapdex_schema::Result;
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ChangeRoster;
@@ -108,12 +108,6 @@ async fn ask_for_description(
     best.map(|at| others.swap_remove(at)).ok_or(NoDescription { problems, has_met_stranger })
 }
 
-/// Asks whatever member is at `address`, of whichever cluster.
-async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<ClusterDescription> {
-    let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-    timeout(ATTEMPT, Network::call_at(&client, address, &DescribeCluster)).await?
-}
-
 /// Learns the stores' addresses again after the database has moved. It never returns.
 ///
 /// A database that moves takes a new id, and a node follows it only if each is configured with the
@@ -147,6 +141,34 @@ pub async fn follow_seeds(network: &Network, seeds: &[String]) {
             let nodes: Vec<_> = network.nodes().into_iter().map(|node| node.address).collect();
             stores.extend(stores_by(&nodes, id).await);
             learn(stores);
+        }
+    }
+}
+
+/// Has a node that has joined forget where its stores were, once it has followed them to a new id. A
+/// backup that was started there would otherwise claim it, although its `seeds` say otherwise. It
+/// returns only if there are none.
+pub async fn forget_former_stores(dir: &Path, network: &Network, seeds: &[String]) {
+    let cluster = network.cluster();
+    let mut settled_id = cluster.identity.id();
+    while !seeds.is_empty() {
+        sleep(RETRY_PAUSE).await;
+        let id = cluster.identity.id();
+        if id == settled_id {
+            continue;
+        }
+        let mut stores = cluster.stores.clone();
+        let found = stores.iter().filter(|store| network.forget_other_addresses(store.id()));
+        if 2 * found.count() <= stores.len() {
+            continue;
+        }
+        stores.iter_mut().for_each(|store| network.update_address(store));
+        match block_in_place(|| state_file::write(&dir.join(FILE), &stores)) {
+            Ok(()) => settled_id = id,
+            Err(error) => {
+                tracing::warn!("{error}");
+                sleep(REFUSAL_PAUSE).await;
+            }
         }
     }
 }

@@ -40,7 +40,9 @@ use tokio::time::{sleep, timeout};
 use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
-pub use self::joining::{ask_leader, discover_cluster, follow_seeds, stay_registered};
+pub use self::joining::{
+    ask_leader, discover_cluster, follow_seeds, forget_former_stores, stay_registered,
+};
 use self::pending_proposal::PendingProposal;
 use crate::raft_group_helpers;
 use crate::witness::{Testimony, Witness};

@@ -44,6 +44,19 @@ impl Evidence {
         }
     }
 
+    /// The id of the stores that a node may ask where the other stores are, if it has none itself.
+    ///
+    /// One recycled address must not lead it to a copy, and the nodes must not lead it back to a
+    /// database that an operator has pointed it away from. So a store must have the id, no store
+    /// another, and it takes as many members as would make a majority of the stores.
+    pub fn likely_id(&self) -> Option<ClusterId> {
+        let id = ids(&self.stores).next()?;
+        let is_likely = ids(&self.stores).all(|other| other == id)
+            && self.is_commonest(id)
+            && self.is_majority(self.holders(id));
+        (self.id.is_none() && self.store_rank.is_none() && is_likely).then_some(id)
+    }
+
     /// A member gives up its id if the nodes agree with the database, as when its own folder is from
     /// before the cluster was loaded again. A node also follows a database that has replaced its
     /// own, but it keeps its indexes from one that has no use for it, such as a store that was
@@ -199,6 +212,22 @@ mod tests {
         assert_eq!(seeing("XYX", "Y?").choose(), Choice::Take(X));
         assert_eq!(store(0, "YX", "XX?").choose(), Choice::Take(X));
         assert_eq!(store(0, "?X", "X??").choose(), Choice::Take(X));
+    }
+
+    #[test]
+    fn an_emptied_node_asks_a_store_for_the_others_only_if_more_members_agree_with_it() {
+        assert_eq!(seeing("X??", "X?").likely_id(), Some(X));
+        assert_eq!(seeing("X????", "XXY").likely_id(), Some(X));
+        for (stores, nodes) in [
+            ("Y??", "??"),
+            ("Y??", "XX"),
+            ("Y??", "YXX"),
+            ("XY?", "XX"),
+            ("-??", "XX"),
+            ("X????", "X"),
+        ] {
+            assert_eq!(seeing(stores, nodes).likely_id(), None, "{stores} {nodes}");
+        }
     }
 
     #[test]

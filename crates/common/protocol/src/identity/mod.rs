@@ -42,7 +42,7 @@ const CALLER_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a node tells an operator while it misses its database, and another one calls it.
 pub const MOVED_DATABASE_ADVICE: &str = "A database of the same name calls from other addresses. It may be a copy, so the nodes do not \
      follow it. If it is this cluster's database and has moved, restart each node with the new \
-     addresses in --stores. The nodes keep their folders.";
+     addresses in --stores or --join. The nodes keep their folders.";
 
 /// A cluster's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -160,6 +160,11 @@ impl ClusterIdentity {
     pub fn claimant(&self) -> Option<ClusterId> {
         let caller = (*self.0.as_ref()?.caller.lock())?;
         caller.id.filter(|_| caller.role == Role::ClaimingStore && caller.id != self.id())
+    }
+
+    /// For a node that has no id yet, that of the stores which it may ask where the others are.
+    pub(crate) fn likely_id(&self, network: &Network, map: &CachedMap) -> Option<ClusterId> {
+        self.0.as_ref()?.evidence(network, map, Instant::now()).likely_id()
     }
 
     /// Whether this member's folder has ever been used at another address.

@@ -158,10 +158,28 @@ impl Network {
         nodes
     }
 
-    /// The address at which the member `id` answers, unless it is down.
-    pub(crate) fn reached_at(&self, id: MemberId) -> Option<String> {
-        let address = self.peers.read().get(&id)?[Channel::Control as usize].0.address();
-        (!self.is_down(id)).then_some(address)
+    /// Replaces the address of `member` by the one in use, if it answers there or if its own has been
+    /// forgotten.
+    pub fn update_address(&self, member: &mut Member) {
+        let Some(Peer(connection)) = self.on(Channel::Control).peer(member.id()) else { return };
+        let addresses = connection.addresses.lock();
+        if !connection.down.load(Relaxed) || !addresses.contains(&member.address) {
+            member.address.clone_from(&addresses[0]);
+        }
+    }
+
+    /// If the member `id` answers under this process's cluster id, forgets all of its other addresses.
+    /// It returns whether it does.
+    pub fn forget_other_addresses(&self, id: MemberId) -> bool {
+        let Some(both) = self.peers.read().get(&id).cloned() else { return false };
+        let control = &both[Channel::Control as usize].0;
+        let address = control.address();
+        let answers = self.cluster.identity.id().map(Sighting::Member) == Some(self.sighting(id))
+            && !control.down.load(Relaxed);
+        if answers {
+            both.iter().for_each(|Peer(to)| *to.addresses.lock() = [address.clone()].into());
+        }
+        answers
     }
 
     /// The name of the member `id`, for people to read.
