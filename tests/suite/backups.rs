@@ -1,5 +1,5 @@
 //! Follows the procedures for backup and restore in `docs/failures.md`. Their commands are read from
-//! that page and run as they stand, and a step that is added, removed or reworded fails the test.
+//! that page and run as they stand, and a step that is added, removed or begins with other words fails the test.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use snapdex_tests::{Cluster, Process, binary, sql_password, wait_for};
 
 use crate::command_line::printed;
-use crate::sample_table::{self, expect_prices, reprice};
+use crate::sample_table::{self, expect_prices, expect_stale, reprice};
 
 const PAGE: &str = include_str!("../../docs/failures.md");
 
@@ -52,6 +52,8 @@ fn postgres_is_backed_up_and_restored_as_documented() -> Result<()> {
     steps.next("Give it a copy of the backup")?.run(&cluster, server)?;
     steps.next("Start the server.")?;
     cluster.restart(&server.name)?;
+    expect_stale(&cluster, &["shop"])?;
+    reprice(&cluster, 1)?;
     let rebuild = steps.next("Rebuild each index.")?;
     wait_for("a rebuild", || rebuild.run(&cluster, server))?;
     steps.last("Check each index against its table.")?.run(&cluster, server)?;
