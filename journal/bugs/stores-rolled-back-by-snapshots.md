@@ -14,21 +14,27 @@ a node that comes back much later is still understood. After a start, commits wa
 
 A file by file copy of a running store, written over its folder, also passed for the original if the store had stopped within 2 s of the copy. Now `cp -a` replaces the birthmark because it has a second name, and `rsync` because each write changes its modification time.
 
+A node that gets SIGTERM now saves how far it has read, so stopping a cluster before a rollback no longer loses the evidence of its last 0.5 s.
+
+Snapshots that were started at other addresses went unnoticed, since the database took a new id and ignored the bookmarks of the old one. The new id now holds half of the old, so every store can tell a bookmark from before
+the move, which counts, from one of a copy, which does not.
+
 These cases remain:
 
-- No node has a trace of the commits: the nodes were down or cut off, stopped within 0.5 s, or were rolled back too. Every disk is then as it would be had the commits never been made, so no
+- No node has a trace of the commits: the nodes were down or cut off, crashed within 0.5 s, or were rolled back too. Every disk is then as it would be had the commits never been made, so no
   rule that reads the disks can refuse this and allow an ordinary restart. Only waiting for more disks before each acknowledgement would help. Commits would then stop while the nodes are down, and those disks can be rolled back too.
-  A node has no clean stop at which to save, since SIGTERM ends it as a crash does.
+  Saving more often would only narrow the 0.5 s, since the acknowledgement does not wait for it.
 - Commits are taken from 5 s after a start until a node that has the evidence is up. The loss is then reported, and further commits are refused. To wait without limit would make tables that have no index depend on the nodes.
-- The snapshots are started at other addresses. That is also how a copy of the cluster is made, so the database takes a new id, and goes on as a copy does.
+- The snapshots are started at other addresses, and the nodes are not given those. That is a copy of the cluster, which the nodes rightly keep away from.
+- Their id is more than one move away from the node's, as when the snapshots are from before an earlier move. The node's bookmark then looks just like one from another copy of the same original, which must stop nothing.
 - Such a copy of a running store, which is no backup, is written back by a tool that overwrites every file in place, such as `cp -r`, `rsync --inplace` or `rsync --checksum`. It then counts as a snapshot, which the nodes notice.
   To notice it in the store, some file would have to be made anew or renamed before each acknowledgement. That was rejected without being built: with fsyncs it triples those of a commit, and either way a name keeps vanishing under `du`, `tar` and `chown -R`.
 
-Where the evidence cannot be told from a loss, commits are refused: a node's disk from a clone that ran at the same addresses on another network, or the folders from before a restore being put back.
+Where the evidence cannot be told from a loss, commits are refused: a node's disk from a clone that ran at the same addresses on another network, a copy of the cluster whose nodes' snapshots are later than its stores', or the folders from before a restore being put back.
 
 **Test.** In `tests/suite/store_histories.rs`: `a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index`, `a_node_shows_a_rollback_to_before_the_incarnation_that_it_has_read`,
-`commits_wait_a_while_for_the_nodes_and_one_that_comes_later_still_shows_the_loss` and `a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit`. The unit tests of `ancestry.rs` and `folder_id.rs`.
+`a_node_that_is_terminated_saves_how_far_it_has_read`, `a_node_shows_a_rollback_although_the_database_has_moved_too`, `commits_wait_a_while_for_the_nodes_and_one_that_comes_later_still_shows_the_loss` and `a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit`. The unit tests of `ancestry.rs` and `folder_id.rs`.
 The first remaining case is shown by `tests/known-issues/histories/snapshots_roll_back_a_commit_that_no_node_has_read.py`, which is expected to fail.
 
 **Cost.** One request and two fsyncs on each node every 0.5 s while the feed moves, for which nothing waits, and one request a second otherwise. The first commit after the stores have started waits for half of the nodes, for up to 5 s.
-Two system calls for each batch of a store's log. A new request, and up to 60 kB more in a store's checkpoint.
+A node takes two fsyncs longer to end on SIGTERM, and at most 10 s. Two system calls for each batch of a store's log. A new request, and up to 60 kB more in a store's checkpoint.

@@ -142,6 +142,7 @@ impl Server {
                     request_bytes: 1 << 28,
                     change_memory_bytes: 1 << 30,
                     max_connections: 1024,
+                    bookmark: Default::default(),
                 })
             }
         };

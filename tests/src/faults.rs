@@ -42,9 +42,18 @@ impl Cluster {
     /// Kills a process with SIGKILL, and waits until it has gone. Of PostgreSQL it kills only the
     /// postmaster, and waits for the rest to notice.
     pub fn kill(&self, name: &str) -> Result<()> {
+        self.end_by(name, Signal::SIGKILL)
+    }
+
+    /// Ends a process with SIGTERM, and waits until it has gone.
+    pub fn terminate(&self, name: &str) -> Result<()> {
+        self.end_by(name, Signal::SIGTERM)
+    }
+
+    fn end_by(&self, name: &str, signal: Signal) -> Result<()> {
         let process = self.process(name)?;
         process.signal_children(Signal::SIGCONT);
-        process.signal(Signal::SIGKILL)?;
+        process.signal(signal)?;
         process.wait_until_gone()?;
         let child = self.running().children.remove(name);
         child.map(|mut child| child.wait()).transpose()?;

@@ -346,7 +346,11 @@ fn wait_until_listed(cluster: &Cluster, name: &str) -> Result<()> {
 }
 
 /// Changes a store's address in the commands of the processes that `is_told` selects by name.
-fn move_store(cluster: &mut Cluster, store: &str, is_told: impl Fn(&str) -> bool) -> Result<()> {
+pub fn move_store(
+    cluster: &mut Cluster,
+    store: &str,
+    is_told: impl Fn(&str) -> bool,
+) -> Result<()> {
     let port = cluster.process(store)?.peer_port()?;
     let old = format!("127.0.0.1:{port}");
     let new = format!("127.0.0.1:{}", port + MOVED_PORTS);

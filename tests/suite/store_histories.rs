@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
+use crate::addresses::move_store;
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
@@ -154,6 +155,49 @@ fn a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index() -> 
     insert(&cluster, 1)?;
 
     stop_node_with_bookmark(&cluster)?;
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)
+}
+
+#[test]
+fn a_node_that_is_terminated_saves_how_far_it_has_read() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    sample_table::create(&cluster, 0)?;
+    stop_node_with_bookmark(&cluster)?;
+    cluster.restart("node-1")?;
+    cluster.wait_for_green()?;
+
+    // The node saves a bookmark for the first commit, and would save the next only 0.5 s later.
+    insert(&cluster, 2)?;
+    cluster.pause("store-1")?;
+    take_snapshot(&cluster, "store-1")?;
+    cluster.resume("store-1")?;
+    insert(&cluster, 3)?;
+    wait_for("the node to read that far", || expect_prices(&cluster.http(0), 0))?;
+    cluster.terminate("node-1")?;
+
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)
+}
+
+#[test]
+fn a_node_shows_a_rollback_although_the_database_has_moved_too() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    stop_node_with_bookmark(&cluster)?;
+    move_store(&mut cluster, "store-1", |_| true)?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    cluster.restart("node-1")?;
+    cluster.wait_for_green()?;
+    insert(&cluster, 2)?;
+
+    restart(&cluster, &["store-1"], |name| take_snapshot(&cluster, name))?;
+    insert(&cluster, 3)?;
+    stop_node_with_bookmark(&cluster)?;
+    move_store(&mut cluster, "store-1", |_| true)?;
     restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
     cluster.restart("node-1")?;
     expect_commits_to_be_refused(&cluster)

@@ -17,6 +17,7 @@ mod retry;
 mod serve;
 mod status;
 mod terminal;
+mod termination;
 mod verify;
 
 use std::io::{self, IsTerminal};
@@ -24,6 +25,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use snapdex_node::BookmarkKeeper;
 use snapdex_runtime::priority::Priority;
 use tracing_subscriber::EnvFilter;
 
@@ -87,6 +89,10 @@ fn plant_bug() -> Result<()> {
 fn run(command: Command) -> Result<ExitCode> {
     #[cfg(feature = "planted-bugs")]
     plant_bug()?;
+    let bookmark = BookmarkKeeper::default();
+    if let Command::Node(_) = command {
+        termination::close_on_sigterm(bookmark.clone())?;
+    }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.enable_all();
     let workers = match &command {
@@ -105,7 +111,7 @@ fn run(command: Command) -> Result<ExitCode> {
     let outcome = runtime.block_on(async {
         match command {
             Command::Dev(arguments) => dev::run(arguments).await.map(done),
-            Command::Node(arguments) => serve::node(arguments).await.map(done),
+            Command::Node(arguments) => serve::node(arguments, bookmark).await.map(done),
             Command::Store(arguments) => serve::store(arguments).await.map(done),
             Command::Keys(arguments) => credentials::print_keys(arguments).map(done),
             Command::Status(arguments) => status::run(arguments).await.map(done),

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use snapdex_disk::ProcessRestart;
+use snapdex_node::BookmarkKeeper;
 use snapdex_protocol::{Cluster, Member};
 
 use crate::config::{Config, MemberConfigEntry};
@@ -193,7 +194,7 @@ fn max_connections() -> usize {
     (raise_open_file_limit() / 2).min(MAX_CONNECTIONS) as usize
 }
 
-pub async fn node(arguments: NodeArguments) -> Result<()> {
+pub async fn node(arguments: NodeArguments, bookmark: BookmarkKeeper) -> Result<()> {
     let cores = arguments.cores();
     let cache_bytes = arguments.cache_bytes();
     let segment_bytes = arguments.segment_bytes();
@@ -232,6 +233,7 @@ pub async fn node(arguments: NodeArguments) -> Result<()> {
         request_bytes,
         change_memory_bytes,
         max_connections: max_connections(),
+        bookmark,
     };
     serve(snapdex_node::run(config)).await
 }

@@ -6,9 +6,14 @@
 //! or missing.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use snapdex_mvcc::FeedCursor;
 use snapdex_protocol::state_file;
+use snapdex_protocol::to_database::FeedBookmark;
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -18,23 +23,67 @@ pub const FILE: &str = "feed-cursor";
 /// The least time between two saves, each of which takes two fsyncs.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Keeps exchanging the bookmark at `path` for a later one. It never returns.
-pub async fn keep(path: PathBuf, database: DatabaseClient) {
-    let read = state_file::read(&path).inspect_err(|error| tracing::warn!("{error}"));
-    let mut saved = read.ok().flatten();
-    let mut latest = saved.clone();
-    let mut has_warned = false;
-    loop {
-        latest = database.exchange_bookmark(latest.clone()).await.or(latest);
-        let Some(bookmark) = latest.as_ref().filter(|_| latest != saved) else { continue };
-        match block_in_place(|| state_file::write(&path, bookmark)) {
-            Ok(()) => saved = latest.clone(),
-            Err(error) if !has_warned => {
-                tracing::warn!("{error}");
-                has_warned = true;
-            }
-            Err(_) => {}
+/// Saves a node's bookmark. Clones share it, so that whatever ends the process can save it once more.
+#[derive(Clone, Debug, Default)]
+pub struct BookmarkKeeper(Arc<Mutex<Option<BookmarkFile>>>);
+
+#[derive(Debug)]
+struct BookmarkFile {
+    path: PathBuf,
+    /// The last bookmark from the database, whether or not it could be saved.
+    latest: Option<FeedBookmark>,
+    /// How far the node has read the feed.
+    read: watch::Receiver<FeedCursor>,
+}
+
+impl BookmarkKeeper {
+    /// Moves the bookmark as far as the node has read, and saves it for the last time. It blocks.
+    pub fn close(&self) {
+        let mut file = self.0.lock();
+        let Some(BookmarkFile { path, latest: Some(mut bookmark), read }) = file.take() else {
+            return;
+        };
+        // A place under another nonce may be of a history that the database has since given up.
+        let read = *read.borrow();
+        if read.nonce == bookmark.cursor.nonce && read.position > bookmark.cursor.position {
+            bookmark.cursor = read;
         }
-        sleep(SAVE_INTERVAL).await;
+        if let Err(error) = state_file::write(&path, &bookmark) {
+            tracing::warn!("{error}");
+        }
+    }
+
+    /// Keeps exchanging the bookmark at `path` for a later one. It never returns.
+    pub(crate) async fn keep(
+        self,
+        path: PathBuf,
+        database: DatabaseClient,
+        read: watch::Receiver<FeedCursor>,
+    ) {
+        let found = state_file::read(&path).inspect_err(|error| tracing::warn!("{error}"));
+        let mut saved = found.ok().flatten();
+        let mut latest = saved.clone();
+        *self.0.lock() = Some(BookmarkFile { path, latest: latest.clone(), read });
+        let mut has_warned = false;
+        loop {
+            latest = database.exchange_bookmark(latest.clone()).await.or(latest);
+            let Some(bookmark) = latest.as_ref().filter(|_| latest != saved) else { continue };
+            match block_in_place(|| self.save(bookmark)) {
+                Ok(()) => saved = latest.clone(),
+                Err(error) if !has_warned => {
+                    tracing::warn!("{error}");
+                    has_warned = true;
+                }
+                Err(_) => {}
+            }
+            sleep(SAVE_INTERVAL).await;
+        }
+    }
+
+    fn save(&self, bookmark: &FeedBookmark) -> std::io::Result<()> {
+        let mut file = self.0.lock();
+        let Some(file) = file.as_mut() else { return Ok(()) };
+        file.latest = Some(bookmark.clone());
+        state_file::write(&file.path, bookmark)
     }
 }

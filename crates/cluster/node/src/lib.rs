@@ -47,6 +47,7 @@ use tokio::runtime::Runtime;
 use crate::coalesced_poll::CoalescedPoll;
 use crate::database::DatabaseClient;
 use crate::executor::RequestExecutor;
+pub use crate::feed_bookmark::BookmarkKeeper;
 use crate::http::AccessControl;
 use crate::map::MapVoter;
 use crate::node::Node;
@@ -84,6 +85,8 @@ pub struct Config {
     pub change_memory_bytes: u64,
     /// How many HTTP connections may be open. Each takes a file descriptor.
     pub max_connections: usize,
+    /// Whoever ends the process on purpose should first [close](BookmarkKeeper::close) a clone of this.
+    pub bookmark: BookmarkKeeper,
 }
 
 /// A listening socket that is not yet registered with a runtime.
@@ -111,6 +114,7 @@ pub async fn run(config: Config) -> Result<()> {
         request_bytes,
         change_memory_bytes,
         max_connections,
+        bookmark,
     } = config;
     let member = cluster.nodes.iter().find(|node| node.name == name);
     let member = member.with_context(|| format!("{name} is not one of the cluster's nodes"))?;
@@ -134,7 +138,7 @@ pub async fn run(config: Config) -> Result<()> {
     let disk = DiskMonitor::new(&folder, &cluster, info.member.id(), &peer_listener)?;
     snapdex_segment::limit_segment_memory(segment_bytes);
     let search = SearchResources { cores, cache_bytes, request_bytes };
-    let resources = NodeResources { search, change_memory_bytes };
+    let resources = NodeResources { search, change_memory_bytes, bookmark };
     let http = HttpListener { socket: http_listener, access, max_connections };
     let peers = PeerEndpoint { listener: peer_listener, seeds: join };
     disk.supervise(serve(cluster, info, resources, &folder, &disk, peers, http)).await
@@ -146,16 +150,17 @@ struct PeerEndpoint {
     seeds: Vec<String>,
 }
 
-/// What a node may use of its machine.
+/// What a node is given by its machine and its process.
 struct NodeResources {
     search: SearchResources,
     change_memory_bytes: u64,
+    bookmark: BookmarkKeeper,
 }
 
 async fn serve(
     cluster: Cluster,
     info: NodeInfo,
-    NodeResources { search: resources, change_memory_bytes }: NodeResources,
+    NodeResources { search: resources, change_memory_bytes, bookmark }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
     peers: PeerEndpoint,
@@ -229,8 +234,8 @@ async fn serve(
     let following_feed = node.clone();
     let keeping = node.clone();
     let refounding = node.clone();
-    let bookmark = folder.path().join(feed_bookmark::FILE);
-    parts.spawn(feed_bookmark::keep(bookmark, database.clone()).map(Ok));
+    let bookmark_path = folder.path().join(feed_bookmark::FILE);
+    parts.spawn(bookmark.keep(bookmark_path, database.clone(), shards.feed.cursor()).map(Ok));
     let shards_witness = witness.clone();
     parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
     let serving_http = async move {

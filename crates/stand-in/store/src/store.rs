@@ -332,8 +332,11 @@ impl snapdex_link::Database for Store {
     ) -> Result<Option<FeedBookmark>, DatabaseError> {
         let leader = self.leader()?;
         let cluster = self.network.cluster().identity.id();
-        // A disk from a copy of the cluster, or from before it was loaded again, has another id.
-        let bookmark = bookmark.filter(|bookmark| bookmark.cluster == cluster);
+        // A disk from a copy of the cluster, or from before it was loaded again, has another id. One
+        // from before the database moved still counts, since the stores may have moved in stale folders.
+        let bookmark = bookmark.filter(|bookmark| {
+            cluster.zip(bookmark.cluster).is_some_and(|(ours, theirs)| ours.continues(theirs))
+        });
         if let Some(bookmark) = &bookmark {
             leader.check_bookmark(bookmark).await?;
         }

@@ -92,6 +92,11 @@ impl FeedDispatcher {
         }
     }
 
+    /// How far the feed has been read.
+    pub fn cursor(&self) -> watch::Receiver<FeedCursor> {
+        self.dispatched.subscribe()
+    }
+
     /// Follows the feed from the present on. It never returns.
     pub async fn follow(&self, database: &DatabaseClient, metrics: &Metrics) {
         let present = database.fresh().await.map(|fresh| FeedCursor {

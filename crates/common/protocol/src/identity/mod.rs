@@ -44,9 +44,27 @@ pub const MOVED_DATABASE_ADVICE: &str = "A database of the same name calls from 
      follow it. If it is this cluster's database and has moved, restart each node with the new \
      addresses in --stores or --join. The nodes keep their folders.";
 
-/// A cluster's id.
+/// A cluster's id. Its first half is random. If the database drew it because it had moved, the second
+/// half is the first half of the id that it had before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId(pub(crate) [u8; 16]);
+
+impl ClusterId {
+    const HALF: usize = 8;
+
+    fn draw(previous: Option<ClusterId>) -> Option<ClusterId> {
+        let mut id: [u8; 16] = random_bytes().ok()?;
+        if let Some(ClusterId(previous)) = previous {
+            id[Self::HALF..].copy_from_slice(&previous[..Self::HALF]);
+        }
+        Some(ClusterId(id))
+    }
+
+    /// Whether this is `other`, or the id that a database took when it moved away from `other`.
+    pub fn continues(self, other: ClusterId) -> bool {
+        self == other || self.0[Self::HALF..] == other.0[..Self::HALF]
+    }
+}
 
 /// What a process is to its cluster, as it says in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -212,7 +230,7 @@ impl ClusterIdentity {
         loop {
             let choice = member.evidence(&network, &map, start).choose();
             let chosen = match choice {
-                Choice::Found => random_bytes().ok().map(ClusterId),
+                Choice::Found => ClusterId::draw(member.saved.as_ref().map(|saved| saved.id)),
                 Choice::Take(id) => Some(id),
                 Choice::Keep | Choice::Wait(_) => None,
             };
@@ -332,4 +350,18 @@ pub(crate) enum Sighting {
     Unreachable,
     Unaffiliated,
     Member(ClusterId),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_continues_its_original_but_not_the_reverse_and_not_another_copy() {
+        let original = ClusterId::draw(None).unwrap();
+        let [copy, other_copy] = [(); 2].map(|()| ClusterId::draw(Some(original)).unwrap());
+        assert!(copy.continues(copy) && copy.continues(original));
+        assert!(!original.continues(copy) && !copy.continues(other_copy));
+        assert!(!ClusterId::draw(None).unwrap().continues(original));
+    }
 }

@@ -114,6 +114,7 @@ impl TestCluster {
                 request_bytes: 1 << 28,
                 change_memory_bytes: 1 << 30,
                 max_connections: 1024,
+                bookmark: Default::default(),
                 join: Vec::new(),
                 zone: None,
                 cluster: cluster.clone(),
