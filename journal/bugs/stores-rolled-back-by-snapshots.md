@@ -26,8 +26,9 @@ These cases remain:
   Saving more often would only narrow the 0.5 s, since the acknowledgement does not wait for it.
 - Commits are taken from 5 s after a start until a node that has the evidence is up. The loss is then reported, and further commits are refused. To wait without limit would make tables that have no index depend on the nodes.
 - The snapshots are started at other addresses, and the nodes are not given those. That is a copy of the cluster, which the nodes rightly keep away from.
-- Their id is more than one move away from the node's, as when the snapshots are from before an earlier move. The node's bookmark then looks just like one from another copy of the same original, which must stop nothing.
-- Such a copy of a running store, which is no backup, is written back by a tool that overwrites every file in place, such as `cp -r`, `rsync --inplace` or `rsync --checksum`. It then counts as a snapshot, which the nodes notice.
+- The snapshots are from before an earlier move of the database. The nodes' bookmarks then look just like those from a copy of the cluster, which must never stop the original.
+  A bookmark is ignored too if the database has moved twice since, with no node to see it in between. An id has room for only one earlier id.
+- A file by file copy of a running store, which is no backup, is written back by a tool that overwrites every file in place, such as `cp -r`, `rsync --inplace` or `rsync --checksum`. It then counts as a snapshot, which the nodes notice.
   To notice it in the store, some file would have to be made anew or renamed before each acknowledgement. That was rejected without being built: with fsyncs it triples those of a commit, and either way a name keeps vanishing under `du`, `tar` and `chown -R`.
 
 Where the evidence cannot be told from a loss, commits are refused: a node's disk from a clone that ran at the same addresses on another network, a copy of the cluster whose nodes' snapshots are later than its stores', or the folders from before a restore being put back.
