@@ -168,7 +168,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md) **(partly fixed)**
 - [Health is green while a new relay cannot answer searches](postgres-health-misses-a-locked-catalogue.md) **(open)**
 - [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
-- [A replica kept a checkpoint of an abandoned history, and skipped committed entries](replica-kept-a-checkpoint-of-an-abandoned-history.md) **(partly fixed)**
+- [A replica kept a checkpoint of an abandoned history, and skipped committed entries](replica-kept-a-checkpoint-of-an-abandoned-history.md)
 - [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md) **(partly fixed)**
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
 - [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)

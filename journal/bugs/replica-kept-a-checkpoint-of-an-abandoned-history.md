@@ -1,7 +1,7 @@
 # A replica kept a checkpoint of an abandoned history, and skipped committed entries
 
 Harm: broken promise
-State: partly fixed
+State: fixed
 
 **How it showed.** B is rolled back while A is silent, and rejoins with C. A returns, is elected, and B copies its checkpoint. C is elected before B has gone on from there.
 B then logged and acknowledged C's entries, but applied none up to the checkpoint's index, so its state differed from its peers' for good. It took 3 of 24,000 runs of the consensus simulation.
@@ -13,10 +13,14 @@ By the code, it gives no wrong answer: both histories log the same numbered chan
 
 **Fix.** Every checkpoint is offered with its source's history, and is refused if that conflicts with the copier's log. Otherwise it is in doubt until that log is committed as far, and is replaced if a leader or the log lacks its last entry.
 
-The doubt is not saved. That matters only if the copier's log has another, uncommitted entry at the checkpoint's index, the copier restarts before its checkpoint is replaced, and that entry is the one that survives.
-The cure is to save the checkpoint's last term with it, which changes the formats of a replica and of the map.
+At first the doubt was kept in memory. A copier that had another, uncommitted entry at the checkpoint's index then took the copy for its own after a restart. Now the log saves each copy's index and history
+before the caller may install it, and keeps them until it has committed that entry or begins after it. A member that starts with a checkpoint at such an index is in doubt again.
+
+A copier could also attest by what it found in the copy, and name the other entry of its own log as the one that completes it. It now attests to nothing while the two differ.
 
 **Test.** `a_checkpoint_of_a_leader_that_is_then_left_out_is_replaced`, `a_caller_cannot_copy_a_peer_that_was_left_out`, `a_copy_of_a_peer_that_is_then_left_out_is_replaced` and `a_leader_whose_log_contradicts_its_copy_of_a_peer_has_it_replaced`.
-The random runs with a witness copy peers too. `a_copy_that_the_log_contradicts_is_replaced_after_a_restart_too` is expected to fail.
+The random runs with a witness copy peers too. For restarts there are `a_copy_that_the_log_contradicts_is_replaced_after_a_restart_too`, `a_copy_is_still_in_doubt_after_the_log_has_committed_other_entries` and
+`a_copy_stays_in_doubt_however_many_later_ones_are_never_installed`. The attestation is in `a_member_attests_to_no_log_that_contradicts_its_copy`.
 
-**Cost.** The offer of a checkpoint has a new field. A member offers none while it installs one.
+**Cost.** The offer of a checkpoint has a new field. A member offers none while it installs one. Each copy of a shard or of the map waits for one more fsync of the log.
+The log's metadata has a new field, which older folders are read without.

@@ -31,8 +31,8 @@ use crate::checkpoint_transfer::{CheckpointExportRequest, CheckpointFetcher, Fet
 use crate::events::{CheckpointImport, Event, EventSender};
 use crate::log_store::{LogChange, LogFailure};
 use crate::member::{
-    Attestation, CheckpointOrigin, CheckpointRequest, History, LogId, Member, MessageEnvelope,
-    Proposal, ReadIndexWaiter, TICK_MS,
+    Attestation, CheckpointOrigin, CheckpointRequest, InstallWaiter, LogId, Member,
+    MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
 use crate::types::{Challenge, Entry, GroupId, Progress, Status};
 
@@ -89,7 +89,7 @@ pub enum RaftGroupCommand {
     SetTargetMembers(Vec<MemberId>),
     HearOfMembership(Membership),
     Progress(oneshot::Sender<Progress>),
-    MayInstall(History, oneshot::Sender<bool>),
+    PrepareInstall(CheckpointOrigin, InstallWaiter),
     RestartAfter { origin: CheckpointOrigin, epoch: u64 },
     Abstain(bool),
     AcceptLoss,
@@ -122,6 +122,13 @@ impl DriverInbox {
 
     pub fn call(&self, join_id: GroupJoinId, call: RaftGroupCommand) {
         self.send(DriverInput::Call(join_id, call));
+    }
+
+    /// Resolves to whether a peer's checkpoint may be installed now.
+    pub async fn prepare_install(&self, join_id: GroupJoinId, files: &FetchedCheckpoint) -> bool {
+        let (waiter, is_ready) = oneshot::channel();
+        self.call(join_id, RaftGroupCommand::PrepareInstall(files.origin.clone(), waiter));
+        is_ready.await.is_ok()
     }
 
     pub fn take_batch(&self, batch: MessageBatch) {
@@ -174,8 +181,8 @@ impl RunningMember {
             RaftGroupCommand::SetTargetMembers(members) => self.member.set_target_members(members),
             RaftGroupCommand::HearOfMembership(it) => self.member.hear_of_membership(it),
             RaftGroupCommand::Progress(reply) => drop(reply.send(self.member.progress())),
-            RaftGroupCommand::MayInstall(history, reply) => {
-                _ = reply.send(self.member.may_install(&history))
+            RaftGroupCommand::PrepareInstall(origin, waiter) => {
+                self.member.prepare_install(origin, waiter)
             }
             RaftGroupCommand::RestartAfter { origin, epoch } => {
                 self.member.restart_after(origin.clone());
@@ -196,11 +203,6 @@ impl RunningMember {
                 self.member.attest(challenge, attestation)
             }
             RaftGroupCommand::MadeRoom => {}
-            RaftGroupCommand::Fetched { files, .. }
-                if !self.member.may_install(&files.origin.history) =>
-            {
-                self.call(RaftGroupCommand::Imported(None), inbox)
-            }
             RaftGroupCommand::Fetched { files, replaces } => {
                 let inbox = inbox.clone();
                 let join_id = self.join_id;
@@ -508,7 +510,10 @@ fn start_import(
     let inbox = context.inbox.clone();
     let import = async move {
         match fetcher.fetch(from, join_id.group, at_least).await {
-            Ok(files) => inbox.call(join_id, RaftGroupCommand::Fetched { files, replaces }),
+            Ok(files) if inbox.prepare_install(join_id, &files).await => {
+                inbox.call(join_id, RaftGroupCommand::Fetched { files, replaces })
+            }
+            Ok(_) => inbox.call(join_id, RaftGroupCommand::Imported(None)),
             Err(error) => {
                 tracing::warn!("group {} is behind, and will try again: {error}", join_id.group);
                 inbox.call(join_id, RaftGroupCommand::Imported(None));

@@ -209,12 +209,9 @@ impl Group {
     /// result is dropped, because installing this one will probably make the other unnecessary.
     pub async fn fetch(&self, from: MemberId) -> Result<FetchedCheckpoint, Error> {
         let fetched = self.fetcher.fetch_exclusively(from, self.join_id.group, 0).await?;
-        let (reply, may_install) = oneshot::channel();
-        let history = fetched.origin.history.clone();
-        self.inbox.call(self.join_id, RaftGroupCommand::MayInstall(history, reply));
-        match may_install.await {
-            Ok(true) => Ok(fetched),
-            _ => Err(self.fetcher.error(from, "it is of another history")),
+        match self.inbox.prepare_install(self.join_id, &fetched).await {
+            true => Ok(fetched),
+            false => Err(self.fetcher.error(from, "it is of another history")),
         }
     }
 }

@@ -173,8 +173,8 @@ impl LogStore {
         key: &[u8],
     ) -> Result<T, String> {
         let Some(mut bytes) = self.engine.get(group.0, key) else { return Ok(T::default()) };
-        // Folders of format 6 lack the last two values of each record, and a zero is their default.
-        bytes.extend([0, 0]);
+        // Older folders lack up to three values at the end of a record, and a zero is their default.
+        bytes.extend([0, 0, 0]);
         postcard::from_bytes(&bytes).map_err(|_| damaged(group))
     }
 }

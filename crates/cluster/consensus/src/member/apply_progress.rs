@@ -19,10 +19,16 @@
 //! checkpoint proves nothing, whoever has asked for it. It comes with its source's history, and is
 //! refused if that conflicts with the log's. Otherwise it is in doubt until the log is committed as
 //! far, and is replaced if a leader, or then the log, lacks its last entry.
+//!
+//! The doubt must outlast a restart, after which the checkpoint's index is all that the caller knows.
+//! So the log saves the origin of each such copy *before* the caller installs it. A member that starts
+//! with a checkpoint at a saved index takes it for that copy.
 
 use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
 use snapdex_planted_bugs::Bug;
 use snapdex_protocol::{MemberId, Membership};
+use tokio::sync::oneshot;
 
 use super::history::{History, Lineage};
 use super::log::GroupLog;
@@ -35,6 +41,9 @@ const LIVE_FOLLOWER_BYTES: u64 = 1 << 30;
 /// For a silent follower, which is probably restarting, it keeps this many times `slack_bytes`.
 const SILENT_FOLLOWER_SLACKS: u64 = 8;
 const RETRY_TICKS: u32 = 10;
+/// The log keeps the origins of this many copies, besides those at the index of the caller's state.
+/// At most two wait to be installed at any time, so the older ones have failed or been replaced.
+const SAVED_COPIES: usize = 8;
 
 /// A request for a peer's checkpoint. [`Member::imported`] must follow.
 #[derive(Clone, Copy, Debug)]
@@ -47,13 +56,23 @@ pub struct CheckpointRequest {
 }
 
 /// What identifies the entries in a peer's checkpoint.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckpointOrigin {
     /// The last entry that it includes.
     pub index: u64,
     /// The history of a log that has that entry.
     pub history: History,
 }
+
+impl CheckpointOrigin {
+    /// Whether a log with this lineage has the checkpoint's last entry, if it reaches that far.
+    fn is_in(&self, lineage: &Lineage) -> bool {
+        lineage.continues(&self.history.lineage, self.index)
+    }
+}
+
+/// Is told when the caller may install a peer's checkpoint. It is dropped if the caller may not.
+pub type InstallWaiter = oneshot::Sender<()>;
 
 pub struct ApplyProgress {
     /// Everything up to this index has been delivered to the caller, or is in its checkpoint.
@@ -68,6 +87,8 @@ pub struct ApplyProgress {
     /// Whether the import that is running replaces the caller's state whatever its index.
     is_replacing: bool,
     standing: CheckpointStanding,
+    /// Those that wait for the write at the end of this turn.
+    pub install_waiters: Vec<InstallWaiter>,
 }
 
 /// Whether the caller's checkpoint is of the log's history.
@@ -127,12 +148,18 @@ pub fn meet_checkpoint(
 impl ApplyProgress {
     /// The progress of a caller that starts with a checkpoint at `index`.
     pub fn new(index: u64, log: &GroupLog) -> Self {
-        let standing = if index <= log.hard.commit || Bug::ForeignLogTrusted.is_planted() {
-            CheckpointStanding::Proven
-        } else if raft::Storage::term(log, index).is_ok() {
-            CheckpointStanding::Assumed
-        } else {
-            CheckpointStanding::Unknown
+        let is_committed = index <= log.hard.commit;
+        let copies = Vec::from_iter(log.copies().iter().filter(|copy| copy.index == index));
+        let standing = match copies[..] {
+            _ if Bug::ForeignLogTrusted.is_planted() => CheckpointStanding::Proven,
+            _ if !is_committed && raft::Storage::term(log, index).is_err() => {
+                CheckpointStanding::Unknown
+            }
+            [] if is_committed => CheckpointStanding::Proven,
+            [] => CheckpointStanding::Assumed,
+            [copy] => CheckpointStanding::Imported(copy.history.clone()),
+            // It stopped while it replaced one copy with another.
+            _ => CheckpointStanding::Unknown,
         };
         ApplyProgress {
             delivered: index,
@@ -142,6 +169,7 @@ impl ApplyProgress {
             import: CheckpointImportState::Idle(0),
             is_replacing: false,
             standing,
+            install_waiters: Vec::new(),
         }
     }
 
@@ -202,11 +230,35 @@ impl Member {
         }
     }
 
+    /// Asks whether the caller may install a peer's checkpoint. If it may, `waiter` is told once the
+    /// origin has been saved.
+    pub fn prepare_install(&mut self, origin: CheckpointOrigin, waiter: InstallWaiter) {
+        if !self.options.has_witness {
+            _ = waiter.send(());
+        } else if self.may_install(&origin.history) {
+            let copies = self.raft.mut_store().copies_mut();
+            copies.retain(|it| it.index != origin.index || !it.is_in(&origin.history.lineage));
+            copies.push(origin);
+            let is_spare = |copy: &CheckpointOrigin| copy.index != self.applied.delivered;
+            if copies.iter().filter(|copy| is_spare(copy)).count() > SAVED_COPIES
+                && let Some(oldest) = copies.iter().position(is_spare)
+            {
+                copies.remove(oldest);
+            }
+            self.applied.install_waiters.push(waiter);
+        }
+    }
+
     /// Records that the caller has replaced its state with a peer's checkpoint, earlier or later.
-    pub fn restart_after(&mut self, CheckpointOrigin { index, history }: CheckpointOrigin) {
-        (self.applied.delivered, self.applied.checkpointed) = (index, index);
+    pub fn restart_after(&mut self, origin: CheckpointOrigin) {
+        (self.applied.delivered, self.applied.checkpointed) = (origin.index, origin.index);
+        let is_replaced =
+            |it: &CheckpointOrigin| it.index == origin.index && !it.is_in(&origin.history.lineage);
+        if self.raft.store().copies().iter().any(is_replaced) {
+            self.raft.mut_store().copies_mut().retain(|copy| !is_replaced(copy));
+        }
         self.applied.standing = match self.options.has_witness {
-            true => CheckpointStanding::Imported(history),
+            true => CheckpointStanding::Imported(origin.history),
             false => CheckpointStanding::Proven,
         };
     }
@@ -224,17 +276,37 @@ impl Member {
 
     /// Compares a peer's checkpoint with the log, once that is committed as far.
     pub(super) fn compare_checkpoint(&mut self) {
-        let CheckpointStanding::Imported(history) = &self.applied.standing else { return };
-        let index = self.applied.delivered;
-        if index > self.raft.raft_log.committed {
+        let is_in_doubt = matches!(self.applied.standing, CheckpointStanding::Imported(_));
+        if !is_in_doubt || self.applied.delivered > self.raft.raft_log.committed {
             return;
         }
-        if self.lineage().continues(&history.lineage, index) {
-            self.applied.standing = CheckpointStanding::Proven;
-        } else {
+        if self.is_copy_contradicted() {
             self.applied.standing = CheckpointStanding::Unknown;
             self.step_down();
+        } else {
+            self.applied.standing = CheckpointStanding::Proven;
         }
+    }
+
+    /// Forgets the origins that no longer matter, because the log has committed their last entries
+    /// or begins after them.
+    pub(super) fn forget_settled_copies(&mut self) {
+        let log = &self.raft.raft_log;
+        let is_settled = |copy: &CheckpointOrigin| {
+            copy.index < log.store.base().index
+                || copy.index <= log.committed && copy.is_in(self.lineage())
+        };
+        if log.store.copies().iter().any(is_settled) {
+            let kept = log.store.copies().iter().filter(|copy| !is_settled(copy));
+            let kept = kept.cloned().collect();
+            *self.raft.mut_store().copies_mut() = kept;
+        }
+    }
+
+    /// Whether the caller's state is a peer's checkpoint, and the log has another entry at its index.
+    pub(super) fn is_copy_contradicted(&self) -> bool {
+        let CheckpointStanding::Imported(history) = &self.applied.standing else { return false };
+        !self.lineage().continues(&history.lineage, self.applied.delivered)
     }
 
     /// Whether `leader`'s message must wait until the caller's checkpoint has been replaced. If so,

@@ -144,8 +144,8 @@ impl Member {
     }
 
     /// Whether the caller may install a peer's checkpoint that came with this history.
-    pub fn may_install(&self, history: &History) -> bool {
-        !self.options.has_witness || history.is_well_formed() && !conflict(&self.history(), history)
+    pub(super) fn may_install(&self, history: &History) -> bool {
+        history.is_well_formed() && !conflict(&self.history(), history)
     }
 
     /// Whether a peer may copy the caller's checkpoint.

@@ -18,6 +18,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use snapdex_protocol::{MemberId, Membership};
 
+use super::apply_progress::CheckpointOrigin;
 use super::history::Lineage;
 use super::wire::{self, LogId};
 
@@ -66,6 +67,8 @@ pub struct RaftLogMetadata {
     /// The membership in force at the base, and those of later entries.
     memberships: Vec<Membership>,
     lineage: Lineage,
+    /// The peers' checkpoints that the caller may have installed, and that the log has not confirmed.
+    copies: Vec<CheckpointOrigin>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -121,7 +124,7 @@ impl RaftLogMetadata {
 impl StoredLog {
     /// Whether the hard state, the metadata and the last index agree.
     pub fn is_consistent(&self) -> bool {
-        let RaftLogMetadata { base, runs, memberships, lineage } = &self.meta;
+        let RaftLogMetadata { base, runs, memberships, lineage, .. } = &self.meta;
         let covered = runs.first().map_or(self.last == base.index, |s| s.first <= base.index + 1);
         covered
             && lineage.fits(LogId { term: self.hard.term, index: self.last })
@@ -169,6 +172,15 @@ impl GroupLog {
     pub fn lineage_mut(&mut self) -> &mut Lineage {
         self.meta_changed = true;
         &mut self.meta.lineage
+    }
+
+    pub fn copies(&self) -> &[CheckpointOrigin] {
+        &self.meta.copies
+    }
+
+    pub fn copies_mut(&mut self) -> &mut Vec<CheckpointOrigin> {
+        self.meta_changed = true;
+        &mut self.meta.copies
     }
 
     /// The metadata, if it has changed since this was last called.

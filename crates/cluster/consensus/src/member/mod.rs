@@ -43,7 +43,7 @@ use snapdex_protocol::fitness::{LeaderFitness, UnfitReason};
 use snapdex_protocol::{MemberId, Membership};
 
 use self::apply_progress::ApplyProgress;
-pub use self::apply_progress::{CheckpointOrigin, CheckpointRequest};
+pub use self::apply_progress::{CheckpointOrigin, CheckpointRequest, InstallWaiter};
 use self::conf_change::DesiredMembership;
 use self::election::ElectionTimer;
 use self::foreign_logs::ComparedLog;
@@ -146,6 +146,7 @@ struct UnsyncedWrite {
     /// The tick in which the write was issued.
     since: u64,
     held_messages: Vec<(MemberId, MessageEnvelope)>,
+    install_waiters: Vec<InstallWaiter>,
 }
 
 impl Member {
@@ -309,6 +310,7 @@ impl Member {
     /// Ends a turn.
     pub fn flush(&mut self) -> MemberEffects {
         self.compare_checkpoint();
+        self.forget_settled_copies();
         self.flush_rejections();
         self.flush_leader();
         self.flush_log();
@@ -332,6 +334,7 @@ impl Member {
     pub fn synced(&mut self) {
         let Some(write) = self.unsynced.pop_front() else { return };
         self.effects.messages.extend(write.held_messages);
+        write.install_waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         self.note_saved_commit(self.me(), write.commit);
         let last = self.log_id(write.last);
         self.raft.on_persist_entries(last.index, last.term);
@@ -396,6 +399,7 @@ impl Member {
                 changes_vote: changes_vote || recovers,
                 since: self.ticks,
                 held_messages: Vec::new(),
+                install_waiters: std::mem::take(&mut self.applied.install_waiters),
             });
             self.effects.write = Some(self.raft.store().write(restored.is_some(), entries, meta));
         }

@@ -45,7 +45,9 @@ impl Member {
         let log = &self.raft.raft_log;
         let is_readable = log.unstable_snapshot().is_none()
             && (log.store.base().index..=log.persisted).contains(&index)
-            && !self.applied.must_be_replaced();
+            && !self.applied.must_be_replaced()
+            // What the caller finds in its state says nothing about a log that has other entries.
+            && !(index >= self.applied.delivered() && self.is_copy_contradicted());
         let term = log.store.term(index).ok().filter(|_| is_readable)?;
         let entries = match index < log.persisted {
             true => log.store.read(index + 1, log.persisted + 1, BATCH_BYTES),

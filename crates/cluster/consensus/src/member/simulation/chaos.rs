@@ -112,13 +112,16 @@ impl RandomFaultInjector {
     }
 
     /// Now and then a caller copies any peer. It takes no checkpoint from before its log begins,
-    /// since that could leave no member with a usable one.
+    /// since that could leave no member with a usable one. Some copies are never installed.
     fn copy_a_peer(&mut self, at: usize) {
         let world = &mut self.world;
         let from = world.random.random_range(0..20);
         let Some(base) = world.member(at).map(|member| member.progress().base) else { return };
         if from < world.size() && from != at && world.disk(from).checkpoint.len() as u64 >= base {
-            world.copy_peer(at, from);
+            match world.random.random_bool(0.8) {
+                true => _ = world.copy_peer(at, from),
+                false => _ = world.fetch(at, from, 0),
+            }
         }
     }
 

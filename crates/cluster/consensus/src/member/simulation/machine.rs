@@ -63,6 +63,10 @@ impl Disk {
         self.stored.hard.term
     }
 
+    pub fn commit(&self) -> u64 {
+        self.stored.hard.commit
+    }
+
     /// The same files in another folder.
     pub fn copied(&self) -> Disk {
         Disk { folder: self.folder + 1, ..self.clone() }

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::status::RejoinObstacle;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::invariants::InvariantChecker;
 use super::machine::{Disk, Machine, Process};
@@ -426,9 +427,8 @@ impl SimulatedGroup {
         else {
             return;
         };
-        let have = process.state.len();
-        let fetched = self.fetch(at, place(from)).filter(|(origin, ..)| origin.index >= at_least);
-        let origin = fetched.map(|(origin, checkpoint, lineage)| {
+        let origin = self.fetch(at, place(from), at_least).map(|(origin, checkpoint, lineage)| {
+            let have = self.machines[at].process.as_ref().map_or(0, |it| it.state.len());
             if replaces || checkpoint.len() > have {
                 self.machines[at].install(checkpoint, lineage);
                 self.imports += 1;
@@ -441,18 +441,36 @@ impl SimulatedGroup {
     /// Has a caller copy a peer of its own accord, as a replica does that repairs itself. Returns
     /// whether it could.
     pub fn copy_peer(&mut self, at: usize, from: usize) -> bool {
-        let Some((origin, checkpoint, lineage)) = self.fetch(at, from) else { return false };
+        let Some((origin, checkpoint, lineage)) = self.fetch(at, from, 0) else { return false };
         self.machines[at].install(checkpoint, lineage);
         self.member(at).unwrap().restart_after(origin);
         true
     }
 
-    fn fetch(&self, at: usize, from: usize) -> Option<(CheckpointOrigin, Vec<Bytes>, Lineage)> {
-        let member = |at: usize| Some(&self.machines[at].process.as_ref()?.member);
-        let history = member(from).filter(|it| it.may_export())?.checkpoint_history();
+    /// Gets a peer's checkpoint, and leave to install it. The disk syncs only as much as that needs.
+    pub fn fetch(
+        &mut self,
+        at: usize,
+        from: usize,
+        at_least: u64,
+    ) -> Option<(CheckpointOrigin, Vec<Bytes>, Lineage)> {
+        let history = self.member(from).filter(|it| it.may_export())?.checkpoint_history();
         let Disk { checkpoint, lineage, .. } = self.disk(from);
         let origin = CheckpointOrigin { index: checkpoint.len() as u64, history };
-        member(at)?.may_install(&origin.history).then_some((origin, checkpoint, lineage))
+        let (waiter, mut answer) = oneshot::channel();
+        self.member(at)
+            .filter(|_| origin.index >= at_least)?
+            .prepare_install(origin.clone(), waiter);
+        loop {
+            match answer.try_recv() {
+                Ok(()) => return Some((origin, checkpoint, lineage)),
+                Err(TryRecvError::Closed) => return None,
+                Err(TryRecvError::Empty) => {
+                    self.flush(at);
+                    self.machines[at].sync(1);
+                }
+            }
+        }
     }
 
     /// The witness is the client, which relies on every proposal that was acknowledged.
@@ -477,6 +495,11 @@ impl SimulatedGroup {
             process.member.hear_of_membership(self.checker.membership());
             process.member.tick();
         }
+        self.flush(at);
+    }
+
+    fn flush(&mut self, at: usize) {
+        let Some(process) = &mut self.machines[at].process else { return };
         let effects = process.member.flush();
         process.unsynced.extend(effects.write);
         process.checkpoint_request = process.checkpoint_request.or(effects.checkpoint_request);

@@ -303,8 +303,9 @@ fn a_copy_of_a_peer_that_is_then_left_out_is_replaced() {
     world.recover();
 }
 
-/// A is deposed and copies C, and is then elected again with the entries that C had overwritten.
-fn elect_a_log_that_contradicts_its_copy(restarts: bool) {
+/// A is deposed, and has entries in place of those in C's checkpoint. Also returns B's disk from
+/// before that.
+fn with_a_deposed_leader() -> (SimulatedGroup, Disk) {
     let mut world = witnessed(3);
     let yesterday = world.disk(B);
     world.checker.lose_disk_with_witness();
@@ -312,10 +313,14 @@ fn elect_a_log_that_contradicts_its_copy(restarts: bool) {
     (0..10).for_each(|_| world.propose(A));
     world.run(5);
     world.machines[C].checkpoint();
+    (world, yesterday)
+}
+
+/// A copies C, and is then elected again with the entries that C had overwritten.
+fn elect_a_log_that_contradicts_its_copy(after_copy: impl FnOnce(&mut SimulatedGroup)) {
+    let (mut world, yesterday) = with_a_deposed_leader();
     assert!(world.copy_peer(A, C));
-    if restarts {
-        restart(&mut world, A);
-    }
+    after_copy(&mut world);
     world.restart_with(B, yesterday);
     split(&mut world, &[&[A, B]]);
     world.run(5);
@@ -326,14 +331,63 @@ fn elect_a_log_that_contradicts_its_copy(restarts: bool) {
 
 #[test]
 fn a_leader_whose_log_contradicts_its_copy_of_a_peer_has_it_replaced() {
-    elect_a_log_that_contradicts_its_copy(false);
+    elect_a_log_that_contradicts_its_copy(|_| ());
 }
 
-/// This shows an open bug: see `journal/bugs/replica-kept-a-checkpoint-of-an-abandoned-history.md`.
 #[test]
-#[should_panic(expected = "the group is stuck")]
 fn a_copy_that_the_log_contradicts_is_replaced_after_a_restart_too() {
-    elect_a_log_that_contradicts_its_copy(true);
+    elect_a_log_that_contradicts_its_copy(|world| restart(world, A));
+}
+
+#[test]
+fn a_copy_stays_in_doubt_however_many_later_ones_are_never_installed() {
+    elect_a_log_that_contradicts_its_copy(|world| {
+        world.checker.is_witness_behind = true;
+        for _ in 0..20 {
+            [B, C].into_iter().for_each(|at| world.propose(at));
+            world.run(1);
+            world.machines[C].checkpoint();
+            assert!(world.fetch(A, C, 0).is_some());
+        }
+        world.checker.is_witness_behind = false;
+        assert!(world.member(A).unwrap().raft.store().copies().len() < 10);
+        restart(world, A);
+    });
+}
+
+/// The commit index on A's disk covers the copy's, as it would that of a checkpoint of its own.
+#[test]
+fn a_copy_is_still_in_doubt_after_the_log_has_committed_other_entries() {
+    let (mut world, yesterday) = with_a_deposed_leader();
+    assert!(world.copy_peer(A, C));
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[A, B]]);
+    world.run_until(|world| world.disk(A).commit() >= world.disk(A).checkpoint.len() as u64);
+    assert_eq!(world.imports, 0);
+    restart(&mut world, A);
+    world.run(5);
+    world.machines[B].checkpoint();
+    world.commit();
+    world.recover();
+}
+
+#[test]
+fn a_member_attests_to_no_log_that_contradicts_its_copy() {
+    let (mut world, _) = with_a_deposed_leader();
+    let index = world.disk(C).checkpoint.len() as u64;
+    assert!(world.member(A).unwrap().read_after(index).is_some());
+    assert!(world.copy_peer(A, C));
+    assert!(world.member(A).unwrap().read_after(index).is_none());
+}
+
+#[test]
+fn the_origin_of_a_copy_is_forgotten_once_the_log_has_confirmed_it() {
+    let (mut world, _) = with_a_deposed_leader();
+    assert!(world.copy_peer(A, C));
+    world.recover();
+    restart(&mut world, A);
+    assert!(world.member(A).unwrap().raft.store().copies().is_empty());
+    assert_eq!(world.imports, 0);
 }
 
 /// A and B add D as a learner, and the map hears of it. B and C go on from before that, with a log
