@@ -215,11 +215,14 @@ fn a_partition_that_has_moved() -> SimulatedGroup {
 
 /// This shows an open bug: see `journal/bugs/stores-wait-for-a-third.md`.
 #[test]
-#[should_panic(expected = "the group is stuck")]
+#[should_panic(expected = "C waits for its partners")]
 fn three_of_five_that_never_stopped_go_on_when_a_partition_moves() {
     let mut world = a_partition_that_has_moved();
     [C, D, E].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(A), id(B)]));
-    world.run(3);
+    world.run(60);
+    let is_waiting = world.member(C).unwrap().awaited() == [id(A), id(B)];
+    let are_voting = [C, D, E].into_iter().all(|at| world.is_voting(at));
+    assert!(!(is_waiting && are_voting && nobody_leads(&world)), "C waits for its partners");
     world.commit();
 }
 
