@@ -14,8 +14,7 @@ State: partly fixed
 
 **Fix.** The simulated operator builds the index again if it goes missing, but at most once for each drop whose outcome it has not heard. The consensus test counts a member as being of the new history only once its log is. The product is unchanged.
 
-A third stall is not traced. With seed 1731 of `members_with_a_witness_survive_moves`, two of five voters are of another history during a move, and no majority outvotes them. Real nodes break such ties in a way that
-this simulation does not model, so it may be the test's fault too.
+A third stall, with seed 1731 of `members_with_a_witness_survive_moves`, was [the product's fault](target-members-outvoted-the-voters.md), and is fixed.
 
 **Test.** `SNAPDEX_SEEDS=1166..1167` showed the second, and seeds up to 4,000 now pass. There is none for the first. `simulate --faults drop-index` makes drops frequent.
 

@@ -225,15 +225,28 @@ impl Group {
             RestoreStage::PutBack => {}
         }
         let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
+        let outvotes = |deciding: MemberSet| {
+            let peers = Vec::from_iter(deciding.iter().map(|peer| &histories[peer]));
+            rejoin_rule::is_outvoted(&histories[at], &peers, deciding.len())
+        };
         if scope.has(ProtocolSafeguard::ComparingHistories)
-            && rejoin_rule::is_outvoted(
-                &histories[at],
-                &Vec::from_iter(&histories),
-                histories.len(),
-            )
+            && self.deciding_members(scope).into_iter().any(outvotes)
         {
             actions.push(Action::GiveWay(at));
         }
+    }
+
+    /// The sets of members that a caller may name to decide between histories. It may have heard of
+    /// any committed membership, even one that is out of date or has been abandoned.
+    fn deciding_members(&self, scope: &ModelBounds) -> Vec<MemberSet> {
+        if !scope.has(ProtocolSafeguard::VotersDecide) {
+            let targets = MemberSet::of(0..self.members.len()).subsets();
+            return targets.filter(|target| target.len() == usize::from(scope.voters)).collect();
+        }
+        let committed = self.members.iter().flat_map(|member| &member.log[..member.commit]);
+        let mut sets = Vec::from_iter(committed.map(|entry| entry.voters));
+        sets.dedup();
+        sets
     }
 
     fn witnessing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {

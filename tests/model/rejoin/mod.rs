@@ -100,6 +100,8 @@ pub enum ProtocolSafeguard {
     Attestation,
     /// The witness names the members that a move involves.
     WitnessedMembers,
+    /// Only the voters of a committed membership outvote a member, and not those that a move aims at.
+    VotersDecide,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.

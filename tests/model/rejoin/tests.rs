@@ -350,6 +350,30 @@ fn a_member_left_out_during_a_move() -> ModelBounds {
     witnessed(ModelBounds { proposals: 1, opening: OPENING, ..three_and_a_learner() })
 }
 
+/// 1 forgets that 3 was made a learner, and commits with 2. But 3 has taken the log of 0.
+fn a_learner_of_an_abandoned_history() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        AddLearner(0, 3),
+        Replicate(0, 1),
+        Commit(0),
+        RollBack(1, 1),
+        TimeOut(1, NOBODY.with(2).with(3)),
+        AskReport(1, 2),
+        AskReport(1, 3),
+        Attest(1),
+        Replicate(0, 3),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+        Replicate(1, 2),
+        Commit(1),
+        Propose(1),
+        Replicate(1, 2),
+        Commit(1),
+    ];
+    witnessed(ModelBounds { proposals: 2, ..three_and_a_spare(2, 1, OPENING) })
+}
+
 fn four_that_shrink() -> ModelBounds {
     ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
@@ -386,6 +410,7 @@ fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_forgotten_proposal());
     holds(a_broken_promise());
     holds(a_forgotten_vote_with_a_witness());
+    holds(a_learner_of_an_abandoned_history());
 }
 
 #[test]
@@ -418,6 +443,7 @@ fn every_guard_is_needed() {
         (a_forgotten_proposal(), Attestation, KEPT),
         (a_broken_promise(), Attestation, KEPT),
         (a_forgotten_move(), WitnessedMembers, KEPT),
+        (a_learner_of_an_abandoned_history(), VotersDecide, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),

@@ -9,9 +9,9 @@
 //! leader is followed only once it has shown a history that reaches its term. And a partner that
 //! holds a promise may be the one that was left behind, so it says so only once it has attested.
 //!
-//! A member that a majority contradicts is *foreign*. It stops for good, and its caller starts it
-//! again with nothing, which the rejoin rule allows for a minority. Without such a majority, neither
-//! side gives way.
+//! A member that a majority of the voters contradicts is *foreign*. It stops for good, and its caller
+//! starts it again with nothing, which the rejoin rule allows for a minority. Without such a majority,
+//! neither side gives way.
 
 use raft::StateRole;
 use snapdex_planted_bugs::Bug;
@@ -193,10 +193,19 @@ impl Member {
         }
     }
 
-    /// The caller says who the members are, since a foreign log may name others. A peer that has
-    /// fallen silent may have given up its log since, so it does not count.
+    /// The members of which a majority decides between histories. The caller says who they are, since
+    /// a foreign log may name others.
+    ///
+    /// During a move they are the voters, and not the target members. A learner takes the log of any
+    /// leader, so it could make a majority of the target with one that was left out.
+    pub(super) fn deciding_members(&self) -> &[MemberId] {
+        let known = [&self.heard, &self.given].into_iter().find(|known| known.index > 0);
+        known.filter(|_| self.options.has_witness).map_or(&self.target.members, |it| &it.voters)
+    }
+
+    /// A peer that has fallen silent may have given up its log since, so it does not count.
     fn is_outvoted(&self, own: &History) -> bool {
-        let members = &self.target.members;
+        let members = self.deciding_members();
         let sessions = members.iter().filter_map(|&member| self.sessions.get(member));
         let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
         let histories: Vec<_> = heard.filter_map(|session| session.history()).collect();

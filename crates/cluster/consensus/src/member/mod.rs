@@ -448,7 +448,8 @@ impl Member {
         let mut greeted =
             BTreeSet::from_iter(needed.chain(self.quiet_voters()).chain(self.newcomers()));
         if self.has_foreign_peer() {
-            greeted.extend(self.target.members.iter().filter(|&&id| id != self.me()));
+            let members = self.target.members.iter().chain(self.deciding_members());
+            greeted.extend(members.filter(|&&id| id != self.me()));
         }
         for peer in greeted {
             self.sessions.begin(peer);

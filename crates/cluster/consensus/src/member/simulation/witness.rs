@@ -1,7 +1,7 @@
 //! A group that has a witness goes on without a silent member, but only on a log that is attested.
 
 use super::machine::Disk;
-use super::scenarios::{A, B, C, D, nobody_leads, raft_message, restart, split};
+use super::scenarios::{A, B, C, D, E, nobody_leads, raft_message, restart, split, within};
 use super::simulated_group::{PacketFate, SimulatedGroup, id};
 use crate::member::wire::RaftMessage;
 use crate::types::{Options, StartMode};
@@ -414,4 +414,53 @@ fn a_leader_supersedes_a_membership_that_the_group_has_abandoned() {
     world.set_target_members(&[A, B, C]);
     world.run_until(|world| !world.checker.membership().includes(id(D)));
     world.recover();
+}
+
+/// D is to replace C. It is slow to get its first entries, and gets them from A, which has been left out.
+#[test]
+fn a_learner_does_not_help_a_member_that_was_left_out_to_outvote_the_others() {
+    let mut world = witnessed(3);
+    world.add_spares(1);
+    let starve_d = |world: &mut SimulatedGroup, sides: &'static [&[usize]]| {
+        world.network = Box::new(move |packet| match raft_message(packet) {
+            Some(_) if packet.to == D => PacketFate::Lost,
+            _ => within(sides, packet),
+        });
+    };
+    starve_d(&mut world, &[&[A, B, C, D]]);
+    world.set_target_members(&[A, B, D]);
+    world.run(1);
+    assert_eq!(world.checker.membership().learners, [id(D)]);
+    let yesterday = world.disk(B);
+    starve_d(&mut world, &[&[A, B]]);
+    commit_unwitnessed(&mut world);
+    world.restart_with(B, yesterday);
+    world.tell(B);
+    let paused = std::mem::take(&mut world.machines[A]);
+    starve_d(&mut world, &[&[B, C, D]]);
+    world.commit();
+
+    world.machines[A] = paused;
+    split(&mut world, &[&[A, D], &[B, C]]);
+    world.run(5);
+    assert!(world.member(D).unwrap().progress().commit > 0);
+    world.commit();
+    world.recover();
+}
+
+/// Two of five voters were left out. They are half of the target members, so the move cannot end
+/// without them, and the majority that contradicts them includes a voter that is to leave.
+#[test]
+fn a_voter_that_is_leaving_helps_to_outvote_those_that_were_left_out() {
+    let mut world = witnessed(5);
+    let yesterday = world.disk(C);
+    split(&mut world, &[&[A, B, C]]);
+    commit_unwitnessed(&mut world);
+    world.restart_with(C, yesterday);
+    split(&mut world, &[&[C, D, E]]);
+    world.run(5);
+    world.commit();
+    world.set_target_members(&[A, B, C, D]);
+    world.recover();
+    assert_eq!(world.abandoned, 2);
 }
