@@ -21,9 +21,19 @@ is in the majority. Before, five stores went on here, but could not survive two 
 In one run C is rebooting, and comes back intact. In another C commits with D and E, is rolled back, and meets A and B again. A, B and the new boot of C see the same in both. So either C must not go on with D and E,
 or A and B must not answer for it. A promise that expires would allow both for a short restart, but a commit would then be lost whenever the holders' machines were frozen for longer than that.
 
-*What the argument does not cover.* Let C have been down for long enough that A and B have promised each other, and let those two then stop together. They wait too, but only because promises are kept in memory.
-If each saved both promises, and saved their release before acting on it, two disks that agreed would be proof enough: one of them is current, and shows that neither has taken part with C since.
-That needs a new field in the log's state and a new rule in the model, and has not been tried.
+*Partners that stop together.* Let C have been down for long enough that A and B have promised each other, and let those two then lose power. They wait too, because promises are kept in memory. We put this rule in the model:
+a holder saves a promise, and saves its release before it says so. A saved promise may be stale, so the holder deletes it when it recovers, and then shows it only to the boot of the giver that is running.
+With one disk rolled back to any earlier moment, that loses nothing in groups of three to five, or while a member is replaced. **But it loses a commit once an operator has vouched**, however truly:
+
+1. A and B have promised each other. B's file system is snapshotted, and A dies.
+2. C returns, and an operator vouches for B and C, as they must for the database to go on. B and C acknowledge a commit.
+3. C is cut off or stops, B is rolled back in place, and A is repaired and started.
+
+A and B now have the same bytes as after the power cut, and hear nothing from C. So no rule lets them go on there and wait here, where one disk is old and only C has the commit. Today they wait for C, and nothing is lost.
+The rule would be safe only if `vouch` could not free B from a dead partner, so that the database stayed down for good, or if A's folder had to be destroyed first, which nothing can check.
+
+It would also make [two stores that are rolled back by snapshots](stores-rolled-back-by-snapshots.md) worse. If both snapshots had promises, they would go on without a silent third store that has every commit, where today they wait for it.
+So it has not been built.
 
 **Fix.** None. These witnesses were considered.
 
@@ -36,5 +46,6 @@ That needs a new field in the log's state and a new rule in the model, and has n
 
 **Test.** `cleanup::operators` shows the wait, and that `vouch` ends it. Both scripts are in `tests/known-issues/recovery`, and are expected to fail, as is `three_of_five_that_never_stopped_go_on_when_a_partition_moves` in the consensus simulation.
 `a_member_that_goes_on_without_its_partners_and_is_rolled_back_loses_a_commit` plays the second run for five.
+The model's `saved_promises_lose_a_commit_once_an_operator_has_vouched` refutes saved promises, and `partners_that_start_together_cannot_tell_that_one_went_on_and_was_rolled_back` plays that history on the real code.
 
 **Cost.** None.

@@ -3,7 +3,8 @@
 use snapdex_consensus::rejoin_rule::{self, LogId};
 
 use super::member::{
-    Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, RaftRole, changes,
+    Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, PromiseSource, RaftRole,
+    changes,
 };
 use super::rule::InternedRejoinState;
 use super::{ModelBounds, ProtocolSafeguard};
@@ -62,6 +63,8 @@ pub enum Action {
     Commit(usize),
     Restart(usize, usize),
     RollBack(usize, usize),
+    /// To a disk that has the promise with this number, of those that it has ever saved.
+    RollBackToPromise(usize, usize, usize),
     Delete(usize),
     HearOfRestart(usize, usize),
     AskReport(usize, usize),
@@ -69,6 +72,7 @@ pub enum Action {
     PromiseTo(usize, usize, MemberSet),
     DropPromise(usize),
     BreakPromise(usize),
+    Vouch(usize),
     /// It gets an attestation, from its own log or a peer's.
     Attest(usize),
     /// It hears from these peers alone, for long enough to leave out the rest.
@@ -85,6 +89,7 @@ impl Action {
         match self {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
             Restart(at, _) | RollBack(at, _) | DropPromise(at) => [at; 2],
+            RollBackToPromise(at, ..) | Vouch(at) => [at; 2],
             Restore(at) | PutBack(at) | GiveWay(at) => [at; 2],
             BreakPromise(at) | Attest(at) | TimeOut(at, _) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
@@ -119,6 +124,7 @@ impl Group {
                 rejoin: InternedRejoinState::WHOLE,
                 bond: None,
                 held: None,
+                ever_saved: Vec::new(),
             }
         };
         Group {
@@ -294,6 +300,16 @@ impl Group {
     /// the member is bound while its partner holds nothing, which only rules histories out.
     fn pairing(&self, scope: &ModelBounds, member: &Member, actions: &mut Vec<Action>) {
         actions.extend(member.held.map(|_| Action::DropPromise(member.me)));
+        let is_stopped = |holder: usize| {
+            let holder = &self.members[holder];
+            holder.rejoin.min_term().is_none() && holder.held.is_some_and(|it| it.from == member.me)
+        };
+        if scope.may_vouch
+            && self.damaged == MemberSet::EMPTY
+            && member.bond.is_some_and(|bond| bond.holders.iter().all(is_stopped))
+        {
+            actions.push(Action::Vouch(member.me));
+        }
         if self.used.promises == scope.promises || !member.may_pair() {
             return;
         }
@@ -387,6 +403,9 @@ impl Group {
             && 2 * self.damaged.with(at).len() < usize::from(scope.voters).max(3)
         {
             actions.extend((0..=length).map(|kept| Action::RollBack(at, kept)));
+            for which in 0..member.ever_saved.len() {
+                actions.extend((1..=length).map(|kept| Action::RollBackToPromise(at, kept, which)));
+            }
         }
         let log = &self.committed.0;
         let is_wanted = |m: &Member| {
@@ -450,10 +469,12 @@ impl Group {
                 self.used.restarts += 1;
                 self.restart(scope, at, kept);
             }
-            Action::RollBack(at, kept) => {
-                (self.used.losses, self.damaged) = (self.used.losses + 1, self.damaged.with(at));
-                self.has_attested = false;
-                self.lose(scope, at, kept, founding(scope));
+            Action::RollBack(at, kept) => self.roll_back(scope, at, kept),
+            Action::RollBackToPromise(at, kept, which) => {
+                self.roll_back(scope, at, kept);
+                // The promise that it held until now has another id, so that one's giver is released.
+                self.settle(scope);
+                self.members[at].held = Some(self.members[at].ever_saved[which]);
             }
             Action::Delete(at) => {
                 let log = self.committed.0;
@@ -489,14 +510,21 @@ impl Group {
                 let voters = member.newest().voters;
                 let shown = (scope.is_restored && scope.has(ProtocolSafeguard::PromisedHistory))
                     .then_some((member.term, member.log, member.commit));
-                self.members[peer].held =
-                    Some(HeldPartnerPromise { from: at, partners, term, last, voters, shown });
+                let source = PromiseSource::Giver;
+                let held =
+                    HeldPartnerPromise { from: at, partners, term, last, voters, shown, source };
+                let holder = &mut self.members[peer];
+                holder.held = Some(held);
+                if scope.saves_promises {
+                    let source = PromiseSource::Disk;
+                    holder.ever_saved.push(HeldPartnerPromise { source, ..held });
+                }
                 if others != MemberSet::EMPTY {
                     self.untouched = scope.voters.into();
                 }
             }
             Action::DropPromise(at) => self.members[at].held = None,
-            Action::BreakPromise(at) => self.members[at].bond = None,
+            Action::BreakPromise(at) | Action::Vouch(at) => self.members[at].bond = None,
             Action::Attest(at) => {
                 let log = self.relied_on(scope);
                 let term = log.last().map_or(0, |entry| entry.term.into());
@@ -551,6 +579,13 @@ impl Group {
                     || !scope.has(ProtocolSafeguard::EndingPromise)
             };
             member.held = member.held.filter(stands).map(|it| HeldPartnerPromise { voters, ..it });
+            if member.rejoin.is_recovered()
+                && scope.has(ProtocolSafeguard::SpendingSavedPromise)
+                && let Some(held) = &mut member.held
+                && held.source == PromiseSource::Disk
+            {
+                held.source = PromiseSource::SpentDisk;
+            }
         }
         for at in 0..self.members.len() {
             let holds = |holder: usize| self.members[holder].held.is_some_and(|it| it.from == at);
@@ -644,11 +679,18 @@ impl Group {
         }
     }
 
+    fn roll_back(&mut self, scope: &ModelBounds, at: usize, kept: usize) {
+        (self.used.losses, self.damaged) = (self.used.losses + 1, self.damaged.with(at));
+        self.has_attested = false;
+        self.lose(scope, at, kept, founding(scope));
+    }
+
     /// Leaves a member with the first entries of its log, and nothing that it learnt after them.
     fn lose(&mut self, scope: &ModelBounds, at: usize, kept: usize, given: (Entry, usize)) {
         let member = &mut self.members[at];
         member.term = member.log[..kept].last().map_or(0, |entry| entry.term);
         (member.has_voted, member.commit, member.given) = (false, kept.min(1), given);
+        member.held = None;
         self.restart(scope, at, kept);
     }
 
@@ -659,6 +701,9 @@ impl Group {
         member.obey(scope);
         for peer in (0..self.members.len()).filter(|&peer| peer != at) {
             self.members[peer].unheard = self.members[peer].unheard.with(at);
+            self.members[peer]
+                .held
+                .take_if(|it| (it.from, it.source) == (at, PromiseSource::SpentDisk));
             if !scope.has(ProtocolSafeguard::SecondRound) {
                 self.members[at].hear_from(peer);
             }

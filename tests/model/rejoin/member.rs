@@ -45,6 +45,8 @@ pub struct Member {
     pub rejoin: InternedRejoinState,
     pub bond: Option<PromiseBond>,
     pub held: Option<HeldPartnerPromise>,
+    /// The promises that its disk has ever held.
+    pub ever_saved: Vec<HeldPartnerPromise>,
 }
 
 /// What binds a member that has given pairing promises.
@@ -67,6 +69,18 @@ pub struct HeldPartnerPromise {
     pub voters: MemberSet,
     /// The giver's term, log and commit index, if the group is ever restored.
     pub shown: Option<(u8, Log, usize)>,
+    pub source: PromiseSource,
+}
+
+/// How the present boot of a holder came by a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PromiseSource {
+    Giver,
+    /// It may be stale, but only if the holder's disk is old. The giver's is then not.
+    Disk,
+    /// From the disk, which no longer has it, since the holder has recovered. The giver's disk may be
+    /// the next to lose something, so it counts only for the boot of the giver that runs now.
+    SpentDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -277,7 +291,9 @@ impl Member {
     pub fn boot(&mut self, scope: &ModelBounds) {
         self.follow();
         self.bond = None;
-        self.held = None;
+        let saved = self.held.filter(|it| it.source != PromiseSource::SpentDisk);
+        let saved = saved.filter(|_| scope.saves_promises);
+        self.held = saved.map(|held| HeldPartnerPromise { source: PromiseSource::Disk, ..held });
         self.rejoin = InternedRejoinState::of(match scope.has(ProtocolSafeguard::Suspicion) {
             true => RejoinState::recovering(id(self.me), self.known_membership(scope), None)
                 .with_witness(scope.timeouts > 0),

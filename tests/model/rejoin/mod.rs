@@ -13,8 +13,11 @@
 //! of its peers as silent, and break its pairing promises, at any time. A peer of another history is always silent.
 //!
 //! The leader may make any single membership change, whether or not the member is in sync, and a member may
-//! start an election at any time. The model omits log compaction, ReadIndex, vouching and liveness. The
-//! seeded simulation in `crates/cluster/consensus` covers those.
+//! start an election at any time. The model omits log compaction, ReadIndex, liveness and most of vouching.
+//! The seeded simulation in `crates/cluster/consensus` covers those.
+//!
+//! One rule is here that the product does not have, to show why: pairing promises that are saved on their
+//! holders' disks. See `journal/bugs/stores-wait-for-a-third.md`.
 
 mod group;
 mod member;
@@ -47,6 +50,11 @@ pub struct ModelBounds {
     deletions: u8,
     /// Any voter may give a pairing promise to any bare majority, whether or not the rest are down.
     promises: u8,
+    /// Whether a holder saves its promise. A disk that is rolled back may then have any that it ever held.
+    saves_promises: bool,
+    /// Whether an operator may free a member from a partner that has stopped, while no disk has lost
+    /// anything. A promise that is kept in memory has ended by then anyway.
+    may_vouch: bool,
     /// How often a recovering member finds some peers silent. If ever, the group has a witness.
     timeouts: u8,
     /// Whether members compare their histories.
@@ -96,6 +104,8 @@ pub enum ProtocolSafeguard {
     AllPartners,
     /// A pairing promise ends when a voter is added, or a partner removed.
     EndingPromise,
+    /// A saved promise counts only for a boot that began before its holder recovered.
+    SpendingSavedPromise,
     /// Members are left out, or promises count, only if some log has what the witness relies on.
     Attestation,
     /// The witness names the members that a move involves.

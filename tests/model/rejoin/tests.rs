@@ -198,6 +198,23 @@ fn two_partners_of_five() -> ModelBounds {
     ModelBounds { promises: 2, ..five(1, OPENING) }
 }
 
+fn saving(scope: ModelBounds) -> ModelBounds {
+    ModelBounds { saves_promises: true, ..scope }
+}
+
+/// 0 and 1 have promised each other, and 0 stops.
+fn a_partner_stops() -> ModelBounds {
+    const OPENING: &[Action] = &[PromiseTo(1, 0, NOBODY), PromiseTo(0, 1, NOBODY), Restart(0, 1)];
+    ModelBounds { terms: 3, promises: 2, restarts: 1, opening: OPENING, ..three() }
+}
+
+/// 0 is rolled back to a disk with a promise that it had released. Later 1 may lose its disk too.
+fn a_stale_promise() -> ModelBounds {
+    const OPENING: &[Action] =
+        &[PromiseTo(1, 0, NOBODY), DropPromise(0), RollBackToPromise(0, 1, 0)];
+    saving(ModelBounds { terms: 3, losses: 2, opening: OPENING, ..three_that_pair() })
+}
+
 fn three_that_compare() -> ModelBounds {
     ModelBounds { terms: 3, compares: true, ..three() }
 }
@@ -523,4 +540,36 @@ fn nor_is_it_in_larger_groups() {
 #[ignore = "takes minutes, and gigabytes"]
 fn nor_is_it_during_a_move() {
     holds(a_member_left_out_during_a_move());
+}
+
+/// So stores do not save their promises, although that would let two go on after a power cut.
+#[test]
+fn saved_promises_lose_a_commit_once_an_operator_has_vouched() {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY),
+        PromiseTo(0, 1, NOBODY),
+        Restart(0, 1),
+        Vouch(1),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+        Replicate(1, 2),
+        Commit(1),
+    ];
+    breaks(saving(ModelBounds { may_vouch: true, opening: OPENING, ..a_partner_stops() }), KEPT);
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn neither_saved_promises_nor_vouching_lose_anything_alone() {
+    holds(ModelBounds { may_vouch: true, ..a_partner_stops() });
+    holds(saving(a_partner_stops()));
+    holds(a_stale_promise());
+    breaks(a_stale_promise().without(SpendingSavedPromise), KEPT);
+    holds(saving(ModelBounds { restarts: 1, promises: 2, ..three() }));
+    for is_by_leader in [true, false] {
+        holds(saving(a_replacement(is_by_leader)));
+        holds(saving(four_that_pair(is_by_leader)));
+    }
+    holds(saving(two_partners_of_five()));
 }

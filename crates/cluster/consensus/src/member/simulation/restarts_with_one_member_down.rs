@@ -89,6 +89,26 @@ fn a_promise_does_not_outlive_the_boot_that_holds_it() {
     world.recover();
 }
 
+/// Why it must not. A and B start on the disks that they had as partners, just as after a power cut.
+/// But meanwhile an operator has rightly vouched for B and C, and only C has what those two committed.
+#[test]
+fn partners_that_start_together_cannot_tell_that_one_went_on_and_was_rolled_back() {
+    let mut world = without_c();
+    let yesterday = world.disk(B);
+    world.machines[A].crash(0);
+    split(&mut world, &[&[B, C]]);
+    world.member(B).unwrap().vouch();
+    world.commit();
+
+    split(&mut world, &[&[A, B]]);
+    world.restart_with(B, yesterday);
+    world.start(A);
+    observe(&mut world, &[C]);
+    world.run(30);
+    assert!(nobody_leads(&world));
+    world.recover();
+}
+
 /// Copying a large replica takes a long time, and restarts must not have to wait for that.
 #[test]
 fn either_survivor_may_restart_while_the_third_is_being_replaced() {
