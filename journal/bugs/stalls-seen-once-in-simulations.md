@@ -16,6 +16,9 @@ State: partly fixed
 
 A third stall, with seed 1731 of `members_with_a_witness_survive_moves`, was [the product's fault](target-members-outvoted-the-voters.md), and is fixed.
 
+A fourth, with seed 3835 of `three_members_with_a_witness_survive`, was the test's. The leader's checkpoint had been replaced by one from before its log began, and an empty follower needed a later one.
+Replicas make a checkpoint every 10 s, but the simulated ones did so only once the group had all its voters back. They now do so while it waits for that too.
+
 **Test.** `SNAPDEX_SEEDS=1166..1167` showed the second, and seeds up to 4,000 now pass. There is none for the first. `simulate --faults drop-index` makes drops frequent.
 
 **Cost.** None.

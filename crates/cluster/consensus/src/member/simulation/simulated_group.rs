@@ -338,17 +338,13 @@ impl SimulatedGroup {
     pub fn recover(&mut self) {
         self.end_faults();
         let target = self.target.clone();
-        self.run_until(|world| !world.checker.is_waiting() && world.has_arrived());
+        self.run_until(|world| {
+            world.checkpoint_if_awaited();
+            !world.checker.is_waiting() && world.has_arrived()
+        });
         self.commit();
         self.run_until(|world| {
-            // A member whose checkpoint was abandoned may have to wait for a peer's next one.
-            let processes = world.machines.iter().flat_map(|machine| &machine.process);
-            if world.checker.may_abandon_entries()
-                && processes.into_iter().any(|it| it.member.status().needs_checkpoint)
-                && world.now.is_multiple_of(CHECKPOINT_STEPS)
-            {
-                world.machines.iter_mut().for_each(Machine::checkpoint);
-            }
+            world.checkpoint_if_awaited();
             let state = |at: usize| world.machines[at].process.as_ref().map(|it| &it.state);
             let first = state(target[0]).filter(|it| it.len() as u64 >= world.checker.commit());
             !world.checker.is_waiting()
@@ -357,6 +353,18 @@ impl SimulatedGroup {
         });
         for process in target.iter().flat_map(|&at| &self.machines[at].process) {
             self.checker.check_state(&process.state);
+        }
+    }
+
+    /// A member whose checkpoint was abandoned may have to wait for a peer's next one, and so may the
+    /// followers that it leads. Replicas make theirs at the same interval.
+    fn checkpoint_if_awaited(&mut self) {
+        let mut processes = self.machines.iter().flat_map(|machine| &machine.process);
+        if self.checker.may_abandon_entries()
+            && processes.any(|it| it.member.status().needs_checkpoint)
+            && self.now.is_multiple_of(CHECKPOINT_STEPS)
+        {
+            self.machines.iter_mut().for_each(Machine::checkpoint);
         }
     }
 
