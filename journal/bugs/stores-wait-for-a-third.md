@@ -23,7 +23,8 @@ or A and B must not answer for it. A promise that expires would allow both for a
 
 *Partners that stop together.* Let C have been down for long enough that A and B have promised each other, and let those two then lose power. They wait too, because promises are kept in memory. We put this rule in the model:
 a holder saves a promise, and saves its release before it says so. A saved promise may be stale, so the holder deletes it when it recovers, and then shows it only to the boot of the giver that is running.
-With one disk rolled back to any earlier moment, that loses nothing in groups of three to five, or while a member is replaced. **But it loses a commit once an operator has vouched**, however truly:
+With one disk rolled back, even to a promise that it had released, the model finds no loss in a group of three, nor in the few histories that we tried with four, with five and during a replacement. Two make no promises.
+**But it loses a commit once an operator has vouched**, however truly:
 
 1. A and B have promised each other. B's file system is snapshotted, and A dies.
 2. C returns, and an operator vouches for B and C, as they must for the database to go on. B and C acknowledge a commit.

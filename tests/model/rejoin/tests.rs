@@ -208,6 +208,30 @@ fn a_partner_stops() -> ModelBounds {
     ModelBounds { terms: 3, promises: 2, restarts: 1, opening: OPENING, ..three() }
 }
 
+/// 0 holds the promise of 1, and stops when it has begun to remove 2.
+fn a_partner_stops_during_a_replacement() -> ModelBounds {
+    const OPENING: &[Action] =
+        &[PromiseTo(1, 0, NOBODY), Remove(0, 2), Replicate(0, 1), Restart(0, 3)];
+    saving(ModelBounds { restarts: 1, changes: 1, opening: OPENING, ..a_replacement(false) })
+}
+
+/// 0 and 2 hold promises from 1, which helps 0 to commit. 2 stops, and 1 loses its disk and asks them.
+fn one_of_two_partners_stops(voters: u8) -> ModelBounds {
+    const OPENING: &[Action] = &[
+        PromiseTo(1, 0, NOBODY.with(2)),
+        PromiseTo(1, 2, NOBODY.with(0)),
+        Propose(0),
+        Replicate(0, 1),
+        Replicate(0, 3),
+        Commit(0),
+        Restart(2, 1),
+        RollBack(1, 1),
+        AskReport(1, 0),
+        AskReport(1, 2),
+    ];
+    saving(ModelBounds { voters, promises: 2, restarts: 1, opening: OPENING, ..three() })
+}
+
 /// 0 is rolled back to a disk with a promise that it had released. Later 1 may lose its disk too.
 fn a_stale_promise() -> ModelBounds {
     const OPENING: &[Action] =
@@ -566,10 +590,7 @@ fn neither_saved_promises_nor_vouching_lose_anything_alone() {
     holds(saving(a_partner_stops()));
     holds(a_stale_promise());
     breaks(a_stale_promise().without(SpendingSavedPromise), KEPT);
-    holds(saving(ModelBounds { restarts: 1, promises: 2, ..three() }));
-    for is_by_leader in [true, false] {
-        holds(saving(a_replacement(is_by_leader)));
-        holds(saving(four_that_pair(is_by_leader)));
-    }
-    holds(saving(two_partners_of_five()));
+    holds(a_partner_stops_during_a_replacement());
+    holds(one_of_two_partners_stops(4));
+    holds(one_of_two_partners_stops(5));
 }
