@@ -28,10 +28,11 @@ impl Process {
         Ok(kill(Pid::from_raw(self.pid()?), signal)?)
     }
 
-    /// Waits until it has let go of its folder and of its port for clients.
+    /// Waits until it has let go of its folder, its shared memory and its port for clients.
     pub fn wait_until_gone(&self) -> Result<()> {
         wait_for("a process to end", || {
             ensure!(!self.is_alive(), "{} is still running", self.name);
+            ensure!(!self.has_attached_memory(), "the memory of {} is still attached", self.name);
             TcpListener::bind(&self.address)?;
             Ok(())
         })

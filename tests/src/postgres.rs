@@ -50,10 +50,26 @@ impl Process {
     /// Removes the System V memory of a PostgreSQL that was killed. It is a few bytes, but the
     /// machine has room for only some thousands of such segments.
     pub(crate) fn free_shared_memory(&self) {
-        let lock = fs::read_to_string(self.dir.join("data/postmaster.pid")).unwrap_or_default();
-        if let Some(id) = lock.lines().nth(6).and_then(|line| line.split_whitespace().nth(1)) {
-            _ = std::process::Command::new("ipcrm").args(["-m", id]).output();
+        if let Some([_, id]) = self.shared_memory() {
+            _ = std::process::Command::new("ipcrm").args(["-m", &id]).output();
         }
+    }
+
+    /// Whether that memory is still attached, in which case PostgreSQL refuses to start. It can be
+    /// after all its processes have ended: whoever reads about one in `/proc` keeps its memory.
+    pub(crate) fn has_attached_memory(&self) -> bool {
+        const ATTACHMENTS_COLUMN: usize = 6;
+        let Some([key, id]) = self.shared_memory() else { return false };
+        let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
+        let mut segments = segments.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        segments.any(|it| it.starts_with(&[&key, &id]) && it[ATTACHMENTS_COLUMN] != "0")
+    }
+
+    /// The key and the id of the System V memory that its lock file names.
+    fn shared_memory(&self) -> Option<[String; 2]> {
+        let lock = fs::read_to_string(self.dir.join("data/postmaster.pid")).ok()?;
+        let words = lock.lines().nth(6)?.split_whitespace().map(String::from);
+        Vec::from_iter(words).try_into().ok()
     }
 }
 
