@@ -12,7 +12,8 @@ State: fixed
 And PostgreSQL counts on an error being sent at once, so it ignores `Flush` from then until `Sync`.
 
 **Fix.** Notices beyond 64 MiB in one commit are left out. A backend that has buffered an error waits until that has been sent, once it has released its fence.
+That alone let the commits of one procedure fill the buffer together, and the 27th of them got the same error. So a writer that has ever buffered a message empties its buffer before it begins to commit.
 
 **Test.** `postgres::client_output`.
 
-**Cost.** A client is not sent those notices. The server's log is not affected. A failed commit can wait for its client while it holds its locks, as it does without Snapdex.
+**Cost.** A client is not sent those notices. The server's log is not affected. A failed commit can wait for its client while it holds its locks, as it does without Snapdex, and so can the next commit of a client that has not read its notices.

@@ -20,7 +20,8 @@ use crate::error::refuse;
 use crate::pg::shared_memory::IncarnationCommitFence;
 use crate::pg::transaction::{self, Subtransaction};
 use crate::pg::{
-    CommandId, InvalidatedTables, Snapshot, SnapshotGuard, TableId, TransactionEvent, wal,
+    CommandId, InvalidatedTables, NonBlockingOutput, Snapshot, SnapshotGuard, TableId,
+    TransactionEvent, wal,
 };
 use crate::spool::PreparedTransactionSpool;
 use crate::wal_record::WalRecord;
@@ -157,6 +158,9 @@ impl BackendSession {
     /// shards have the changes, and writes our WAL record. If the transaction is a writer, the
     /// caller must keep the returned fence until the commit record has been written.
     pub fn prepare(&mut self, ending: TransactionEvent) -> Result<Option<IncarnationCommitFence>> {
+        if matches!(self.transaction.stage, WriterState::Writing { .. }) {
+            NonBlockingOutput::make_room();
+        }
         let timeout = commit_timeout();
         let began = Instant::now();
         self.close(None, Vec::new(), timeout);
@@ -187,6 +191,7 @@ impl BackendSession {
 
     /// As [`BackendSession::prepare`], for a transaction that was prepared earlier.
     pub fn resume(&mut self, xid: Xid) -> Result<IncarnationCommitFence> {
+        NonBlockingOutput::make_room();
         let connection = self.connection()?;
         connection.call::<()>(Call::Resume(xid))?;
         shared().fence(connection.incarnation(), xid).ok_or_else(lost)

@@ -35,6 +35,7 @@ thread_local! {
     static NON_BLOCKING: Cell<Option<Methods>> = const { Cell::new(None) };
     static NOTICE_BYTES: Cell<usize> = const { Cell::new(0) };
     static HAS_ERROR: Cell<bool> = const { Cell::new(false) };
+    static HAS_EVER_BUFFERED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Until this is dropped, messages that the client's socket has no room for stay in the backend's
@@ -44,6 +45,15 @@ thread_local! {
 pub struct NonBlockingOutput(());
 
 impl NonBlockingOutput {
+    /// Waits until the backend's buffer is empty, if an earlier commit may have enlarged it. The
+    /// buffer never shrinks, so each commit of a procedure could otherwise add to it.
+    pub fn make_room() {
+        if HAS_EVER_BUFFERED.get() {
+            // SAFETY: PostgreSQL always has methods for sending.
+            unsafe { pg_guard_ffi_boundary(|| ((*PqCommMethods).flush)()) };
+        }
+    }
+
     pub fn begin() -> NonBlockingOutput {
         // SAFETY: PostgreSQL's methods are static. Ours have no destructor, so they last as long as
         // the process.
@@ -78,6 +88,7 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
         b'E' => HAS_ERROR.set(true),
         _ => {}
     }
+    HAS_EVER_BUFFERED.set(true);
     // SAFETY: the method gets our own arguments. It makes room in the buffer and then calls the
     // current `putmessage`, which must not be this one.
     unsafe {

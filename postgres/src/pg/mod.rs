@@ -36,6 +36,7 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
+pub use self::client_output::NonBlockingOutput;
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,

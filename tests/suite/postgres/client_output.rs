@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, ensure};
 use postgres::{Config, NoTls};
-use snapdex_tests::{TIMEOUT, wait_for};
+use snapdex_tests::{Cluster, Sql, TIMEOUT, wait_for};
 
 use super::{create_index, restart_relay, wait_until, with_items};
 
@@ -50,6 +50,37 @@ fn the_notices_of_one_commit_are_limited() -> Result<()> {
     Ok(())
 }
 
+/// The limit holds for each commit, and a procedure may have any number of them.
+#[test]
+fn the_notices_of_several_commits_do_not_add_up() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run(
+        "CREATE PROCEDURE talkative(padding text) LANGUAGE plpgsql AS $$ BEGIN
+             FOR n IN 1..3 LOOP
+                 DELETE FROM items WHERE id = n;
+                 CREATE TEMP TABLE scratch (id bigint) ON COMMIT DROP;
+                 SET LOCAL client_min_messages = debug2;
+                 COMMIT;
+             END LOOP;
+         END $$",
+    )?;
+    let mut client = raw_client(&cluster, &mut sql)?;
+    let padding = " ".repeat(PADDING_BYTES);
+    let call = format!("DO $$ BEGIN CALL talkative('{padding}'); END $$\0");
+    send(&mut client, b"Q", call.as_bytes())?;
+    wait_until(
+        &mut sql,
+        "SELECT count(*) = 1 FROM pg_stat_activity WHERE query LIKE 'DO %' \
+         AND wait_event = 'ClientWrite'",
+    )?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+
+    receive(&mut client, b'Z')?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    Ok(())
+}
+
 /// After an error, PostgreSQL ignores `Flush` until the next `Sync`, which a client need not send
 /// before it has had its answer.
 #[test]
@@ -57,18 +88,7 @@ fn an_error_reaches_a_client_that_has_sent_no_sync() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     sql.run("BEGIN; DELETE FROM items WHERE id <= 3; PREPARE TRANSACTION 'p'")?;
-    let rules = sql.value("SHOW hba_file")?;
-    sql.run(&format!("COPY (SELECT 'host all all all trust') TO '{rules}'"))?;
-    sql.run("SELECT pg_reload_conf()")?;
-    let address = &cluster.process("store-1")?.address;
-    let mut client = wait_for("a login without a password", || {
-        let mut client = TcpStream::connect(address)?;
-        client.set_read_timeout(Some(TIMEOUT))?;
-        send(&mut client, b"", b"\0\x03\0\0user\0postgres\0\0")?;
-        ensure!(receive(&mut client, b'R')? == [0; 4], "a password was asked for");
-        Ok(client)
-    })?;
-    receive(&mut client, b'Z')?;
+    let mut client = raw_client(&cluster, &mut sql)?;
     send(&mut client, b"Q", b"BEGIN; SET log_parameter_max_length_on_error = -1\0")?;
     receive(&mut client, b'Z')?;
     send(&mut client, b"Q", b"SET log_min_messages = fatal\0")?;
@@ -93,6 +113,23 @@ fn an_error_reaches_a_client_that_has_sent_no_sync() -> Result<()> {
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     assert!(receive(&mut client, b'E')?.len() > PADDING_BYTES);
     Ok(())
+}
+
+/// A connection that reads only when it is told to.
+fn raw_client(cluster: &Cluster, sql: &mut Sql) -> Result<TcpStream> {
+    let rules = sql.value("SHOW hba_file")?;
+    sql.run(&format!("COPY (SELECT 'host all all all trust') TO '{rules}'"))?;
+    sql.run("SELECT pg_reload_conf()")?;
+    let address = &cluster.process("store-1")?.address;
+    let mut client = wait_for("a login without a password", || {
+        let mut client = TcpStream::connect(address)?;
+        client.set_read_timeout(Some(TIMEOUT))?;
+        send(&mut client, b"", b"\0\x03\0\0user\0postgres\0\0")?;
+        ensure!(receive(&mut client, b'R')? == [0; 4], "a password was asked for");
+        Ok(client)
+    })?;
+    receive(&mut client, b'Z')?;
+    Ok(client)
 }
 
 fn send(client: &mut TcpStream, kind: &[u8], body: &[u8]) -> Result<()> {
