@@ -33,7 +33,7 @@ pub struct Table {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TableMetadata {
     pub id: TableId,
-    pub schema: Schema,
+    pub schema: Arc<Schema>,
     pub created: Position,
     pub indexes: Vec<SecondaryIndexDefinition>,
     pub attachment: Option<AttachedSearchIndex>,
@@ -61,7 +61,7 @@ pub struct AttachedSearchIndex {
 /// A DDL change to one table. The table's name is stored beside it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum CatalogueChange {
-    Create(TableId, Schema),
+    Create(TableId, Arc<Schema>),
     Drop,
     AddIndex(SecondaryIndexDefinition),
     Attach(Option<Bytes>),
@@ -81,6 +81,24 @@ impl Table {
     /// Its secondary indexes.
     pub fn indexes(&self) -> &[SecondaryIndexDefinition] {
         &self.metadata.indexes
+    }
+
+    /// The approximate memory that this handle has to itself, if its transaction has created or altered
+    /// the table. Each lookup of such a table makes a new handle.
+    pub fn handle_bytes(&self) -> usize {
+        let indexes = self.indexes().iter().map(|index| size_of_val(index) + index.name.len());
+        size_of::<Heap>() + size_of::<TableMetadata>() + indexes.sum::<usize>()
+    }
+
+    /// One for itself, and one for each secondary index.
+    pub fn relation_count(&self) -> usize {
+        1 + self.indexes().len()
+    }
+
+    /// Its own name, and those of its secondary indexes.
+    pub(crate) fn relation_names(&self) -> impl Iterator<Item = &str> {
+        let indexes = self.indexes().iter().map(|index| index.name.as_str());
+        std::iter::once(self.schema().name.as_str()).chain(indexes)
     }
 
     /// Its search index.
@@ -130,6 +148,11 @@ impl CatalogueChange {
                 CatalogueChange::Attach(descriptor) => descriptor.as_ref().map_or(0, Bytes::len),
                 CatalogueChange::Drop | CatalogueChange::AddIndex(_) => 0,
             }
+    }
+
+    /// Whether its outcome is the same, whatever changes came before it.
+    pub fn replaces_table(&self) -> bool {
+        matches!(self, CatalogueChange::Create(..) | CatalogueChange::Drop)
     }
 
     /// Returns `table` as it is after this change commits at `position`.

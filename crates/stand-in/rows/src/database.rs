@@ -63,9 +63,9 @@ impl Database {
         self.0.registry.open(Some(position), owner.into(), SnapshotScope::Position)
     }
 
-    /// The snapshots that are open, in the order they were opened.
-    pub fn open_snapshots(&self) -> Vec<OpenSnapshot> {
-        self.0.registry.list()
+    /// Up to `limit` of the open snapshots with the lowest positions, oldest first.
+    pub fn oldest_snapshots(&self, limit: usize) -> Vec<OpenSnapshot> {
+        self.0.registry.oldest(limit)
     }
 
     /// The positions that an open or a future snapshot may have.

@@ -51,6 +51,7 @@ pub use snapdex_schema::Key;
 pub use snapshot::{OpenSnapshot, Position, RetainedSnapshotPositions, Snapshot};
 pub use transaction::{
     InsertOutcome, Isolation, OnConflict, RowLockOutcome, Savepoint, TableGrowth, Transaction,
+    check_relation_count,
 };
 pub use view::{RowIterator, RowSelection, TableView};
 pub use write_set::{CommandId, RowChange, RowChangeKind};

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use snapdex_schema::Key;
 use tokio::sync::Notify;
@@ -16,7 +16,7 @@ use tokio::time::timeout_at;
 
 use crate::latch::Latch;
 use crate::partitioned_map::PartitionedHashMap;
-use crate::row::RowSlot;
+use crate::row::{RowSlot, text_bytes};
 use crate::{Result, SqlState, TableId};
 
 /// The maximum number of locks that are released while the lock table's latch is held.
@@ -37,7 +37,7 @@ pub(crate) enum LockTag {
     Key(TableId, Key),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum LockMode {
     Shared,
     Exclusive,
@@ -70,11 +70,17 @@ pub(crate) struct LockTable {
     waits: HashMap<LockOwner, LockWaiter>,
 }
 
+/// For each lock and mode whose holders a search has visited, the waiters at the front of its queue
+/// that it has visited too.
+type FollowedEdges<'a> = HashMap<(&'a LockTag, LockMode), HashSet<LockOwner>>;
+
 /// One transaction's locks, in the order it took them. Dropping it releases them.
 pub(crate) struct HeldLocks {
     table: Arc<Latch<LockTable>>,
     owner: LockOwner,
     held: Vec<(LockTag, LockMode)>,
+    /// The total length of the text keys in `held`.
+    key_bytes: usize,
     waited: Duration,
     /// The longest that it waits for any one lock.
     pub timeout: Option<Duration>,
@@ -86,6 +92,12 @@ struct WaitQueueGuard<'a> {
     table: &'a Latch<LockTable>,
     name: &'a LockTag,
     claim: LockRequest,
+}
+
+impl LockTag {
+    fn key_bytes(&self) -> usize {
+        if let LockTag::Key(_, key) = self { text_bytes(key) } else { 0 }
+    }
 }
 
 impl LockRequest {
@@ -103,7 +115,14 @@ impl LockRequest {
 
 impl HeldLocks {
     pub fn new(table: Arc<Latch<LockTable>>, owner: LockOwner) -> HeldLocks {
-        HeldLocks { table, owner, held: Vec::new(), waited: Duration::ZERO, timeout: None }
+        HeldLocks {
+            table,
+            owner,
+            held: Vec::new(),
+            key_bytes: 0,
+            waited: Duration::ZERO,
+            timeout: None,
+        }
     }
 
     pub fn owner(&self) -> LockOwner {
@@ -118,6 +137,11 @@ impl HeldLocks {
     /// The number of locks held. [`HeldLocks::release_from`] can return to this point.
     pub fn count(&self) -> usize {
         self.held.len()
+    }
+
+    /// The memory for the text keys that are locked. The lock table has a second copy of each.
+    pub fn key_bytes(&self) -> usize {
+        2 * self.key_bytes
     }
 
     pub async fn acquire(&mut self, name: LockTag, mode: LockMode) -> Result<()> {
@@ -173,6 +197,7 @@ impl HeldLocks {
             // The lock is ours now, so the guard must not release it.
             std::mem::forget(queued);
         }
+        self.key_bytes += name.key_bytes();
         self.held.push((name, mode));
         Ok(true)
     }
@@ -183,6 +208,7 @@ impl HeldLocks {
             let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
             let mut table = self.table.write();
             for (name, mode) in self.held.drain(from..).rev() {
+                self.key_bytes -= name.key_bytes();
                 table.release(&name, LockRequest { owner: self.owner, mode });
             }
         }
@@ -330,8 +356,16 @@ impl LockTable {
     fn cycle(&self, start: LockOwner) -> Option<Vec<LockOwner>> {
         let mut reached_from = HashMap::<LockOwner, LockOwner>::default();
         let mut frontier = vec![start];
+        let mut followed = FollowedEdges::default();
         while let Some(waiter) = frontier.pop() {
-            for blocker in self.blockers(waiter) {
+            // A waiter has no edge to itself. If it is `start`, the others' edges to it are the
+            // ones that we look for, so they must not count as followed.
+            let blockers = if waiter == start {
+                self.blockers(start)
+            } else {
+                self.new_blockers(waiter, &mut followed)
+            };
+            for blocker in blockers {
                 if blocker == start {
                     let back = |owner: &LockOwner| reached_from.get(owner).copied();
                     return Some(std::iter::successors(Some(waiter), back).collect());
@@ -349,12 +383,56 @@ impl LockTable {
     /// waiters ahead of it. Other locks are always exclusive, so all their waiters wait for the
     /// single holder, and the queue adds no edges.
     fn blockers(&self, waiter: LockOwner) -> Vec<LockOwner> {
+        self.new_blockers(waiter, &mut FollowedEdges::default())
+    }
+
+    /// The blockers of `waiter`, without those that `followed` has given another waiter for the
+    /// same lock and mode. Otherwise a search would take quadratic time in the length of a queue.
+    fn new_blockers<'a>(
+        &'a self,
+        waiter: LockOwner,
+        followed: &mut FollowedEdges<'a>,
+    ) -> Vec<LockOwner> {
         let Some(LockWaiter { name, claim, .. }) = self.waits.get(&waiter) else {
             return Vec::new();
         };
-        let queue = self.queues.get(name).filter(|_| matches!(name, LockTag::Relation(_)));
-        let ahead = queue.into_iter().flatten().copied().take_while(|other| other != claim);
-        let blockers = self.holders(name).chain(ahead).filter(|other| other.conflicts_with(*claim));
-        blockers.map(|other| other.owner).collect()
+        let mut requests = Vec::new();
+        let passed = followed.entry((name, claim.mode)).or_insert_with(|| {
+            requests.extend(self.holders(name));
+            HashSet::default()
+        });
+        if matches!(name, LockTag::Relation(_)) && !passed.contains(&waiter) {
+            let rest = &self.queues[name][passed.len()..];
+            for ahead in rest.iter().take_while(|other| *other != claim) {
+                passed.insert(ahead.owner);
+                requests.push(*ahead);
+            }
+        }
+        requests
+            .into_iter()
+            .filter(|other| other.conflicts_with(*claim))
+            .map(|other| other.owner)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_for_a_deadlock_follows_each_request_of_a_queue_once() {
+        const WAITERS: u64 = 100;
+        let mut table = LockTable::default();
+        let name = LockTag::Relation("t".into());
+        for owner in (0..=WAITERS).map(LockOwner) {
+            table.request(&name, LockRequest { owner, mode: LockMode::Exclusive }).unwrap();
+        }
+        for order in [Vec::from_iter(1..=WAITERS), Vec::from_iter((1..=WAITERS).rev())] {
+            let mut followed = FollowedEdges::default();
+            let blockers =
+                order.iter().flat_map(|it| table.new_blockers(LockOwner(*it), &mut followed));
+            assert!(blockers.eq((0..WAITERS).map(LockOwner)));
+        }
     }
 }

@@ -56,7 +56,7 @@ pub(crate) struct RowSlot(pub u32);
 
 /// One value in its stored form. Text is kept as bytes, so that skipping it needs no UTF-8 check.
 #[derive(Serialize, Deserialize)]
-enum PackedValue<'a> {
+pub(crate) enum PackedValue<'a> {
     Null,
     Bool(bool),
     Int(i64),
@@ -160,7 +160,7 @@ impl Row {
         &self.0
     }
 
-    fn packed(&self) -> impl Iterator<Item = PackedValue<'_>> {
+    pub(crate) fn packed(&self) -> impl Iterator<Item = PackedValue<'_>> {
         let mut rest = self.bytes();
         std::iter::from_fn(move || {
             let value;
@@ -191,6 +191,11 @@ fn pack(value: &Datum, out: &mut Vec<u8>) {
         }
     };
     append(&packed, out);
+}
+
+/// What a key takes on the heap.
+pub(crate) fn text_bytes(key: &Key) -> usize {
+    if let Key::Text(text) = key { text.len() } else { 0 }
 }
 
 /// Adds the encoding of `value` to `out`.

@@ -8,6 +8,8 @@ const MAX_COLUMNS: usize = 1600;
 
 /// A row must fit in one log entry.
 const MAX_ROW_BYTES: usize = 16 << 20;
+/// So must a table's definition, whose defaults can be far longer than the statement that made them.
+const MAX_SCHEMA_BYTES: usize = MAX_ROW_BYTES;
 
 /// A table's definition, from `CREATE TABLE`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,11 @@ impl Schema {
         if self.columns.len() > MAX_COLUMNS {
             return Err(SqlState::TOO_MANY_COLUMNS
                 .because(format!("tables can have at most {MAX_COLUMNS} columns")));
+        }
+        if self.size_bytes() > MAX_SCHEMA_BYTES {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+                "a table's columns and their defaults may take at most {MAX_SCHEMA_BYTES} bytes"
+            )));
         }
         for (ordinal, Column { name, .. }) in self.columns.iter().enumerate() {
             if self.find(name) != Some(ordinal) {

@@ -12,7 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::{Bound, RangeInclusive};
 
-use crate::row::RowSlot;
+use bigdecimal::BigDecimal;
+use bigdecimal::num_bigint::BigInt;
+
+use crate::row::{PackedValue, RowSlot};
 use crate::{ColumnType, Datum, Row};
 
 /// A digest and a slot. The digest is split in two so that the entry needs no padding.
@@ -36,7 +39,7 @@ impl IndexEntry {
 
     /// The entry for `row`. NULL has none.
     pub fn of(row: &Row, column: usize, slot: RowSlot) -> Option<IndexEntry> {
-        digest(&row.get(column)).map(|digest| IndexEntry::new(digest, slot))
+        digest(row.packed().nth(column)?).map(|digest| IndexEntry::new(digest, slot))
     }
 
     /// The range of entries for values from `low` to `high`, or `None` if digests cannot express
@@ -50,6 +53,7 @@ impl IndexEntry {
         if !(ordered || low == high) || !low.into_iter().chain(high).all(|end| kind.holds(end)) {
             return None;
         }
+        let digest = |end: &Datum| digest(Row::pack(std::slice::from_ref(end)).packed().next()?);
         let low = low.map_or(Some(0), digest)?;
         let high = high.map_or(Some(u64::MAX), digest)?;
         Some(IndexEntry::new(low, RowSlot(0))..=IndexEntry::new(high, RowSlot(u32::MAX)))
@@ -76,28 +80,24 @@ impl SecondaryIndex {
         SecondaryIndex { column, unfilled_from: None, entries: all.into_iter().collect(), repeats }
     }
 
-    pub fn add(&mut self, slot: RowSlot, row: &Row) {
-        if let Some(entry) = self.entry(slot, row)
-            && !self.entries.insert(entry)
-        {
-            *self.repeats.entry(entry).or_default() += 1;
+    /// Adds a version to `indexes`, which must be in the order of their columns.
+    pub fn add(indexes: &mut [SecondaryIndex], slot: RowSlot, row: &Row) {
+        for (index, entry) in with_entries(indexes, slot, row) {
+            if !index.entries.insert(entry) {
+                *index.repeats.entry(entry).or_default() += 1;
+            }
         }
     }
 
     /// Undoes one [`SecondaryIndex::add`].
-    pub fn remove(&mut self, slot: RowSlot, row: &Row) {
-        let Some(entry) = self.entry(slot, row) else { return };
-        match self.repeats.get_mut(&entry) {
-            None => _ = self.entries.remove(&entry),
-            Some(1) => _ = self.repeats.remove(&entry),
-            Some(repeats) => *repeats -= 1,
+    pub fn remove(indexes: &mut [SecondaryIndex], slot: RowSlot, row: &Row) {
+        for (index, entry) in with_entries(indexes, slot, row) {
+            match index.repeats.get_mut(&entry) {
+                None => _ = index.entries.remove(&entry),
+                Some(1) => _ = index.repeats.remove(&entry),
+                Some(repeats) => *repeats -= 1,
+            }
         }
-    }
-
-    /// The entry for `row`, if it has one and its slot is covered.
-    fn entry(&self, slot: RowSlot, row: &Row) -> Option<IndexEntry> {
-        let is_covered = self.unfilled_from.is_none_or(|unfilled| slot < unfilled);
-        is_covered.then(|| IndexEntry::of(row, self.column, slot))?
     }
 
     pub fn range(
@@ -109,17 +109,40 @@ impl SecondaryIndex {
     }
 }
 
-fn digest(value: &Datum) -> Option<u64> {
-    let hasher = foldhash::quality::FixedState::default();
+/// The indexes that cover `slot` and have an entry for `row`, each with that entry. The row is read
+/// only once, since other commits wait meanwhile.
+fn with_entries<'a>(
+    indexes: &'a mut [SecondaryIndex],
+    slot: RowSlot,
+    row: &'a Row,
+) -> impl Iterator<Item = (&'a mut SecondaryIndex, IndexEntry)> {
+    let mut values = row.packed();
+    let mut next_column = 0;
+    let covers = move |index: &&mut SecondaryIndex| index.unfilled_from.is_none_or(|it| slot < it);
+    indexes.iter_mut().filter(covers).filter_map(move |index| {
+        let value = values.nth(index.column - next_column);
+        next_column = index.column + 1;
+        Some((index, IndexEntry::new(digest(value?)?, slot)))
+    })
+}
+
+/// Texts and arrays are hashed as they are stored, because unpacking them takes far longer.
+fn digest(value: PackedValue) -> Option<u64> {
     Some(match value {
-        Datum::Null => return None,
-        Datum::Bool(value) => u64::from(*value),
-        Datum::Int(value) | Datum::Timestamp(value) => value.cast_unsigned() ^ (1 << 63),
-        Datum::Double(value) => double_digest(*value),
+        PackedValue::Null => return None,
+        PackedValue::Bool(value) => u64::from(value),
+        PackedValue::Int(value) | PackedValue::Timestamp(value) => {
+            value.cast_unsigned() ^ (1 << 63)
+        }
+        PackedValue::Double(value) => double_digest(value),
         // Parsing rounds correctly, so it keeps both order and equality, whatever the scale.
-        Datum::Numeric(value) => double_digest(value.to_scientific_notation().parse().ok()?),
-        Datum::Text(text) => hasher.hash_one(text),
-        Datum::TextArray(texts) => hasher.hash_one(texts),
+        PackedValue::Numeric { scale, digits } => {
+            let number = BigDecimal::new(BigInt::from_signed_bytes_le(digits), scale);
+            double_digest(number.to_scientific_notation().parse().ok()?)
+        }
+        PackedValue::Text(bytes) | PackedValue::TextArray(bytes) => {
+            foldhash::quality::FixedState::default().hash_one(bytes)
+        }
     })
 }
 

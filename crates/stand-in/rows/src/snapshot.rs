@@ -30,18 +30,21 @@ pub struct OpenSnapshot {
     pub owner: Arc<str>,
     /// When it was opened.
     pub since: Instant,
-    scope: SnapshotScope,
 }
 
 /// Which versions the holder of a snapshot may read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SnapshotScope {
+    /// The versions that are visible at its position, and the newest version of each of their rows.
+    /// A READ COMMITTED statement needs the newest version when it locks a row that has been updated.
+    FollowsUpdates,
     /// Only the versions that are visible at its position.
     Position,
-    /// Those versions, and the newest version of each of their rows. A READ COMMITTED statement
-    /// needs the newest version when it locks a row that has been updated.
-    FollowsUpdates,
 }
+
+/// A snapshot's position, scope and number. So the first entry of a position has the widest scope
+/// of all the snapshots there.
+type RegistryKey = (Position, SnapshotScope, u64);
 
 /// The positions that may still be read. The set remains valid after it is computed, because every
 /// later snapshot is either at or after `present`, or is a copy of one in `open`.
@@ -56,8 +59,7 @@ pub struct RetainedSnapshotPositions {
 }
 
 struct RegisteredSnapshot {
-    position: Position,
-    number: u64,
+    key: RegistryKey,
     registry: Arc<SnapshotRegistry>,
 }
 
@@ -66,19 +68,19 @@ struct RegisteredSnapshot {
 pub(crate) struct SnapshotRegistry {
     present: AtomicU64,
     opened: AtomicU64,
-    open: Latch<BTreeMap<u64, OpenSnapshot>>,
+    open: Latch<BTreeMap<RegistryKey, OpenSnapshot>>,
 }
 
 impl Snapshot {
     /// The last commit that it sees.
     pub fn position(&self) -> Position {
-        self.0.position
+        self.0.key.0
     }
 
     /// Reports the snapshot as `age` older than it is. A pin that is restored after a restart uses
     /// this.
     pub fn backdate(&self, age: Duration) {
-        if let Some(open) = self.0.registry.open.write().get_mut(&self.0.number) {
+        if let Some(open) = self.0.registry.open.write().get_mut(&self.0.key) {
             open.since = open.since.checked_sub(age).unwrap_or(open.since);
         }
     }
@@ -119,30 +121,45 @@ impl SnapshotRegistry {
         let mut open = self.open.write();
         let position = position.unwrap_or_else(|| self.present());
         debug_assert!(position <= self.present(), "a snapshot sees an unpublished commit");
-        open.insert(number, OpenSnapshot { position, owner, since, scope });
-        Snapshot(Arc::new(RegisteredSnapshot { position, number, registry: self.clone() }))
+        let key = (position, scope, number);
+        open.insert(key, OpenSnapshot { position, owner, since });
+        Snapshot(Arc::new(RegisteredSnapshot { key, registry: self.clone() }))
     }
 
+    /// Clients can hold millions of snapshots, and every statement needs the latch. So this reads one
+    /// entry for each position, and releases the latch between them. It cannot miss a position that
+    /// is still in use, because a snapshot in the past is opened only beside another that is open.
     pub fn retained(&self) -> RetainedSnapshotPositions {
-        let registry = self.open.read();
-        let present = self.present();
-        let past = || registry.values().filter(|snapshot| snapshot.position < present);
-        let following = past().filter(|snapshot| snapshot.scope == SnapshotScope::FollowsUpdates);
-        let followed_from = following.map(|snapshot| snapshot.position).min().unwrap_or(present);
-        let mut open: Vec<_> = past().map(|snapshot| snapshot.position).collect();
-        drop(registry);
-        open.sort_unstable();
-        open.dedup();
+        let present = {
+            let _no_opening = self.open.read();
+            self.present()
+        };
+        let first_from = |position| {
+            let from = (position, SnapshotScope::FollowsUpdates, 0);
+            self.open.read().range(from..).next().map(|(key, _)| *key)
+        };
+        let mut open = Vec::new();
+        let mut followed_from = present;
+        let mut next = Position(0);
+        while let Some((position, scope, _)) = first_from(next).filter(|key| key.0 < present) {
+            open.push(position);
+            if scope == SnapshotScope::FollowsUpdates {
+                followed_from = followed_from.min(position);
+            }
+            next = Position(position.0 + 1);
+        }
         RetainedSnapshotPositions { present, open, followed_from }
     }
 
-    pub fn list(&self) -> Vec<OpenSnapshot> {
-        self.open.read().values().cloned().collect()
+    pub fn oldest(&self, limit: usize) -> Vec<OpenSnapshot> {
+        let mut oldest: Vec<_> = self.open.read().values().take(limit).cloned().collect();
+        oldest.sort_by_key(|snapshot| (snapshot.position, snapshot.since));
+        oldest
     }
 }
 
 impl Drop for RegisteredSnapshot {
     fn drop(&mut self) {
-        self.registry.open.write().remove(&self.number);
+        self.registry.open.write().remove(&self.key);
     }
 }

@@ -13,13 +13,15 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use snapdex_schema::Key;
 
-use crate::row::{RowSlot, VersionLocation};
+use crate::row::{RowSlot, VersionLocation, text_bytes};
 use crate::secondary_index::IndexEntry;
 use crate::write_set::WriteSet;
 use crate::{CommandId, Datum, Snapshot, Table, Version};
 
 /// The maximum number of slots or keys that are read while a latch is held.
 const CHUNK: usize = 128;
+/// Keys are copied, so a chunk also ends after the key that makes it this large.
+const CHUNK_KEY_BYTES: usize = 1 << 20;
 
 /// The number of slots, or of the transaction's own changes, in each piece of a parallel scan.
 const SPLIT: usize = 1 << 14;
@@ -214,20 +216,25 @@ impl TableView {
         if crossed(low, high) {
             return Vec::new();
         }
-        let mut keys =
-            first(self.table.heap.read().keys(low, high).map(|(key, _)| key), descending);
+        let mut limit = CHUNK;
+        let mut keys = first(
+            self.table.heap.read().keys(low, high).map(|(key, _)| key),
+            descending,
+            &mut limit,
+        );
         let stored = keys.len();
         keys.extend(first(
             self.table.heap.read().generated.keys(low, high).map(Key::Int),
             descending,
+            &mut limit,
         ));
         if let Some((own, _)) = &self.own {
-            keys.extend(first(own.read().keys(low, high).cloned(), descending));
+            keys.extend(first(own.read().keys(low, high).cloned(), descending, &mut limit));
         }
         if keys.len() > stored {
             keys.sort_by(|a, b| if descending { b.cmp(a) } else { a.cmp(b) });
             keys.dedup();
-            keys.truncate(CHUNK);
+            keys.truncate(limit);
         }
         keys
     }
@@ -256,8 +263,25 @@ fn take(range: &mut Range<usize>) -> Option<Range<usize>> {
     (!chunk.is_empty()).then_some(chunk)
 }
 
-fn first(keys: impl DoubleEndedIterator<Item = Key>, descending: bool) -> Vec<Key> {
-    if descending { keys.rev().take(CHUNK).collect() } else { keys.take(CHUNK).collect() }
+/// Takes up to `limit` keys. If they are long it takes fewer, and lowers `limit` to their number,
+/// because only so many of a merged list are then sure to have none missing between them.
+fn first(
+    mut keys: impl DoubleEndedIterator<Item = Key>,
+    descending: bool,
+    limit: &mut usize,
+) -> Vec<Key> {
+    let mut taken = Vec::new();
+    let mut bytes = 0;
+    while taken.len() < *limit
+        && let Some(key) = if descending { keys.next_back() } else { keys.next() }
+    {
+        bytes += text_bytes(&key);
+        taken.push(key);
+        if bytes > CHUNK_KEY_BYTES {
+            *limit = taken.len();
+        }
+    }
+    taken
 }
 
 fn crossed(low: Bound<&Key>, high: Bound<&Key>) -> bool {
@@ -266,5 +290,18 @@ fn crossed(low: Bound<&Key>, high: Bound<&Key>) -> bool {
         (Included(low), Included(high)) => low > high,
         (Included(low) | Excluded(low), Included(high) | Excluded(high)) => low >= high,
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_has_few_long_keys() {
+        let keys = (0..CHUNK).map(|_| Key::Text("x".repeat(CHUNK_KEY_BYTES / 2)));
+        let mut limit = CHUNK;
+        assert_eq!(first(keys, false, &mut limit).len(), 3);
+        assert_eq!(limit, 3);
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Bound;
 use foldhash::HashMap;
 use snapdex_schema::Key;
 
-use crate::row::{RowSlot, VersionLocation};
+use crate::row::{RowSlot, VersionLocation, text_bytes};
 use crate::{Row, Version};
 
 /// The approximate memory for one change, including its entries in the maps and the lock table.
@@ -66,6 +66,8 @@ pub(crate) struct WriteSet {
     hidden: HashMap<RowSlot, CommandId>,
     /// The size of the rows that the transaction created. Rows that it ended belong to the table.
     created_bytes: usize,
+    /// The total length of the text keys in `latest`.
+    key_bytes: usize,
 }
 
 impl WriteSet {
@@ -76,6 +78,7 @@ impl WriteSet {
             latest: BTreeMap::new(),
             hidden: HashMap::default(),
             created_bytes: 0,
+            key_bytes: 0,
         }
     }
 
@@ -85,7 +88,7 @@ impl WriteSet {
 
     /// The approximate memory that the write set uses, including the locks on its rows.
     pub fn size_bytes(&self) -> usize {
-        self.created_bytes + self.entries.len() * CHANGE_OVERHEAD_BYTES
+        self.created_bytes + self.key_bytes + self.entries.len() * CHANGE_OVERHEAD_BYTES
     }
 
     pub fn created_bytes(&self) -> usize {
@@ -120,7 +123,11 @@ impl WriteSet {
             },
         });
         debug_assert!(self.last_command() <= Some(command), "commands are out of order");
+        let key_bytes = text_bytes(&key);
         let previous = self.latest.insert(key, self.entries.len());
+        if previous.is_none() {
+            self.key_bytes += key_bytes;
+        }
         let effect = WriteEffect::Created { previous, origin, ended: None };
         self.created_bytes += row.size_bytes();
         self.entries.push(WriteSetEntry { command, row, effect });
@@ -142,7 +149,10 @@ impl WriteSet {
                     let key = entry.row.key(self.key_column);
                     match previous {
                         Some(previous) => self.latest.insert(key, previous),
-                        None => self.latest.remove(&key),
+                        None => {
+                            self.key_bytes -= text_bytes(&key);
+                            self.latest.remove(&key)
+                        }
                     };
                 }
             }

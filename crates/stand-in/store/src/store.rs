@@ -210,10 +210,8 @@ impl Store {
     }
 
     fn open_snapshots(&self) -> Vec<OpenSnapshot> {
-        let mut open =
-            self.leader().map(|leader| leader.database.open_snapshots()).unwrap_or_default();
-        open.sort_by_key(|snapshot| snapshot.position);
-        open.into_iter().take(MAX_REPORTED_SNAPSHOTS).map(describe).collect()
+        let open = self.leader().map(|it| it.database.oldest_snapshots(MAX_REPORTED_SNAPSHOTS));
+        open.unwrap_or_default().into_iter().map(describe).collect()
     }
 }
 

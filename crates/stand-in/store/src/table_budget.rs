@@ -5,7 +5,9 @@
 //! it is logged. A commit that only deletes or drops is never refused, since it is the way out.
 
 use parking_lot::Mutex;
-use snapdex_rows::{Database, Result, SqlState, TableGrowth, Transaction};
+use snapdex_rows::{
+    Database, Result, SqlState, Table, TableGrowth, Transaction, check_relation_count,
+};
 
 /// The default budget is the machine's memory divided by this. Changes and sessions need the rest.
 const MEMORY_DIVISOR: u64 = 2;
@@ -55,6 +57,10 @@ impl TableMemoryBudget {
         // that the estimate sees, or in `unapplied`.
         let mut usage = self.usage.lock();
         let mut growth = transaction.growth();
+        if growth.relations > 0 {
+            let committed: usize = database.tables().iter().map(Table::relation_count).sum();
+            check_relation_count(committed + usage.unapplied.relations + growth.relations)?;
+        }
         growth.bytes += growth.bytes_shared_with(usage.unapplied);
         let fits =
             |used_bytes: &usize| !may_be_refused || used_bytes + growth.bytes <= self.limit_bytes;
@@ -72,6 +78,7 @@ impl TableMemoryBudget {
         usage.unapplied.bytes += growth.bytes;
         usage.unapplied.versions += growth.versions;
         usage.unapplied.indexes += growth.indexes;
+        usage.unapplied.relations += growth.relations;
         Ok(AdmittedCommit { budget: self, growth })
     }
 }
@@ -82,5 +89,45 @@ impl Drop for AdmittedCommit<'_> {
         unapplied.bytes -= self.growth.bytes;
         unapplied.versions -= self.growth.versions;
         unapplied.indexes -= self.growth.indexes;
+        unapplied.relations -= self.growth.relations;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_rows::{Column, ColumnType, Schema, SecondaryIndexDefinition};
+
+    use super::*;
+
+    /// A transaction that has created a table, and so many indexes that they are 512 in all.
+    async fn creator(database: &Database, name: String) -> Result<Transaction> {
+        let mut transaction = Transaction::begin(database, "a test");
+        let columns = vec![Column::new("id", ColumnType::BigInt)];
+        transaction.create_table(Schema { name: name.clone(), columns, key: 0 }).await?;
+        let table = transaction.open(&name).await?;
+        for number in 1..512 {
+            let index = SecondaryIndexDefinition { name: format!("{name}_{number}"), column: 0 };
+            transaction.create_index(&table, index).await?;
+        }
+        Ok(transaction)
+    }
+
+    #[tokio::test]
+    async fn concurrent_transactions_cannot_together_create_too_many_tables() -> Result<()> {
+        let database = Database::new();
+        let budget = TableMemoryBudget::new(Some(1 << 30));
+        let mut creators = Vec::new();
+        for number in 0..9 {
+            creators.push(creator(&database, format!("t{number}")).await?);
+        }
+        let [unapplied, last] = creators.split_off(7).try_into().ok().unwrap();
+        for transaction in creators {
+            let _room = budget.admit(&database, &transaction)?;
+            transaction.commit()?;
+        }
+        let room = budget.admit(&database, &unapplied)?;
+        assert_eq!(budget.admit(&database, &last).err().map(|error| error.state.0), Some("54000"));
+        drop(room);
+        budget.admit(&database, &last).map(drop)
     }
 }

@@ -23,6 +23,7 @@ use snapdex_schema::Key;
 use super::{Heap, NewestVersion};
 use crate::Position;
 use crate::row::RowSlot;
+use crate::secondary_index::SecondaryIndex;
 use crate::snapshot::RetainedSnapshotPositions;
 
 /// The work that cleanup has yet to do in one table. A version is identified by the position at
@@ -120,7 +121,7 @@ impl Heap {
         }
         let Some(past) = self.history.remove(&(slot, until)) else { return };
         self.content_bytes -= past.row.size_bytes();
-        self.secondaries.iter_mut().for_each(|secondary| secondary.remove(slot, &past.row));
+        SecondaryIndex::remove(&mut self.secondaries, slot, &past.row);
         let newest = &self.slots[slot];
         if newest.row.is_none() && self.older(slot, Position(0)).next().is_none() {
             self.cleanup_queue.vacant.insert((newest.since, past.row.key(key_column)));

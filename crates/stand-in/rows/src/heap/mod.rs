@@ -74,6 +74,7 @@ pub(crate) struct Heap {
     /// Records that a row left its slot at a position. The value is the row's new key. It is `None`
     /// if the row was deleted and its key was later used for a different row.
     redirects: BTreeMap<(RowSlot, Position), Option<Key>>,
+    /// In the order of their columns.
     secondaries: Vec<SecondaryIndex>,
     cleanup_queue: CleanupQueue,
     live: u64,
@@ -217,7 +218,8 @@ impl Heap {
     }
 
     pub fn add_secondary(&mut self, secondary: SecondaryIndex) {
-        self.secondaries.push(secondary);
+        let at = self.secondaries.partition_point(|other| other.column < secondary.column);
+        self.secondaries.insert(at, secondary);
     }
 
     /// Extends the index on `column` over up to `slots` more slots. Returns whether it is complete.
@@ -229,7 +231,9 @@ impl Heap {
         let end = start.saturating_add(slots).min(self.slot_count());
         let is_complete = end == self.slot_count();
         secondary.unfilled_from = (!is_complete).then_some(RowSlot(end));
-        self.rows_in(start..end).for_each(|(slot, row)| secondary.add(slot, row));
+        for (slot, row) in self.rows_in(start..end) {
+            SecondaryIndex::add(std::slice::from_mut(secondary), slot, row);
+        }
         self.secondaries = secondaries;
         is_complete
     }
@@ -260,9 +264,7 @@ impl Heap {
         let slot = self.store(key, NewestVersion { since, row: Some(row.clone()) });
         self.live += 1;
         self.content_bytes += row.size_bytes();
-        for secondary in &mut self.secondaries {
-            secondary.add(slot, &row);
-        }
+        SecondaryIndex::add(&mut self.secondaries, slot, &row);
     }
 
     /// Ends the row with this key. `moved_to` is its new key, if an update changed the key.

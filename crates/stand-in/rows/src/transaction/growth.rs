@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Transaction;
-use crate::ColumnType;
 use crate::catalogue::CatalogueChange;
 use crate::heap::{INDEX_ENTRY_BYTES, VERSION_OVERHEAD_BYTES};
+use crate::{ColumnType, Table};
 
 /// What a commit will add to [`Database::size_bytes`](crate::Database::size_bytes), at most.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +16,8 @@ pub struct TableGrowth {
     pub versions: usize,
     /// How many secondary indexes it creates.
     pub indexes: usize,
+    /// How many more tables and secondary indexes it creates than it drops.
+    pub relations: usize,
 }
 
 impl TableGrowth {
@@ -37,8 +39,12 @@ impl Transaction {
 
     /// What committing it would add to the tables' memory.
     pub fn growth(&self) -> TableGrowth {
-        let mut growth = TableGrowth { bytes: self.definition_bytes, ..TableGrowth::default() };
-        let defined = self.definitions.iter().map(|(_, name, _)| name);
+        let mut growth = TableGrowth {
+            bytes: self.definition_bytes,
+            relations: self.added_relations(),
+            ..TableGrowth::default()
+        };
+        let defined = self.definitions_by_table.keys();
         let written = self.written_tables().map(|table| &table.schema().name);
         let names: BTreeSet<_> = defined.chain(written).collect();
         for table in names.into_iter().filter_map(|name| self.table(name)) {
@@ -63,5 +69,12 @@ impl Transaction {
             }
         }
         growth
+    }
+
+    fn added_relations(&self) -> usize {
+        let count = |table: Option<Table>| table.map_or(0, |table| table.relation_count());
+        let defined = || self.definitions_by_table.keys();
+        let after: usize = defined().map(|name| count(self.table(name))).sum();
+        after.saturating_sub(defined().map(|name| count(self.database.table(name))).sum())
     }
 }

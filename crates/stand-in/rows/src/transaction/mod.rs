@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 
 pub use self::growth::TableGrowth;
+pub use self::tables::check_relation_count;
 pub use self::writes::{InsertOutcome, OnConflict, RowLockOutcome};
 use crate::catalogue::CatalogueChange;
 use crate::commit_record::{CommitRecordBuilder, CommitRecordOperation};
@@ -58,6 +59,8 @@ pub struct Transaction {
     has_begun: bool,
     command: CommandId,
     definitions: Vec<(CommandId, String, CatalogueChange)>,
+    /// For each table's name, where its changes are in `definitions`.
+    definitions_by_table: BTreeMap<String, Vec<usize>>,
     /// The memory that `definitions` use.
     definition_bytes: usize,
     writes: BTreeMap<TableId, (Table, Arc<RwLock<WriteSet>>)>,
@@ -82,6 +85,7 @@ impl Transaction {
             has_begun: false,
             command: CommandId(0),
             definitions: Vec::new(),
+            definitions_by_table: BTreeMap::new(),
             definition_bytes: 0,
             writes: BTreeMap::new(),
             locks: database.new_locks(),
@@ -189,10 +193,15 @@ impl Transaction {
 
     /// Undoes the statements since `savepoint`, and frees the locks that they took.
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
-        while let Some((.., definition)) =
+        while let Some((_, name, definition)) =
             self.definitions.pop_if(|(command, ..)| *command >= savepoint.first_command)
         {
             self.definition_bytes -= definition.size_bytes();
+            let ordinals = self.definitions_by_table.get_mut(&name).expect("it was listed");
+            ordinals.pop();
+            if ordinals.is_empty() {
+                self.definitions_by_table.remove(&name);
+            }
         }
         self.writes.retain(|_, (_, own)| {
             let mut own = own.write();
@@ -209,7 +218,7 @@ impl Transaction {
 
     /// The approximate memory that its changes and its locks use.
     pub fn size_bytes(&self) -> usize {
-        let mut bytes = self.definition_bytes;
+        let mut bytes = self.definition_bytes + self.locks.key_bytes();
         let mut other_locks = self.locks.count();
         for (_, own) in self.writes.values() {
             let own = own.read();

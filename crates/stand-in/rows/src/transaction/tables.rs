@@ -6,6 +6,7 @@
 //! themselves.
 
 use bytes::Bytes;
+use foldhash::HashSet;
 
 use super::{Isolation, Transaction};
 use crate::catalogue::CatalogueChange;
@@ -13,16 +14,27 @@ use crate::locks::{LockMode, LockTag};
 use crate::{Error, Position, Result, Schema, SecondaryIndexDefinition, SqlState, Table};
 
 /// Every fresh search snapshot iterates over all tables, on a thread that commits also need.
-/// Concurrent transactions do not see each other's new tables, so together they can exceed this
-/// limit.
 const MAX_RELATIONS: usize = 4096;
+
+/// Fails if the database may not have this many tables and secondary indexes. Transactions do not
+/// see each other's new ones, so this must be checked again when they commit.
+pub fn check_relation_count(count: usize) -> Result<()> {
+    if count > MAX_RELATIONS {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
+            "the database may have {MAX_RELATIONS} tables and indexes; drop some"
+        )));
+    }
+    Ok(())
+}
 
 impl Transaction {
     /// The table with this name, without a lock. That is enough to plan a statement, but not to run
     /// it.
     pub fn table(&self, name: &str) -> Option<Table> {
-        let own = self.definitions.iter().filter(|(_, table, _)| table == name);
-        own.fold(self.database.table(name), |table, (.., definition)| {
+        let own = self.definitions_by_table.get(name).map_or(&[][..], Vec::as_slice);
+        let definition = |ordinal: &usize| &self.definitions[*ordinal].2;
+        let first = own.iter().rposition(|it| definition(it).replaces_table()).unwrap_or(0);
+        own[first..].iter().map(definition).fold(self.database.table(name), |table, definition| {
             definition.apply(table, Position(0))
         })
     }
@@ -31,7 +43,7 @@ impl Transaction {
     pub fn tables(&self) -> Vec<Table> {
         let committed = self.database.tables();
         let mut names: Vec<_> = committed.iter().map(|table| &table.schema().name).collect();
-        names.extend(self.definitions.iter().map(|(_, name, _)| name));
+        names.extend(self.definitions_by_table.keys());
         names.sort();
         names.dedup();
         names.into_iter().filter_map(|name| self.table(name)).collect()
@@ -64,7 +76,7 @@ impl Transaction {
         schema.columns[schema.key].not_null = true;
         let name = schema.name.clone();
         self.claim_name(&name).await?;
-        self.define(&name, CatalogueChange::Create(self.database.new_table_id(), schema));
+        self.define(&name, CatalogueChange::Create(self.database.new_table_id(), schema.into()));
         Ok(())
     }
 
@@ -115,11 +127,22 @@ impl Transaction {
         added.map(|(_, table, _)| table.clone()).collect()
     }
 
+    /// The first of `stem`, `stem1`, `stem2` and so on that no table or index has as its name.
+    pub fn free_name(&self, stem: &str) -> String {
+        let tables = self.tables();
+        let taken: HashSet<_> = tables.iter().flat_map(Table::relation_names).collect();
+        let mut name = stem.to_owned();
+        let mut number = 0;
+        while taken.contains(name.as_str()) {
+            number += 1;
+            name = format!("{stem}{number}");
+        }
+        name
+    }
+
     /// Whether a table or an index has this name.
-    pub fn name_is_taken(&self, name: &str) -> bool {
-        self.tables().iter().any(|table| {
-            table.schema().name == name || table.indexes().iter().any(|index| index.name == name)
-        })
+    fn name_is_taken(&self, name: &str) -> bool {
+        self.tables().iter().flat_map(Table::relation_names).any(|taken| taken == name)
     }
 
     async fn lock_table(&mut self, name: &str, mode: LockMode) -> Result<Option<Table>> {
@@ -137,16 +160,13 @@ impl Transaction {
     }
 
     async fn claim_name(&mut self, name: &str) -> Result<()> {
-        let relations: usize = self.tables().iter().map(|table| 1 + table.indexes().len()).sum();
-        if relations >= MAX_RELATIONS && !self.name_is_taken(name) {
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(
-                "the database may have {MAX_RELATIONS} tables and indexes; drop some"
-            )));
-        }
         let held = self.locks.count();
         if !self.name_is_taken(name) {
+            check_relation_count(
+                self.tables().iter().map(Table::relation_count).sum::<usize>() + 1,
+            )?;
             let database = self.database.clone();
-            let is_dropped = self.definitions.iter().any(|(_, table, _)| table == name);
+            let is_dropped = self.definitions_by_table.contains_key(name);
             let is_free = || is_dropped || database.table(name).is_none();
             let lock = LockTag::Relation(name.into());
             if self.locks.acquire_while(lock, LockMode::Exclusive, is_free).await?
@@ -161,6 +181,7 @@ impl Transaction {
 
     fn define(&mut self, name: &str, definition: CatalogueChange) {
         self.definition_bytes += definition.size_bytes();
+        self.definitions_by_table.entry(name.into()).or_default().push(self.definitions.len());
         self.definitions.push((self.command, name.into(), definition));
     }
 }

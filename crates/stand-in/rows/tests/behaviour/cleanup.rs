@@ -206,3 +206,15 @@ fn a_checkpoint_is_of_its_moment_though_slots_are_reused_while_it_is_written() {
     assert_eq!(select(&mut begin(&copy)), expected);
     assert_eq!(copy.version_counts(), VersionCounts { live: 1000, pinned: 0, removable: 0 });
 }
+
+/// The leader asks for both every second, and statements wait while it reads the snapshots.
+#[test]
+fn many_snapshots_at_one_position_are_not_all_read() {
+    let database = database(&[]);
+    let held = Vec::from_iter((0..10_000).map(|_| database.snapshot("a portal")));
+    database.apply(&CommitRecord::default()).unwrap();
+    let retained = database.retained();
+    assert_eq!(retained.open, [held[0].position()]);
+    assert!(retained.open.capacity() < 100);
+    assert_eq!(database.oldest_snapshots(3).len(), 3);
+}

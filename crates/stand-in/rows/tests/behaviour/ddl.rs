@@ -1,5 +1,7 @@
 //! Tables, attachments, types and checkpoints.
 
+use std::ops::Bound::Unbounded;
+
 use bytes::Bytes;
 use snapdex_runtime::memory::{AllocationMeter, Allocator};
 
@@ -16,6 +18,81 @@ fn the_commit_that_drops_a_large_table_leaves_its_rows_to_another_thread() {
     now(dropper.drop_table("t")).unwrap();
     dropper.commit().unwrap();
     assert!(meter.net_bytes() > -50_000, "this thread freed {} bytes", -meter.net_bytes());
+}
+
+fn schema_with_default(bytes: usize) -> Schema {
+    let mut schema = schema();
+    schema.columns[1].default = Some("1".repeat(bytes));
+    schema
+}
+
+#[test]
+fn a_definition_that_would_not_fit_in_a_log_entry_is_refused() {
+    let mut creator = begin(&Database::new());
+    assert_eq!(state(now(creator.create_table(schema_with_default(16 << 20)))), "54000");
+    now(creator.create_table(schema_with_default(15 << 20))).unwrap();
+}
+
+#[test]
+fn looking_up_a_new_table_does_not_copy_its_definition() {
+    let mut creator = begin(&Database::new());
+    now(creator.create_table(schema_with_default(1 << 20))).unwrap();
+    let meter = AllocationMeter::start();
+    let _table = creator.table("t").unwrap();
+    assert!(meter.net_bytes() < 10_000, "it took {} bytes", meter.net_bytes());
+}
+
+/// A transaction that has created the table `t (id)`, with a key of text.
+fn with_text_keys(database: &Database) -> Transaction {
+    let mut creator = begin(database);
+    let columns = vec![Column::new("id", ColumnType::Text)];
+    now(creator.create_table(Schema { name: "t".into(), columns, key: 0 })).unwrap();
+    creator
+}
+
+/// Inserts rows whose keys are these numbers, followed by `padding` bytes.
+fn insert_texts(transaction: &mut Transaction, numbers: impl Iterator<Item = u32>, padding: usize) {
+    let table = now(statement(transaction)).unwrap();
+    for number in numbers {
+        let key = Datum::Text(format!("{number:03}{}", "x".repeat(padding)));
+        let row = table.schema().row(vec![key]).unwrap();
+        now(transaction.insert(&table, row, OnConflict::Fail)).unwrap();
+    }
+}
+
+#[test]
+fn the_size_of_a_transaction_includes_every_copy_of_its_keys() {
+    let mut writer = with_text_keys(&Database::new());
+    let savepoint = writer.savepoint();
+    let before = writer.size_bytes();
+    let meter = AllocationMeter::start();
+    insert_texts(&mut writer, 0..50, 100_000);
+    let ratio = writer.size_bytes() as f64 / meter.net_bytes() as f64;
+    assert!((0.7..1.3).contains(&ratio), "{ratio}");
+    writer.roll_back_to(savepoint);
+    assert_eq!(writer.size_bytes(), before);
+}
+
+#[test]
+fn a_scan_in_the_order_of_long_keys_misses_none() {
+    const PADDING: usize = 200_000;
+    let database = Database::new();
+    let mut creator = with_text_keys(&database);
+    insert_texts(&mut creator, (0..100).filter(|number| number % 4 != 0), PADDING);
+    creator.commit().unwrap();
+    let mut reader = begin(&database);
+    insert_texts(&mut reader, (0..100).step_by(4), 0);
+    let table = now(statement(&mut reader)).unwrap();
+
+    let number = |version: Version| version.row.key(0).to_string()[..3].parse::<u32>().unwrap();
+    for descending in [false, true] {
+        let all = RowSelection::Keys { low: Unbounded, high: Unbounded, descending };
+        let mut numbers: Vec<_> = reader.view(&table).rows(all).map(number).collect();
+        if descending {
+            numbers.reverse();
+        }
+        assert_eq!(numbers, Vec::from_iter(0..100));
+    }
 }
 
 #[test]

@@ -192,9 +192,9 @@ fn the_register_lists_exactly_the_snapshots_in_use() {
     let (database, [mut idle, ..]) = three();
     let report = repeatable(&database);
     select(&mut idle);
-    assert_eq!(database.open_snapshots().len(), 2);
+    assert_eq!(database.oldest_snapshots(9).len(), 2);
     idle.end_statement();
-    assert_eq!(database.open_snapshots().len(), 1);
+    assert_eq!(database.oldest_snapshots(9).len(), 1);
     drop(report);
-    assert!(database.open_snapshots().is_empty());
+    assert!(database.oldest_snapshots(9).is_empty());
 }

@@ -106,7 +106,7 @@ impl Binder<'_> {
         Ok(DdlStatement::CreateIndex {
             table: ordinal,
             column: table.schema().find(&column).ok_or_else(|| no_column(&column))?,
-            name: create.name.as_ref().map(|name| qualified_name(name).join(".")),
+            name: create.name.as_ref().map(index_name).transpose()?,
             is_optional: create.if_not_exists,
         })
     }
@@ -115,6 +115,13 @@ impl Binder<'_> {
 pub(super) fn drop_tables(names: &[ast::ObjectName], is_optional: bool) -> Result<DdlStatement> {
     let names = names.iter().map(|name| table_name(&qualified_name(name)).map(str::to_owned));
     Ok(DdlStatement::DropTables { names: names.collect::<Result<_>>()?, is_optional })
+}
+
+fn index_name(written: &ast::ObjectName) -> Result<String> {
+    let [name] = qualified_name(written)
+        .try_into()
+        .map_err(|_| error::syntax("the name of an index cannot be qualified"))?;
+    Ok(name)
 }
 
 fn check_key(key: &ast::PrimaryKeyConstraint) -> Result<()> {

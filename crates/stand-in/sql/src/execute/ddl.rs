@@ -38,10 +38,8 @@ impl StatementExecutor<'_> {
             &DdlStatement::CreateIndex { table, column, ref name, is_optional } => {
                 let schema = tables[table].schema();
                 let stem = format!("{}_{}_idx", schema.name, schema.columns[column].name);
-                let mut names =
-                    std::iter::once(stem.clone()).chain((1..).map(|n| format!("{stem}{n}")));
-                let name = name.clone().or_else(|| names.find(|it| !transaction.name_is_taken(it)));
-                let index = SecondaryIndexDefinition { name: name.unwrap_or_default(), column };
+                let name = name.clone().unwrap_or_else(|| transaction.free_name(&stem));
+                let index = SecondaryIndexDefinition { name, column };
                 let created = transaction.create_index(&tables[table], index).await;
                 ignore_if_optional(created, SqlState::DUPLICATE_TABLE, is_optional)
             }

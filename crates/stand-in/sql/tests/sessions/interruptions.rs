@@ -171,7 +171,7 @@ async fn an_idle_session_holds_no_snapshot() {
     let session = server.session().await;
     session.run("BEGIN").await;
     session.0.query("SELECT * FROM t", &[]).await.unwrap();
-    assert_eq!(server.database.open_snapshots().len(), 0);
+    assert_eq!(server.database.oldest_snapshots(9).len(), 0);
     session.run("SAVEPOINT a; SELECT 1 / (id - 2) FROM t").await;
-    assert_eq!(server.database.open_snapshots().len(), 0);
+    assert_eq!(server.database.oldest_snapshots(9).len(), 0);
 }

@@ -1,7 +1,7 @@
 //! Computing the horizon: the snapshots that searches may still use.
 //!
 //! Statements, transactions, tokens, pins and index builds all hold a snapshot in the database's
-//! registry. The registry is read atomically with the position of the last commit. Any snapshot
+//! registry. The position of the last commit is read first, and then the registry. Any snapshot
 //! that is opened later is at or after that position, or is a copy of a listed one. So a horizon
 //! stays valid, however long it takes to reach the log and the replicas.
 //!
@@ -23,6 +23,8 @@ use super::proposal_queue::{LeadershipLost, ProposalQueue};
 use crate::replica::{CleanupState, LogOperation, ReplicatedState};
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// Of the snapshots at the lowest position, the one that is reported is the oldest of this many.
+const HOLDERS_COMPARED: usize = 100;
 
 /// What holds the horizon back, as far as only the leader knows it.
 pub struct HorizonHolders {
@@ -106,8 +108,7 @@ impl HorizonManager<'_> {
     }
 
     fn oldest_holder(&self) -> Option<OpenSnapshot> {
-        let open = self.state.database().open_snapshots();
-        let snapshot = open.into_iter().min_by_key(|snapshot| (snapshot.position, snapshot.since));
+        let snapshot = self.state.database().oldest_snapshots(HOLDERS_COMPARED).into_iter().next();
         let search = self.holders.leases.oldest_search(&self.holders.network);
         snapshot.map(describe).into_iter().chain(search).min_by_key(|holder| holder.position)
     }
