@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 
 use crate::error::{self, Result};
 use crate::function::{ArithmeticOperator, Function, FunctionContext, Volatility};
-use crate::scheduling::{MIN_COUNTED_BYTES, count_work};
+use crate::scheduling::{LIST_ITEM_BYTES, MIN_COUNTED_BYTES, count_work};
 use crate::value::{Type, TypeModifier, Value, collect_values};
 
 #[derive(Clone)]
@@ -125,11 +125,7 @@ impl ComparisonOperator {
 /// Equal expressions can replace each other, so it is not enough that their constants are equal.
 impl PartialEq for Expr {
     fn eq(&self, other: &Expr) -> bool {
-        let is_same_op = match (&self.op, &other.op) {
-            (ExprKind::Constant(a), ExprKind::Constant(b)) => a.is_identical(b),
-            (a, b) => a == b,
-        };
-        is_same_op && self.kind == other.kind && self.args == other.args
+        self.equals(other, &mut 0)
     }
 }
 
@@ -151,6 +147,32 @@ impl Expr {
             rest.extend(&node.args);
             Some(node)
         })
+    }
+
+    /// The index of the first of `list` that equals it. The search counts as work.
+    pub fn position_in<'a>(
+        &self,
+        list: impl IntoIterator<Item = &'a Expr>,
+    ) -> Result<Option<usize>> {
+        let mut work_bytes = 0;
+        let position = list.into_iter().position(|other| self.equals(other, &mut work_bytes));
+        count_work(work_bytes).map(|()| position)
+    }
+
+    /// Compares two expressions, and adds the work of that to `work_bytes`.
+    fn equals(&self, other: &Expr, work_bytes: &mut usize) -> bool {
+        *work_bytes += LIST_ITEM_BYTES;
+        let is_same_op = match (&self.op, &other.op) {
+            (ExprKind::Constant(a), ExprKind::Constant(b)) => {
+                *work_bytes += a.compared_bytes(b);
+                a.is_identical(b)
+            }
+            (a, b) => a == b,
+        };
+        is_same_op
+            && self.kind == other.kind
+            && self.args.len() == other.args.len()
+            && self.args.iter().zip(&other.args).all(|(a, b)| a.equals(b, work_bytes))
     }
 
     pub fn has_aggregate(&self) -> bool {

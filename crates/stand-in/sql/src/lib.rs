@@ -18,6 +18,7 @@ mod execute;
 mod expr;
 mod function;
 mod host;
+mod interrupts;
 mod memory_accounting;
 mod memory_host;
 mod plan;

@@ -83,6 +83,10 @@ impl MemoryCharge {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn hold(&mut self, row: &[Value]) -> Result<()> {
         self.hold_bytes(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
     }

@@ -18,7 +18,7 @@ pub(crate) struct Plan {
     pub tables: Vec<(String, TableId)>,
     /// They are evaluated once, in order, before the action.
     pub init_plans: Vec<InitPlan>,
-    pub _memory: MemoryCharge,
+    pub memory: MemoryCharge,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has only one")]

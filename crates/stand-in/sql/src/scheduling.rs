@@ -31,11 +31,11 @@ use tokio::task::{block_in_place, coop};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Result, SqlState};
+use crate::interrupts;
 
 /// The maximum work of one time slice in the foreground. It takes up to about a millisecond.
 pub(crate) const MAX_FOREGROUND_BYTES: usize = 256 << 10;
-/// The maximum work of any time slice. A slice cannot be cancelled, and other large statements wait
-/// for it.
+/// The maximum work of any time slice. Other large statements wait for it.
 const MAX_SLICE_BYTES: usize = 1 << 30;
 /// The work of looking at one item of a list, in a search that is linear.
 pub(crate) const LIST_ITEM_BYTES: usize = 8;
@@ -142,7 +142,7 @@ pub(crate) async fn move_to_background() {
 }
 
 /// Counts work at a point where the session cannot await. It fails if the time slice would exceed
-/// [`MAX_SLICE_BYTES`].
+/// [`MAX_SLICE_BYTES`], or if the statement has been cancelled.
 #[inline]
 pub(crate) fn count_work(bytes: usize) -> Result<()> {
     if bytes < MIN_COUNTED_BYTES { Ok(()) } else { count_large_work(bytes) }
@@ -150,6 +150,7 @@ pub(crate) fn count_work(bytes: usize) -> Result<()> {
 
 fn count_large_work(bytes: usize) -> Result<()> {
     let Some(pool) = POOL.get() else { return Ok(()) };
+    interrupts::check_current()?;
     let total = SLICE_BYTES.get().saturating_add(bytes);
     if total > MAX_SLICE_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.because(format!(

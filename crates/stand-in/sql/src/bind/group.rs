@@ -5,7 +5,6 @@ use super::scope::Scope;
 use crate::error::{Result, SqlState};
 use crate::expr::{Expr, ExprKind};
 use crate::plan::{AggregateCall, Grouping};
-use crate::scheduling::{LIST_ITEM_BYTES, count_work};
 
 /// Groups by `keys`, and rewrites `outputs` and `having` to read the groups' rows.
 pub(super) fn group(
@@ -29,8 +28,7 @@ pub(super) fn group(
 }
 
 fn rewrite(expr: &mut Expr, grouping: &mut Grouping, scope: &Scope) -> Result<()> {
-    count_work(grouping.keys.len() * LIST_ITEM_BYTES)?;
-    let ordinal = match (grouping.keys.iter().position(|key| key == expr), &expr.op) {
+    let ordinal = match (expr.position_in(&grouping.keys)?, &expr.op) {
         (_, ExprKind::Constant(_)) => return Ok(()),
         (Some(ordinal), _) => ordinal,
         (None, &ExprKind::Aggregate(aggregate)) => {

@@ -30,7 +30,7 @@ use crate::expr::{EvalContext, Expr, ExprKind};
 use crate::function::{FunctionContext, Volatility};
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{InitPlan, Plan, PlanAction, Query, QuerySource};
-use crate::scheduling::count_work;
+use crate::scheduling::{LIST_ITEM_BYTES, count_work};
 use crate::syntax::{Statement, qualified_name};
 use crate::value::Type;
 
@@ -91,7 +91,7 @@ pub(crate) fn bind(
         };
         binder.finish(action)
     })?;
-    Ok(Plan { _memory: memory, ..plan })
+    Ok(Plan { memory, ..plan })
 }
 
 impl<'a> Binder<'a> {
@@ -142,7 +142,7 @@ impl<'a> Binder<'a> {
         let settled = |kind| if kind == Type::Unknown { Type::Text } else { kind };
         let parameters = self.parameters.into_iter().flatten().map(settled).collect();
         let Binder { tables, init_plans, .. } = self;
-        Ok(Plan { action, parameters, tables, init_plans, _memory: MemoryCharge::default() })
+        Ok(Plan { action, parameters, tables, init_plans, memory: MemoryCharge::default() })
     }
 
     /// The table with this name, and its index in the plan's tables.
@@ -152,8 +152,14 @@ impl<'a> Binder<'a> {
             let name = name.join(".");
             SqlState::UNDEFINED_TABLE.because(format!("relation \"{name}\" does not exist"))
         })?;
-        self.tables.push((table.schema().name.clone(), table.id()));
-        Ok((table, self.tables.len() - 1))
+        // Each entry is opened, which copies the definition of a table that the transaction altered.
+        count_work(self.tables.len() * LIST_ITEM_BYTES)?;
+        let ordinal =
+            self.tables.iter().position(|(_, id)| *id == table.id()).unwrap_or_else(|| {
+                self.tables.push((table.schema().name.clone(), table.id()));
+                self.tables.len() - 1
+            });
+        Ok((table, ordinal))
     }
 
     fn add_init_plan(&mut self, init_plan: InitPlan, kind: Type) -> Expr {

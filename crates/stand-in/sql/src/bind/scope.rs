@@ -50,6 +50,10 @@ impl Scope {
             }))
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.relations.iter().flat_map(|(_, fields)| fields).any(|field| field.name == name)
+    }
+
     pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr> {
         let width: usize = self.relations.iter().map(|(_, fields)| fields.len()).sum();
         count_work(width * LIST_ITEM_BYTES)?;

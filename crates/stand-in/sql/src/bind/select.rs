@@ -194,7 +194,7 @@ impl Binder<'_> {
                 let expr = self
                     .expr(&key.expr, scope)
                     .and_then(|it| self.resolve_unknown(it, Type::Text))?;
-                bound.outputs.iter().position(|output| *output == expr).unwrap_or_else(|| {
+                expr.position_in(&bound.outputs)?.unwrap_or_else(|| {
                     bound.outputs.push(expr);
                     bound.outputs.len() - 1
                 })
@@ -210,7 +210,7 @@ impl Binder<'_> {
     /// column.
     fn group_key(&mut self, key: &ast::Expr, bound: &Query, scope: &Scope) -> Result<Expr> {
         let key = without_brackets(key);
-        let is_input = matches!(key, ast::Expr::Identifier(_)) && self.expr(key, scope).is_ok();
+        let is_input = matches!(key, ast::Expr::Identifier(column) if scope.has(&name(column)));
         let key = match if is_input { None } else { named_output(key, bound, "GROUP BY")? } {
             Some(output) => self.copy(&bound.outputs[output])?,
             None => self.expr(key, scope).and_then(|key| self.resolve_unknown(key, Type::Text))?,
@@ -337,9 +337,11 @@ fn named_output(key: &ast::Expr, query: &Query, clause: &str) -> Result<Option<u
             let wanted = name(ident);
             let mut found = (0..query.fields.len()).filter(|at| query.fields[*at].name == wanted);
             let Some(first) = found.next() else { return Ok(None) };
-            if found.any(|other| query.outputs[other] != query.outputs[first]) {
-                return Err(SqlState::AMBIGUOUS_COLUMN
-                    .because(format!("{clause} \"{wanted}\" is ambiguous")));
+            for other in found {
+                if query.outputs[first].position_in([&query.outputs[other]])?.is_none() {
+                    return Err(SqlState::AMBIGUOUS_COLUMN
+                        .because(format!("{clause} \"{wanted}\" is ambiguous")));
+                }
             }
             Ok(Some(first))
         }

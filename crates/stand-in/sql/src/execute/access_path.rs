@@ -8,9 +8,10 @@ use std::ops::Bound;
 
 use snapdex_rows::{Key, RowSelection, Table};
 
+use super::scan::ColumnSet;
 use crate::error::Result;
 use crate::expr::{ComparisonOperator, EvalContext, Expr, ExprKind};
-use crate::scheduling::count_work;
+use crate::scheduling::{LIST_ITEM_BYTES, count_work};
 use crate::value::Value;
 
 pub(super) enum AccessPath {
@@ -60,7 +61,14 @@ impl AccessPath {
             }));
         }
         let mut index_range = None;
-        for column in table.indexes().iter().map(|index| index.column) {
+        // Each column takes a pass over the filter, so only those that it names are tried, and once.
+        let mut untried = ColumnSet::of(filter.filter(|_| !table.indexes().is_empty()));
+        let terms =
+            if untried.is_empty() { 0 } else { filter.iter().flat_map(|it| it.nodes()).count() };
+        for column in
+            table.indexes().iter().map(|index| index.column).filter(|it| untried.remove(*it))
+        {
+            count_work(terms * LIST_ITEM_BYTES)?;
             match constraint(column)? {
                 ColumnConstraint { among: Some(values), .. } => {
                     return Ok(AccessPath::Values(column, values));

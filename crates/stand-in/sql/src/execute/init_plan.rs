@@ -9,6 +9,7 @@ use snapdex_rows::Table;
 
 use super::StatementExecutor;
 use super::cursor::Cursor;
+use super::yield_check::YieldCheck;
 use crate::error::{Result, SqlState};
 use crate::expr::{EvalContext, ExprKind, eval_all};
 use crate::memory_accounting::MemoryCharge;
@@ -25,12 +26,16 @@ impl StatementExecutor<'_> {
         memory: &mut MemoryCharge,
     ) -> Result<()> {
         self.open_searched_tables(all, env).await?;
+        let mut yield_check = YieldCheck::default();
         for init_plan in all {
             let value = match init_plan {
                 InitPlan::Value(expr) => expr.eval(&[], env)?,
                 InitPlan::Call(session_function, args) => match eval_all(args, &[], env)? {
                     args if args.iter().any(Value::is_null) => Value::Null,
-                    args => self.call(*session_function, &args).await?,
+                    args => {
+                        let _args = MemoryCharge::of(args.iter().map(Value::size_bytes).sum())?;
+                        self.call(*session_function, &args).await?
+                    }
                 },
                 InitPlan::Subquery(query, reduction) => {
                     let cursor = Cursor::open(query, tables, &self.session_txn.transaction, env)?;
@@ -40,6 +45,7 @@ impl StatementExecutor<'_> {
             memory.hold_bytes(value.size_bytes())?;
             scheduling::prepare_for(value.size_bytes()).await;
             env.init_plans.push(value);
+            yield_check.step().await;
         }
         Ok(())
     }
@@ -105,6 +111,7 @@ impl StatementExecutor<'_> {
             .hooks
             .call(&mut self.session_txn.transaction, call, self.notices)
             .await?;
+        let _answer = MemoryCharge::of(answer.len())?;
         scheduling::prepare_for(answer.len()).await;
         Ok(answer.into())
     }

@@ -82,7 +82,9 @@ impl StatementExecutor<'_> {
         table: &Table,
         env: &EvalContext,
     ) -> Result<MemoryChargedIterator<std::vec::IntoIter<Vec<Value>>>> {
-        let (scan, needs_sort) = cursor::scan(query, table, &self.session_txn.transaction, env)?;
+        let mut scan_memory = MemoryCharge::default();
+        let (scan, needs_sort) = scan_memory
+            .hold_result(|| cursor::scan(query, table, &self.session_txn.transaction, env))?;
         let mut search = FilteredScan { table, scan, filter: query.filter.as_ref(), env };
         let mut sorted = None;
         if needs_sort {

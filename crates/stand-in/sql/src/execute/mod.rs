@@ -131,6 +131,9 @@ impl StatementExecutor<'_> {
         let context = FunctionContext { zone, began_micros: self.session_txn.began_micros };
         let mut env = EvalContext { parameters, init_plans: Vec::new(), context };
         let mut memory = MemoryCharge::default();
+        if self.session_txn.transaction.has_definitions() {
+            memory.hold_bytes(tables.iter().map(Table::handle_bytes).sum())?;
+        }
         if !plan.init_plans.is_empty() {
             Box::pin(self.run_init_plans(&plan.init_plans, tables, &mut env, &mut memory)).await?;
         }

@@ -46,6 +46,15 @@ impl ColumnSet {
         ColumnSet(ordinals)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes a column, and returns whether it was there.
+    pub fn remove(&mut self, column: usize) -> bool {
+        self.0.binary_search(&column).map(|at| self.0.remove(at)).is_ok()
+    }
+
     /// Unpacks the row up to the last of these columns, with NULL in the other columns.
     fn unpack(&self, row: &Row) -> Vec<Value> {
         let mut values = Vec::new();

@@ -2,6 +2,8 @@
 //! returned.
 
 use std::cmp::Ordering;
+use std::panic::resume_unwind;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 
@@ -60,13 +62,23 @@ impl<T: Send + 'static> Sorter<T> {
         let order = self.order.clone();
         let wanted = self.wanted;
         let is_short = rows.len() <= INLINE_ROWS;
+        // Another thread may outlive the statement. So it takes the charge along, and stops if
+        // nobody waits for it any more. It unwinds to do that, which is not a panic.
+        let memory = std::mem::take(&mut self.memory);
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
         let sort = move || {
-            rows.sort_by(|a, b| compare(&order, &a.0, &b.0));
+            rows.sort_by(|a, b| {
+                if waiter.strong_count() == 0 {
+                    resume_unwind(Box::new(()));
+                }
+                compare(&order, &a.0, &b.0)
+            });
             rows.truncate(wanted);
-            rows
+            (rows, memory)
         };
         let failed = |_| SqlState::INTERNAL_ERROR.because("a sort did not finish");
-        self.rows = if is_short {
+        (self.rows, self.memory) = if is_short {
             sort()
         } else {
             crate::scheduling::move_to_background().await;
@@ -86,4 +98,45 @@ fn compare(order: &[SortKey], a: &[Value], b: &[Value]) -> Ordering {
         if is_reversed { b.cmp(a) } else { a.cmp(b) }
     };
     order.iter().map(by).find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use snapdex_runtime::memory::MemoryBudget;
+    use tokio::runtime::Builder;
+    use tokio::task::spawn_blocking;
+
+    use super::*;
+    use crate::memory_accounting::{charge_to, held_bytes};
+
+    /// Sends its number when it is dropped.
+    struct Payload(i64, mpsc::Sender<i64>);
+
+    impl Drop for Payload {
+        fn drop(&mut self) {
+            let _ = self.1.send(self.0);
+        }
+    }
+
+    #[test]
+    fn a_sort_that_nobody_waits_for_stays_charged_and_stops() {
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let last = INLINE_ROWS as i64;
+        let (sender, dropped) = mpsc::channel();
+        runtime.block_on(charge_to(&MemoryBudget::new(usize::MAX), async move {
+            let key = SortKey { output: 0, is_descending: false, nulls_first: false };
+            let mut sorter = Sorter::new(&[key], u64::MAX);
+            for number in (0..=last).rev() {
+                sorter.push(vec![number.into()], Payload(number, sender.clone())).await.unwrap();
+            }
+            let (_release, released) = mpsc::channel::<()>();
+            let _occupier = spawn_blocking(move || released.recv());
+            assert!(sorter.finish().now_or_never().is_none());
+            assert!(held_bytes() > 0);
+        }));
+        assert_eq!(dropped.recv(), Ok(last), "the rows were sorted");
+    }
 }

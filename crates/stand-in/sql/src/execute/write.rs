@@ -109,7 +109,8 @@ impl StatementExecutor<'_> {
     ) -> Result<()> {
         let assigned = update.into_iter().flat_map(|update| &update.assignments);
         let used = ColumnSet::of(assigned.map(|(_, value)| value));
-        let access = AccessPath::choose(table, filter, None, env)?;
+        let access =
+            progress.memory.hold_result(|| AccessPath::choose(table, filter, None, env))?;
         let scan =
             TableScan::new(table, self.session_txn.transaction.view(table), access, filter, used);
         let mut search = FilteredScan { table, scan, filter, env };

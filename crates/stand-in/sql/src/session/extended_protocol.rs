@@ -30,7 +30,7 @@ impl Session<'_> {
             self.statements.remove("");
         }
         let (mut statements, mut memory) = read(parse.query).await?;
-        memory.hold_bytes(name.len())?;
+        memory.hold_bytes(size_of::<PreparedStatement>() + name.len())?;
         if statements.len() > 1 {
             return Err(error::syntax("cannot insert multiple commands into a prepared statement"));
         }
@@ -80,7 +80,7 @@ impl Session<'_> {
             Some(fields) => formats(&bind.result_column_format_codes, fields.len())?,
             None => Vec::new(),
         };
-        let mut memory = MemoryCharge::of(name.len())?;
+        let mut memory = MemoryCharge::of(size_of::<Portal>() + name.len() + wanted.capacity())?;
         memory.hold(&parameters)?;
         let mut portal = Portal::new(prepared, parameters, wanted, self.block.depth());
         portal.memory = memory;

@@ -17,6 +17,7 @@ use crate::error::{Result, SqlState};
 use crate::execute::{CopyLoader, ResultRows, StatementExecutor, StatementOutcome};
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{Field, Plan};
+use crate::scheduling::{MAX_FOREGROUND_BYTES, move_to_background};
 use crate::settings;
 use crate::syntax::{CheckedStatement, SessionCommand, Statement};
 use crate::value::{Type, Value, WireFormat};
@@ -46,7 +47,7 @@ pub(super) struct Portal {
     /// The number of savepoints that were open when it was created. A rollback to any of them
     /// closes it.
     pub depth: usize,
-    /// The charge for its name and parameters.
+    /// The charge for the portal, with its name, formats and parameters.
     pub memory: MemoryCharge,
     stage: PortalState,
 }
@@ -65,6 +66,13 @@ impl PreparedStatement {
 
     pub fn is_command(&self) -> bool {
         matches!(self.body, StatementBody::Command(_))
+    }
+
+    fn plan_bytes(&self) -> usize {
+        match &self.body {
+            StatementBody::Planned(_, plan) => plan.lock().memory.bytes(),
+            StatementBody::Empty | StatementBody::Command(_) => 0,
+        }
     }
 
     /// Whether it may be used in a block that has failed.
@@ -143,6 +151,10 @@ impl<'a> Session<'a> {
         is_alone: bool,
     ) -> Result<Option<String>> {
         self.client.begin_statement(self.block.settings.now().statement_timeout)?;
+        // Small operations are not counted as work, but a large plan has very many for each row.
+        if portal.prepared.plan_bytes() > MAX_FOREGROUND_BYTES {
+            move_to_background().await;
+        }
         let (mut results, verb) = match std::mem::replace(&mut portal.stage, PortalState::Done) {
             PortalState::Bound(parameters) => match &portal.prepared.body {
                 StatementBody::Empty => return Ok(Some(String::new())),

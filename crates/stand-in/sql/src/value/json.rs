@@ -13,6 +13,7 @@ use crate::scheduling::count_work;
 
 /// Each value takes a few hundred bytes while a document is normalised.
 const MAX_JSONB_VALUES: usize = 2_000_000;
+const WORK_BYTES_PER_JSONB_VALUE: usize = 64;
 /// A number's normal form has no exponent, so it can be far longer than its input.
 const MAX_JSONB_BYTES: usize = 64 << 20;
 
@@ -21,9 +22,11 @@ pub(super) fn check(text: &str) -> Result<()> {
 }
 
 pub(super) fn normalise(text: &str) -> Result<String> {
-    if text.len() > MAX_JSONB_VALUES && count_values(text) > MAX_JSONB_VALUES {
+    let values = count_values(text);
+    if values > MAX_JSONB_VALUES {
         return Err(too_large());
     }
+    count_work(values * WORK_BYTES_PER_JSONB_VALUE)?;
     check_escapes(text)?;
     // The JSON parser takes an object with such a key for a value of its own.
     error::refuse([(text.contains("$serde_json::private::"), "this key in a jsonb")])?;

@@ -107,9 +107,11 @@ impl Value {
         count_work(self.compared_bytes(other)).map(|()| self.cmp(other))
     }
 
-    fn compared_bytes(&self, other: &Value) -> usize {
+    /// The work of comparing two values, at most.
+    pub fn compared_bytes(&self, other: &Value) -> usize {
         match (self, other) {
             (Value::Text(a), Value::Text(b)) => a.len().min(b.len()),
+            (Value::Numeric(_), Value::Numeric(_)) => self.size_bytes() + other.size_bytes(),
             (Value::Array(a), Value::Array(b)) => {
                 a.iter().zip(&**b).map(|(a, b)| size_of::<Value>() + a.compared_bytes(b)).sum()
             }
@@ -158,7 +160,7 @@ impl Ord for Value {
             (Value::Float(a), Value::Float(b)) => {
                 a.partial_cmp(b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
             }
-            (Value::Numeric(a), Value::Numeric(b)) => a.cmp(b),
+            (Value::Numeric(a), Value::Numeric(b)) => numeric::compare(a, b),
             (Value::Text(a), Value::Text(b)) => a.cmp(b),
             (Value::Interval(a), Value::Interval(b)) => a.nominal_micros().cmp(&b.nominal_micros()),
             (Value::Array(a), Value::Array(b)) => a.cmp(b),

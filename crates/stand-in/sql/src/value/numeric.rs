@@ -3,6 +3,7 @@
 //! A decimal's scale is part of its text (1.50 is not printed as 1.5), so every operation sets the
 //! scale of its result explicitly. The scale is never negative. NaN and infinity are not supported.
 
+use std::cmp::Ordering;
 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
 
 use bytes::{BufMut, BytesMut};
@@ -56,6 +57,16 @@ pub(crate) fn to_float(number: &BigDecimal, kind: Type) -> Result<f64> {
 
 pub(crate) fn to_integer(number: &BigDecimal) -> Option<i64> {
     round(number, 0, RoundingMode::HalfUp).to_i64()
+}
+
+/// The library compares numbers of different scales digit by digit, which is slow for long ones.
+pub(crate) fn compare(a: &BigDecimal, b: &BigDecimal) -> Ordering {
+    let is_short = |number: &BigDecimal| number.as_bigint_and_scale().0.bits() <= 128;
+    if a.fractional_digit_count() == b.fractional_digit_count() || (is_short(a) && is_short(b)) {
+        return a.cmp(b);
+    }
+    let (a, b, _) = aligned(a, b);
+    a.cmp(&b)
 }
 
 pub(crate) fn add(a: &BigDecimal, b: &BigDecimal) -> BigDecimal {

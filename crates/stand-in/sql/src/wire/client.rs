@@ -1,6 +1,6 @@
 //! A session's client, and everything that can interrupt a session.
 //!
-//! Work is interrupted by dropping its future, so the executor never checks for cancellation. A
+//! Work is interrupted by dropping its future, or within a row by failing where it is counted. A
 //! cancel request or a timeout ends only the statement. A lost connection or the loss of leadership
 //! ends the session. Such a fatal error is remembered, and every later wait fails with it at once.
 
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::connection::ReceivedMessage;
 use super::{Connection, Severity};
 use crate::error::{Error, Result, SqlState};
+use crate::interrupts::Interrupts;
 use crate::{Leadership, NoticeSender, scheduling};
 
 const MAX_WAITING_NOTICES: usize = 64;
@@ -29,9 +30,8 @@ const CLOSE_GRACE: Duration = Duration::from_millis(50);
 pub(crate) struct Client<'a> {
     pub connection: &'a mut Connection,
     leadership_ended: BoxFuture<'static, Error>,
-    cancellations: watch::Receiver<()>,
+    interrupts: Interrupts,
     notices: mpsc::Receiver<Error>,
-    deadline: Option<Instant>,
     /// When the client was first found to have stopped sending.
     closed_at: Option<Instant>,
     fatal: Option<Error>,
@@ -49,9 +49,8 @@ impl<'a> Client<'a> {
         let client = Client {
             connection,
             leadership_ended: Box::pin(async move { leadership.ended().await }),
-            cancellations,
+            interrupts: Interrupts { cancellations, deadline: None },
             notices,
-            deadline: None,
             closed_at: None,
             fatal: None,
             has_deferred_replies: false,
@@ -119,19 +118,14 @@ impl<'a> Client<'a> {
 
     /// Discards the cancel requests so far. They were meant for an earlier exchange.
     pub fn discard_cancel_requests(&mut self) {
-        self.cancellations.mark_unchanged();
+        self.interrupts.cancellations.mark_unchanged();
     }
 
     /// Starts the statement's timeout. It fails if an earlier statement of the same script or
     /// pipeline finished without seeing a cancel request.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) -> Result<()> {
-        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
-        self.check_not_cancelled()
-    }
-
-    fn check_not_cancelled(&self) -> Result<()> {
-        let is_cancelled = self.cancellations.has_changed().unwrap_or(false);
-        if is_cancelled { Err(cancelled("user request")) } else { Ok(()) }
+        self.interrupts.deadline = timeout.map(|timeout| Instant::now() + timeout);
+        self.interrupts.check_not_cancelled()
     }
 
     /// Runs part of a statement, and forwards its notices. It stops early on a cancel request, a
@@ -141,12 +135,9 @@ impl<'a> Client<'a> {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.check()?;
-        let mut work = pin!(work);
+        let mut work = pin!(self.interrupts.clone().watch(work));
         loop {
-            self.check_not_cancelled()?;
-            if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
-                return Err(cancelled("statement timeout"));
-            }
+            self.interrupts.check()?;
             tokio::select! {
                 biased;
                 result = &mut work => {
@@ -154,8 +145,8 @@ impl<'a> Client<'a> {
                     return result;
                 }
                 error = &mut self.leadership_ended => return Err(self.end(error)),
-                Ok(()) = self.cancellations.changed() => self.cancellations.mark_changed(),
-                () = until(self.deadline) => {}
+                Ok(()) = self.interrupts.cancellations.changed() => self.interrupts.cancellations.mark_changed(),
+                () = until(self.interrupts.deadline) => {}
                 // Notices wait in their bounded channel while the client does not read.
                 notice = self.notices.recv(), if !self.has_deferred_replies => {
                     self.pass_on_notices(notice);
@@ -181,10 +172,6 @@ impl<'a> Client<'a> {
             self.connection.report(Severity::Notice, &notice);
         }
     }
-}
-
-fn cancelled(cause: &str) -> Error {
-    SqlState::QUERY_CANCELED.because(format!("canceling statement due to {cause}"))
 }
 
 async fn until(deadline: Option<Instant>) {
@@ -218,9 +205,8 @@ mod tests {
         let mut client = Client {
             connection: &mut connection,
             leadership_ended: Box::pin(std::future::pending()),
-            cancellations,
+            interrupts: Interrupts { cancellations, deadline: None },
             notices,
-            deadline: None,
             closed_at: None,
             fatal: None,
             has_deferred_replies: true,

@@ -1,12 +1,16 @@
 //! Huge, deep and senseless input gets an error, and the server lives on.
 
+use std::sync::LazyLock;
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use snapdex_runtime::memory::MemoryBudget;
+use snapdex_runtime::memory::{AllocationMeter, MemoryBudget};
 use snapdex_sql::SharedServerResources;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
 use crate::server::{Server, TIMEOUT, until};
@@ -326,6 +330,176 @@ async fn the_row_that_a_statement_holds_while_it_waits_for_a_lock_is_charged() {
         drop(stream);
         until(|| server.database.lock_waits() == 0 && memory.reserved_bytes() == 0).await;
     }
+}
+
+#[tokio::test]
+async fn the_keys_and_arguments_of_a_statement_that_waits_are_charged() {
+    let memory = MemoryBudget::new(256 << 20);
+    let resources = SharedServerResources { memory: memory.clone(), ..Default::default() };
+    let server = Server::start_with(resources).await;
+    let holder = server.session().await;
+    holder.run("CREATE TABLE u (id text PRIMARY KEY); INSERT INTO u VALUES ('0')").await;
+    holder.run("BEGIN; DELETE FROM u").await;
+    let filter = "WHERE id = '0' OR id = repeat('a', 5000000)";
+    for sql in [format!("DELETE FROM u {filter}"), format!("SELECT 1 FROM u {filter} FOR UPDATE")] {
+        let mut stream = TcpStream::connect(server.address).await.unwrap();
+        stream.write_all(&pipeline(&[&sql])).await.unwrap();
+        until(|| server.database.lock_waits() == 1).await;
+        assert!(memory.reserved_bytes() > 3 << 20, "{sql}");
+        drop(stream);
+        until(|| server.database.lock_waits() == 0 && memory.reserved_bytes() == 0).await;
+    }
+
+    server.is_flowing.send_replace(false);
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    let build = "SELECT snapdex.create_index('t', repeat(' ', 5000000))";
+    stream.write_all(&pipeline(&[build])).await.unwrap();
+    server.wait_for_event("CreateIndex").await;
+    assert!(memory.reserved_bytes() > 3 << 20);
+}
+
+#[tokio::test]
+async fn the_formats_of_portals_are_charged() {
+    const COLUMNS: u16 = 1600;
+    let server = server_with_memory(8 << 20).await;
+    let parse = format!("\0SELECT 1{}\0\0\0", ",1".repeat(usize::from(COLUMNS) - 1));
+    let formats = [&COLUMNS.to_be_bytes()[..], &[0; 2 * COLUMNS as usize]].concat();
+    let mut messages = [pipeline(&[]), message(b'P', parse.as_bytes())].concat();
+    for portal in 0..4000 {
+        let start = format!("p{portal}\0\0\0\0\0\0");
+        messages.extend(message(b'B', &[start.as_bytes(), &formats].concat()));
+    }
+    let replies = exchange(&server, &messages).await;
+    assert!(replies.contains("53200") && replies.contains("2\0\0\0\x04"));
+}
+
+#[tokio::test]
+async fn a_table_that_a_statement_names_many_times_is_opened_once() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    let indexes: String = (0..200).map(|at| format!("CREATE INDEX i{at} ON t (v);")).collect();
+    assert_eq!(session.run(&format!("BEGIN; {indexes}")).await, "");
+    let sql = format!("SELECT snapdex.snapshot(), ARRAY[{} 1]", "(SELECT 1 FROM t),".repeat(1000));
+    let statement = session.0.prepare(&sql).await.unwrap();
+
+    // The server runs on this thread. It waits in the call, with its tables open.
+    server.is_flowing.send_replace(false);
+    let meter = AllocationMeter::start();
+    tokio::select! {
+        _ = session.0.query(&statement, &[]) => panic!("it did not wait"),
+        () = server.wait_for_event("Snapshot") => {}
+    }
+    assert!(meter.net_bytes() < 1 << 20, "it holds {} bytes", meter.net_bytes());
+}
+
+#[tokio::test]
+async fn the_definitions_that_portals_copy_from_an_altered_table_are_charged() {
+    let mut session = server_with_memory(8 << 20).await.session().await;
+    let transaction = session.0.transaction().await.unwrap();
+    let indexes: String = (0..300).map(|at| format!("CREATE INDEX i{at:060} ON t (v);")).collect();
+    transaction.batch_execute(&indexes).await.unwrap();
+    let statement = transaction.prepare("SELECT id FROM t").await.unwrap();
+    let mut portals = Vec::new();
+    let refusal = loop {
+        let portal = transaction.bind(&statement, &[]).await.unwrap();
+        match transaction.query_portal(&portal, 1).await {
+            Ok(_) => portals.push(portal),
+            Err(refusal) => break refusal,
+        }
+        assert!(portals.len() < 300);
+    };
+    assert_eq!(refusal.code().unwrap().code(), "53200");
+}
+
+#[tokio::test]
+async fn the_name_of_an_index_cannot_be_made_long_by_qualifying_it() {
+    let session = Server::start().await.session().await;
+    assert_eq!(session.run("CREATE INDEX a.b.c ON t (v)").await, "42601");
+}
+
+#[tokio::test]
+async fn a_timeout_ends_a_statement_in_the_middle_of_a_row() {
+    let session = Server::start().await.session().await;
+    session.run("SET statement_timeout = 100").await;
+    // It would go on until it has passed the limit on a row's work, which is another error.
+    let sql = "SELECT repeat('a', 100000) LIKE '%' || repeat('a', 50000) || 'b'";
+    assert_eq!(session.run(sql).await, "57014");
+}
+
+#[tokio::test]
+async fn a_timeout_ends_a_statement_between_its_short_subqueries() {
+    let server = Server::start().await;
+    let session = server.session().await;
+    session.run("SET statement_timeout = 1").await;
+    let subqueries = "(SELECT count(*) FROM generate_series(1, 20)),".repeat(3000);
+    let sql = format!("SELECT ARRAY[{subqueries} 1], snapdex.snapshot()");
+    assert_eq!(session.run(&sql).await, "57014");
+    assert!(!server.take_events().contains(&"Snapshot".to_owned()));
+}
+
+#[tokio::test]
+async fn a_large_plan_runs_in_the_background_although_its_messages_are_short() {
+    static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap()
+    });
+    let background = BACKGROUND.handle().clone();
+    let server =
+        Server::start_with(SharedServerResources { background, ..Default::default() }).await;
+    let session = server.session().await;
+    let sql = format!("SELECT snapdex.snapshot(), ARRAY[id{}] FROM t", ",id".repeat(10_000));
+    let statement = session.0.prepare(&sql).await.unwrap();
+    // A session moves back when a message arrives after it has been idle for a second.
+    let returning = async {
+        while BACKGROUND.metrics().num_alive_tasks() > 0 {
+            tokio::time::sleep(Duration::from_millis(1100)).await;
+            session.run("").await;
+        }
+    };
+    timeout(TIMEOUT, returning).await.expect("it stayed in the background");
+
+    server.is_flowing.send_replace(false);
+    tokio::select! {
+        _ = session.0.query(&statement, &[]) => panic!("it did not wait"),
+        () = server.wait_for_event("Snapshot") => {}
+    }
+    assert_eq!(BACKGROUND.metrics().num_alive_tasks(), 1);
+}
+
+#[tokio::test]
+async fn many_indexes_on_a_column_cost_one_pass_over_the_filter() {
+    let session = Server::start().await.session().await;
+    let indexes: String = (0..200).map(|at| format!("CREATE INDEX i{at} ON t (v);")).collect();
+    assert_eq!(session.run(&indexes).await, "");
+    // Each pass builds the text, and 200 of them would pass the limit on work.
+    assert_eq!(session.run("SELECT id FROM t WHERE v > repeat('a', 10000000)").await, "");
+}
+
+#[tokio::test]
+async fn comparing_decimals_or_expressions_and_making_a_jsonb_count_as_work() {
+    let session = Server::start().await.session().await;
+    let number = "(repeat('7', 999) || '.' || repeat('3', 999))::numeric";
+    let numbers =
+        format!("{number} a, ARRAY(SELECT (SELECT {number}) FROM generate_series(1, 20000)) b");
+    let column = format!("'{}' a,", "x".repeat(10_000));
+    // This leaves less than a tenth of the work that a row may do.
+    let work = " + octet_length(repeat('a', 50000000))::bigint".repeat(10);
+    for sql in [
+        format!("SELECT false{} FROM (SELECT {numbers}) s", " OR a <> ANY(b)".repeat(20)),
+        format!("SELECT {} 1 ORDER BY a{}", column.repeat(100), ",a".repeat(1500)),
+        format!("SELECT 0{work}, ('[' || repeat('0,', 1500000) || '0]')::jsonb IS NULL"),
+    ] {
+        assert_eq!(session.run(&sql).await, "54000", "{}", &sql[..20]);
+    }
+}
+
+#[tokio::test]
+async fn long_decimals_of_different_scales_compare_by_value() {
+    let session = Server::start().await.session().await;
+    let long = "7".repeat(100);
+    let sql = format!(
+        "SELECT {long}.5 = {long}.500, {long}.5 < {long}.501, -{long}.5 < -{long}.501, 0.1 < {long}"
+    );
+    assert_eq!(session.run(&sql).await, "t t f t");
 }
 
 /// If it yielded with a row in hand, every session could hold a large one that nothing had charged.
