@@ -4,6 +4,7 @@
 //! all that the database relies on (see `consensus/member/rejoin.rs`). For a shard, that is the
 //! backfill and the marks of every commit up to a fresh snapshot, which is also what a replica must
 //! have before it answers, and the marks of the commits that are on their way to the database's log.
+//! For a generation that is being built, it is whatever a commit or the builder was told is durable.
 //! The link sends the shard's other changes again, unless the shard acknowledges them anew. For the
 //! map, it is every change that the stores have heard of, and every generation that serves an index.
 

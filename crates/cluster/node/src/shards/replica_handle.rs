@@ -114,7 +114,7 @@ impl ReplicaHandle {
         let (request, forecast) = oneshot::channel();
         self.forecasts.send(request).await.ok()?;
         let (applied, mut forecast) = forecast.await.ok()?;
-        // The database relies on nothing of a generation that is still being built.
+        // No snapshot needs a generation that is still being built, but its builder relies on it.
         let is_serving = testimony.generations().any(|it| it == self.shard.generation);
         while is_serving && forecast.cursor().position < testimony.fresh.snapshot.position {
             let reply = database.read_feed(forecast.cursor(), Some(vec![self.shard])).await;
@@ -125,9 +125,8 @@ impl ReplicaHandle {
             if let Some(batch) = entry.and_then(|entry| postcard::from_bytes(&entry.data).ok()) {
                 forecast.apply(batch);
             }
-            let is_enough = !is_serving
-                || (forecast.is_caught_up()
-                    && relied_on.mark.is_none_or(|(of, mark)| forecast.has_reached(of, mark)));
+            let is_enough = (!is_serving || forecast.is_caught_up())
+                && relied_on.mark.is_none_or(|(of, mark)| forecast.has_reached(of, mark));
             is_enough.then(|| map.member_nodes(ReplicaGroup::Shard(self.shard)))
         };
         self.group.attest(challenge, applied, judge).await;
