@@ -4,7 +4,7 @@
 //!
 //! - it lacks changes that its stream can no longer send;
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
-//! - it has no leader, most of its replicas have failed, and the sound ones are stuck behind those;
+//! - it has no leader, and its sound replicas are stuck behind some that have failed;
 //! - it has no leader, and waits for nodes that the cluster map has given up.
 //!
 //! A node that is merely silent may come back with a sound replica, so it is waited for until the
@@ -50,6 +50,13 @@ enum ReplicaCondition {
     Unknown,
     /// The map has given its node up.
     Gone,
+}
+
+/// How far a replica has got in the feed. The two differ while a commit waits for its changes.
+#[derive(Clone, Copy, Default)]
+struct FeedProgress {
+    applied: Position,
+    received: Position,
 }
 
 #[derive(PartialEq, Eq, Debug)]
@@ -135,16 +142,18 @@ impl<'a> NodePoll<'a> {
             nodes.iter().map(|&node| self.condition(shard, node, backfill_end)).collect();
         let leads = |node| self.replica(shard, node).is_some_and(|report| report.group.leading);
         let has_leader = self.map.member_nodes(group).into_iter().any(leads);
-        let positions = |wanted| -> Vec<_> {
-            let nodes = nodes.iter().zip(&replicas).filter(|(_, condition)| **condition == wanted);
-            nodes.filter_map(|(&node, _)| Some(self.replica(shard, node)?.position)).collect()
-        };
         match judge(&replicas, has_leader) {
-            ShardVerdict::MayServe if !has_leader => judge_refill(
-                &positions(ReplicaCondition::Sound),
-                &positions(ReplicaCondition::Failed),
-                nodes.len(),
-            ),
+            ShardVerdict::MayServe if !has_leader => {
+                let progress = |node| {
+                    let report = self.replica(shard, node)?;
+                    Some(FeedProgress {
+                        applied: report.position,
+                        received: report.received.position,
+                    })
+                };
+                let progress = nodes.iter().map(|&node| progress(node).unwrap_or_default());
+                judge_refill(&Vec::from_iter(replicas.into_iter().zip(progress)))
+            }
             verdict => verdict,
         }
     }
@@ -216,14 +225,23 @@ fn judge(replicas: &[ReplicaCondition], has_leader: bool) -> ShardVerdict {
     }
 }
 
-/// Judges a shard that has no leader by the positions of its sound and its failed replicas.
+/// Judges a shard that has no leader by comparing its sound replicas with those that have failed.
 ///
-/// A replica that has not reached the commit at which the others failed may only seem sound. If the
-/// fault is in the stream, they fail again after each copy of it, and so never elect a leader that
-/// could take it as far.
-fn judge_refill(sound: &[Position], failed: &[Position], replicas: usize) -> ShardVerdict {
-    match sound.iter().max() {
-        Some(best) if failed.len() > replicas / 2 && failed.iter().all(|at| best < at) => {
+/// A replica that has not passed the commit at which the others failed may only seem sound. If the
+/// fault is in the stream, they fail again after each copy of it. A failed replica neither votes nor
+/// leads, and even one can block every election, by having the longest log.
+fn judge_refill(replicas: &[(ReplicaCondition, FeedProgress)]) -> ShardVerdict {
+    let with = |wanted| replicas.iter().filter(move |it| it.0 == wanted).map(|it| it.1);
+    let (sound, failed) = (with(ReplicaCondition::Sound), with(ReplicaCondition::Failed));
+    let Some(first_failure) = failed.clone().map(|it| it.applied).min() else {
+        return ShardVerdict::MayServe;
+    };
+    // A replica that lacks a commit's changes stops just before it, whether it fails or waits.
+    let is_stuck = |it: FeedProgress| it.applied <= first_failure && it.applied < it.received;
+    let may_get_help =
+        with(ReplicaCondition::Unknown).count() > 0 && failed.count() <= replicas.len() / 2;
+    match sound.clone().map(|it| it.applied).max() {
+        Some(best) if !may_get_help && sound.clone().all(is_stuck) => {
             ShardVerdict::Stalled("has failed, but for replicas that are stuck behind", best.0)
         }
         _ => ShardVerdict::MayServe,
@@ -260,12 +278,32 @@ mod tests {
         assert_eq!(verdict(&[Sound, Sound, Gone, Gone], true), "may serve");
     }
 
+    /// Judges replicas that have applied the feed up to these positions, and received it up to 900.
+    fn refill(replicas: &[(ReplicaCondition, u64)]) -> ShardVerdict {
+        let progress = |at| FeedProgress { applied: Position(at), received: Position(900) };
+        judge_refill(&Vec::from_iter(replicas.iter().map(|&(it, at)| (it, progress(at)))))
+    }
+
     #[test]
     fn a_sound_replica_that_is_behind_a_failed_majority_must_make_progress() {
-        let [early, late] = [Position(5), Position(500)];
-        assert!(matches!(judge_refill(&[early], &[late, late], 3), ShardVerdict::Stalled(_, 5)));
-        assert_eq!(judge_refill(&[late], &[early, late], 3), ShardVerdict::MayServe);
-        assert_eq!(judge_refill(&[early], &[late], 3), ShardVerdict::MayServe);
+        let verdict = refill(&[(Sound, 5), (Failed, 500), (Failed, 500)]);
+        assert!(matches!(verdict, ShardVerdict::Stalled(_, 5)));
+        assert_eq!(refill(&[(Sound, 500), (Failed, 5), (Failed, 500)]), ShardVerdict::MayServe);
+        assert_eq!(refill(&[(Sound, 5), (Failed, 500), (Unknown, 0)]), ShardVerdict::MayServe);
+    }
+
+    #[test]
+    fn so_must_one_that_waits_for_the_very_commit_at_which_others_failed() {
+        for replicas in [
+            &[(Sound, 5), (Failed, 5), (Failed, 5)][..],
+            &[(Sound, 5), (Failed, 5)],
+            &[(Sound, 5), (Sound, 5), (Failed, 5)],
+        ] {
+            assert!(matches!(refill(replicas), ShardVerdict::Stalled(_, 5)));
+        }
+        // This one has all that it has heard of, so a copy of it will help.
+        assert_eq!(refill(&[(Sound, 900), (Failed, 900), (Failed, 900)]), ShardVerdict::MayServe);
+        assert_eq!(refill(&[(Sound, 5), (Sound, 5), (Unusable, 5)]), ShardVerdict::MayServe);
     }
 
     #[test]
