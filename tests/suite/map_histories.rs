@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, wait_for};
 
-use crate::sample_table::{self, expect_prices, reprice};
+use crate::sample_table::{self, expect_prices, expect_state, reprice};
 
 const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
 
@@ -88,23 +88,85 @@ fn one_of_two_nodes_gives_up_a_disk_from_before_a_restore() -> Result<()> {
 fn a_disk_from_when_a_node_was_the_only_voter_catches_up() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
     let alone = back_up(&cluster, "node-1")?;
-    for _ in 0..2 {
-        let name = cluster.spare_node(None)?;
-        cluster.restart(&name)?;
-    }
-    wait_for("three voters", || {
-        let status = cluster.status()?;
-        let voters = status["nodes"].as_array().into_iter().flatten();
-        let voters = voters.filter(|node| !node["group"].is_null()).count();
-        ensure!(voters == 3 && status["settled"] == true, "{status}");
-        Ok(())
-    })?;
-    sample_table::create(&cluster, 2)?;
-    cluster.wait_for_green()?;
+    grow_and_index(&mut cluster, 3)?;
 
     restart(&cluster, &["node-1"], |name| restore(&cluster, name, &alone))?;
     expect_service(&cluster, 1)?;
     rebuild(&cluster)
+}
+
+#[test]
+fn such_a_disk_costs_no_index_although_no_other_node_is_up() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
+    // Its shards have one voter too, and lack a commit.
+    sample_table::create(&cluster, 1)?;
+    let alone = back_up(&cluster, "node-1")?;
+    grow(&mut cluster, 2)?;
+    expect_service(&cluster, 1)?;
+
+    cluster.kill("node-2")?;
+    restart(&cluster, &["node-1"], |name| restore(&cluster, name, &alone))?;
+    wait_for("the first node to list the second", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        ensure!(status["nodes"][1]["name"] == "node-2", "{status}");
+        Ok(())
+    })?;
+    // The shards must not take a commit with one of their two voters.
+    expect_state(cluster.sql()?.run("UPDATE shop SET price = 0"), "57014")?;
+    cluster.restart("node-2")?;
+    expect_service(&cluster, 2)
+}
+
+/// The live map has no majority without the first node, which leads a map of its own.
+#[test]
+fn an_only_voter_of_another_history_gives_way_to_one_node_and_the_store() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let alone = back_up(&cluster, "node-1")?;
+    restart(&cluster, &["store-1", "node-1"], |name| cluster.wipe(name))?;
+    grow_and_index(&mut cluster, 2)?;
+
+    restart(&cluster, &["node-1"], |name| restore(&cluster, name, &alone))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_node_gives_way_to_an_only_voter_that_the_store_follows() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    sample_table::create(&cluster, 1)?;
+    let first = ["store-1", "node-1"];
+    restart(&cluster, &first, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    grow(&mut cluster, 2)?;
+
+    cluster.kill("node-2")?;
+    restart(&cluster, &first, |name| restore(&cluster, name, &backup(&cluster, name)))?;
+    wait_for("a rebuild", || cluster.sql()?.run("SELECT snapdex.rebuild_index('shop')"))?;
+    cluster.restart("node-2")?;
+    wait_for_voters(&cluster, 2)?;
+    expect_service(&cluster, 1)
+}
+
+fn grow_and_index(cluster: &mut Cluster, nodes: usize) -> Result<()> {
+    grow(cluster, nodes)?;
+    sample_table::create(cluster, nodes as u16 - 1)?;
+    cluster.wait_for_green()
+}
+
+fn grow(cluster: &mut Cluster, nodes: usize) -> Result<()> {
+    for _ in 1..nodes {
+        let name = cluster.spare_node(None)?;
+        cluster.restart(&name)?;
+    }
+    wait_for_voters(cluster, nodes)
+}
+
+fn wait_for_voters(cluster: &Cluster, wanted: usize) -> Result<()> {
+    wait_for("every node to be a voter", || {
+        let status = cluster.status()?;
+        let voters = status["nodes"].as_array().into_iter().flatten();
+        let voters = voters.filter(|node| !node["group"].is_null()).count();
+        ensure!(voters == wanted && status["settled"] == true, "{status}");
+        Ok(())
+    })
 }
 
 /// Waits until commits go on, every node answers with them, and health is green.

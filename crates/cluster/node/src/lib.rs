@@ -38,7 +38,7 @@ use snapdex_disk::DiskMonitor;
 use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::failure_detector::FailureDetector;
 use snapdex_protocol::maintenance::VouchForSurvivors;
-use snapdex_protocol::map::NodeInfo;
+use snapdex_protocol::map::{NodeInfo, ReplicaGroup};
 use snapdex_protocol::{Cluster, ClusterIdentity, DataFolder, Network, Router, bind};
 use snapdex_runtime::priority::Priority;
 use tokio::net::TcpListener;
@@ -232,6 +232,7 @@ async fn serve(
     let replicas = replica_runtime(resources.cores)?;
     let following_map = discovery.saved.clone();
     let following_feed = node.clone();
+    let opening = node.clone();
     let keeping = node.clone();
     let refounding = node.clone();
     let bookmark_path = folder.path().join(feed_bookmark::FILE);
@@ -244,9 +245,10 @@ async fn serve(
         Ok(())
     };
     parts.spawn(executor.spawn(serving_http));
-    parts.spawn(
-        async move { shards.follow(&following_map, &shards_witness, replicas.handle()).await },
-    );
+    parts.spawn(async move {
+        opening.map_voter.check_map_if_alone(|group| group != ReplicaGroup::Map).await;
+        shards.follow(&following_map, &shards_witness, replicas.handle()).await
+    });
     parts.spawn(async move {
         let Node { shards, coordinator, metrics, .. } = &*following_feed;
         tokio::join!(

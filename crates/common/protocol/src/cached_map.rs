@@ -12,7 +12,7 @@
 //! | a map that descends from it | a hint |
 //! | a map of another history that most of that map's voters hold | a hint |
 //! | a map of another history that a peer has had confirmed, if the copy is only a hint | a hint |
-//! | a store's map of another history, if the copy is a hint that its voters have long been split over | a hint |
+//! | a store's map of another history, if the copy is a hint that its voters have long been split over, or an only voter's that others dispute | a hint |
 //!
 //! The last three let a voter with an old disk find the group that cannot elect a leader without it.
 
@@ -91,9 +91,12 @@ impl CachedMap {
         });
     }
 
-    /// Takes `map` as a hint, if the copy is still the hint `abandoned`.
+    /// Takes `map` as a hint, if the copy is still `abandoned`, and at most its only voter has
+    /// confirmed that.
     pub fn give_way(&self, abandoned: MapId, map: &Arc<ClusterMap>) -> bool {
-        self.replace_if(map, false, |held, is_confirmed| held.id() == abandoned && !is_confirmed)
+        self.replace_if(map, false, |held, is_confirmed| {
+            held.id() == abandoned && (!is_confirmed || held.map_voters.len() == 1)
+        })
     }
 
     /// Replaces the copy unconditionally.

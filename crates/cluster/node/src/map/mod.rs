@@ -138,6 +138,7 @@ impl MapVoter {
     pub async fn follow(&self, witness: &Witness) -> Result<()> {
         let maps = &self.discovery.saved;
         let is_mine = |map: &ClusterMap| map.member_nodes(ReplicaGroup::Map).contains(&self.me);
+        self.check_map_if_alone(|group| group == ReplicaGroup::Map).await;
         let (mut map, _) = maps.wait_for(|map, is_confirmed| is_confirmed || is_mine(map)).await;
         loop {
             if let Some(old) =

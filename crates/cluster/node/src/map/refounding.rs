@@ -18,7 +18,8 @@
 //! that could attest (see `consensus/member/rejoin.rs`).
 //!
 //! A new group does not help if the voters hold maps of several histories, and none has a majority.
-//! The database chooses then: those nodes first take a store's map.
+//! The database chooses then: those nodes first take a store's map. It also has the last word over an
+//! only voter, which is a majority by itself however old its disk is.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ use tokio::time::sleep;
 use super::MapVoter;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An election among voters that are all up takes a second or two. Polls are counted, and not time,
 /// so that a pause of this process is no evidence.
@@ -67,15 +69,38 @@ impl MapVoter {
         }
     }
 
-    /// Takes a store's map whenever this node's own has long been left without a majority. It never
-    /// returns.
+    /// If this node's map has it as the only voter of a group for which `is_starting` holds, waits
+    /// until that map has been brought up to date and saved. The group may have gained voters since
+    /// this disk was written, and an election now would begin a second history.
+    pub async fn check_map_if_alone(&self, is_starting: fn(ReplicaGroup) -> bool) {
+        let NodeDiscovery { map: copy, saved, .. } = &self.discovery;
+        let is_alone = |map: &ClusterMap| {
+            map.memberships.iter().any(|(&group, it)| is_starting(group) && it.voters == [self.me])
+        };
+        if !is_alone(&saved.get()) {
+            return;
+        }
+        let asking_stores = async {
+            while !self.take_latest_copy(&[]).await {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            () = asking_stores => {}
+            _ = copy.wait_for(|map, is_confirmed| is_confirmed || !is_alone(map)) => {}
+        }
+        saved.wait_for(|map, _| map.id() == copy.get().id()).await;
+    }
+
+    /// Takes a store's map whenever this node's own has long been outvoted. It never returns.
     pub async fn give_way_when_split(&self) {
         let copy = &self.discovery.map;
         let mut polls = 0;
         loop {
             sleep(POLL_INTERVAL).await;
             let (map, is_confirmed) = copy.get_with_confirmation();
-            let rival = if is_confirmed { None } else { self.stores_rival_of(&map).await };
+            let is_backed = is_confirmed && !self.is_only_voter(&map);
+            let rival = if is_backed { None } else { self.stores_rival_of(&map).await };
             polls = if rival.is_some() { polls + 1 } else { 0 };
             if polls >= LEADERLESS_POLLS && rival.is_some_and(|it| copy.give_way(map.id(), &it)) {
                 tracing::warn!(
@@ -85,19 +110,30 @@ impl MapVoter {
         }
     }
 
-    /// The map of the first store that answers, if that is of another history than `map`, whose
-    /// voters are all up and leaderless, and mostly hold others too.
+    /// The map of the first store that answers, if that is of another history than `map`, and so are
+    /// those of half of the voters of `map`. Against an only voter, one of the rival's is enough.
     async fn stores_rival_of(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
         let network = &self.discovery.network;
         let stores = network.call_all(&network.cluster().stores, &GetMapCopy, POLL_TIMEOUT).await;
         let (_, rival) = stores.into_iter().min_by_key(|&(store, _)| store)?;
-        let voters = map.member_nodes(ReplicaGroup::Map);
-        if !rival.conflicts_with(map) || !self.are_all_up_and_leaderless(&voters).await {
+        if !rival.conflicts_with(map) {
             return None;
         }
-        let copies = network.call_all(&self.members(&voters), &GetMapCopy, POLL_TIMEOUT).await;
+        let voters = map.member_nodes(ReplicaGroup::Map);
+        let asked = if self.is_only_voter(map) {
+            // This node may never have heard of them.
+            rival.nodes().iter().for_each(|node| network.learn_unless_told(node));
+            self.members(&rival.member_nodes(ReplicaGroup::Map))
+        } else {
+            self.members(&voters)
+        };
+        let copies = network.call_all(&asked, &GetMapCopy, POLL_TIMEOUT).await;
         let dissenters = copies.values().filter(|theirs| theirs.conflicts_with(map)).count();
         (2 * dissenters >= voters.len()).then_some(rival)
+    }
+
+    fn is_only_voter(&self, map: &ClusterMap) -> bool {
+        map.map_voters == [self.me]
     }
 
     /// Returns whether every voter and most of the stores have shown their copies.
