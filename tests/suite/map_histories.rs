@@ -145,6 +145,21 @@ fn a_node_gives_way_to_an_only_voter_that_the_store_follows() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+/// The second node's map says that a shard has moved to the third, and none of its replicas knows.
+#[test]
+fn a_shard_whose_replicas_have_all_forgotten_its_move_is_rebuilt() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(2).stores(1).start()?;
+    sample_table::create(&cluster, 1)?;
+    let before = back_up(&cluster, "node-1")?;
+    grow(&mut cluster, 3)?;
+
+    restart(&cluster, &["node-1", "node-3"], |name| match name {
+        "node-1" => restore(&cluster, name, &before),
+        _ => cluster.wipe(name),
+    })?;
+    expect_service(&cluster, 1)
+}
+
 fn grow_and_index(cluster: &mut Cluster, nodes: usize) -> Result<()> {
     grow(cluster, nodes)?;
     sample_table::create(cluster, nodes as u16 - 1)?;
@@ -152,7 +167,7 @@ fn grow_and_index(cluster: &mut Cluster, nodes: usize) -> Result<()> {
 }
 
 fn grow(cluster: &mut Cluster, nodes: usize) -> Result<()> {
-    for _ in 1..nodes {
+    for _ in cluster.nodes().len()..nodes {
         let name = cluster.spare_node(None)?;
         cluster.restart(&name)?;
     }

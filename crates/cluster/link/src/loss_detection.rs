@@ -5,6 +5,7 @@
 //! - it lacks changes that its stream can no longer send;
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
 //! - it has no leader, and its sound replicas are stuck behind some that have failed;
+//! - it has no leader, and no replica has the latest change of its members;
 //! - it has no leader, and waits for nodes that the cluster map has given up.
 //!
 //! A node that is merely silent may come back with a sound replica, so it is waited for until the
@@ -17,7 +18,7 @@ use std::time::Duration;
 use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
 use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup, RosterEntry};
-use snapdex_protocol::status::{DiskState, NodeReport, ReplicaReport};
+use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle, ReplicaReport};
 use tokio::time::Instant;
 
 use crate::Index;
@@ -142,7 +143,14 @@ impl<'a> NodePoll<'a> {
             nodes.iter().map(|&node| self.condition(shard, node, backfill_end)).collect();
         let leads = |node| self.replica(shard, node).is_some_and(|report| report.group.leading);
         let has_leader = self.map.member_nodes(group).into_iter().any(leads);
+        let has_lost_log = |&node: &MemberId| {
+            let obstacle = self.replica(shard, node).and_then(|report| report.group.obstacle);
+            obstacle == Some(RejoinObstacle::MajorityLost)
+        };
         match judge(&replicas, has_leader) {
+            ShardVerdict::MayServe if !has_leader && nodes.iter().any(has_lost_log) => {
+                ShardVerdict::Stalled("has lost the latest change of its members", 0)
+            }
             ShardVerdict::MayServe if !has_leader => {
                 let progress = |node| {
                     let report = self.replica(shard, node)?;

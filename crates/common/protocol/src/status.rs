@@ -304,7 +304,8 @@ pub enum RejoinObstacle {
     Foreign,
     /// Its log and a peer's are of different histories, and it knows of no majority for either.
     RivalHistories,
-    /// So many members have empty or copied folders that commits may have been lost.
+    /// So many members have empty or copied folders that commits may have been lost. In a shard or the
+    /// map, no voter's log reaches the latest change of members.
     MajorityLost,
     /// It leads the stores, and refuses commits, because a node has seen commits that they lack.
     CommitsMissing,

@@ -139,7 +139,9 @@ impl Member {
         } else if self.has_foreign_peer() {
             Some(RejoinObstacle::RivalHistories)
         } else {
-            self.rejoin.may_have_lost_commits().then_some(RejoinObstacle::MajorityLost)
+            let last = self.log_id(self.raft.raft_log.last_index());
+            (self.rejoin.may_have_lost_commits() || self.rejoin.has_lost_membership(last))
+                .then_some(RejoinObstacle::MajorityLost)
         }
     }
 

@@ -301,7 +301,17 @@ impl RejoinState {
         self.poll.as_ref().is_some_and(|poll| poll.by_all().is_some() && poll.is_majority_lost())
     }
 
-    /// Records an operator's decision to go on without those commits. It covers only a loss that
+    /// Whether all have answered, and neither a voter's log nor this member's, which ends at `last`,
+    /// reaches the newest settled membership. No candidate can then get this member's vote.
+    pub fn has_lost_membership(&self, last: LogId) -> bool {
+        self.poll.as_ref().filter(|poll| poll.has_witness).is_some_and(|poll| {
+            let Membership { term, index, .. } = poll.known.settled;
+            let logs = poll.reports().filter(|report| report.is_voter).map(|report| report.last);
+            logs.chain([last]).all(|end| end < LogId { term, index }) && poll.by_all().is_some()
+        })
+    }
+
+    /// Records an operator's decision to go on without lost commits. It covers only a loss that
     /// has been found already.
     pub fn accept_loss(&mut self) {
         if self.may_have_lost_commits() {
