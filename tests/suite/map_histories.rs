@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use snapdex_protocol::MemberId;
 use snapdex_tests::{Cluster, wait_for};
 
 use crate::sample_table::{self, expect_prices, expect_state, reprice};
@@ -84,6 +85,33 @@ fn one_of_two_nodes_gives_up_a_disk_from_before_a_restore() -> Result<()> {
     rebuild(&cluster)
 }
 
+/// Both have just started, and the one with the live map would be the first to give way.
+#[test]
+fn the_store_decides_between_the_maps_of_two_nodes() -> Result<()> {
+    let cluster = Cluster::options().nodes(2).stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    let all = ["store-1", "node-1", "node-2"];
+    let last = NODES[..2].iter().copied().max_by_key(|name| MemberId::of(name)).expect("two nodes");
+    restart(&cluster, &all, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    rebuild(&cluster)?;
+    let abandoned = cluster.dir().join("abandoned");
+    restart(&cluster, &all, |name| {
+        if name == last {
+            copy(&cluster.process(name)?.dir, &abandoned)?;
+        }
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    rebuild(&cluster)?;
+    expect_service(&cluster, 1)?;
+
+    restart(&cluster, &NODES[..2], |name| match name == last {
+        true => restore(&cluster, name, &abandoned),
+        false => Ok(()),
+    })?;
+    expect_service(&cluster, 2)
+}
+
 #[test]
 fn a_disk_from_when_a_node_was_the_only_voter_catches_up() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
@@ -150,8 +178,18 @@ fn a_node_gives_way_to_an_only_voter_that_the_store_follows() -> Result<()> {
 fn a_shard_whose_replicas_have_all_forgotten_its_move_is_rebuilt() -> Result<()> {
     let mut cluster = Cluster::options().nodes(2).stores(1).start()?;
     sample_table::create(&cluster, 1)?;
+    // This saves a checkpoint that the feed is still kept for, so the old replica will seem sound.
+    ensure!(cluster.command(&["cleanup"])?.status.success());
     let before = back_up(&cluster, "node-1")?;
     grow(&mut cluster, 3)?;
+    wait_for("a shard to leave the second node", || {
+        let status = cluster.status()?;
+        let shards = status["indexes"][0]["shards"].as_array().into_iter().flatten();
+        let replicas = shards.flat_map(|shard| shard["replicas"].as_array().into_iter().flatten());
+        let left = replicas.filter(|replica| replica["node"] == "node-2").count();
+        ensure!(left == 2 && status["settled"] == true, "{status}");
+        Ok(())
+    })?;
 
     restart(&cluster, &["node-1", "node-3"], |name| match name {
         "node-1" => restore(&cluster, name, &before),

@@ -201,11 +201,10 @@ impl MapVoter {
                 || (is_confirmed && live.conflicts_with(&own))
                 || (is_left_behind && live.map_voters != [self.me])
         });
-        let network = &self.discovery.network;
         let outcome = tokio::select! {
             biased;
             _ = abandoned => Ok(()),
-            () = raft_group_helpers::wait_to_give_way(&group, ReplicaGroup::Map, self.me, maps, network) => {
+            () = self.wait_to_give_up_log(&group) => {
                 tracing::warn!("this node's log of the map is of another history, so it starts anew");
                 Ok(())
             }

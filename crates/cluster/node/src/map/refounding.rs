@@ -24,6 +24,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdex_consensus::Group;
 use snapdex_protocol::discovery::{GetMapCopy, NodeDiscovery};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
 use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle};
@@ -32,6 +33,7 @@ use snapdex_protocol::{Member, MemberId};
 use tokio::time::sleep;
 
 use super::MapVoter;
+use crate::raft_group_helpers;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -110,15 +112,11 @@ impl MapVoter {
         }
     }
 
-    /// The map of the first store that answers, if that is of another history than `map`, and so are
+    /// The stores' map, if that is of another history than `map`, and so are
     /// those of half of the voters of `map`. Against an only voter, one of the rival's is enough.
     async fn stores_rival_of(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
         let network = &self.discovery.network;
-        let stores = network.call_all(&network.cluster().stores, &GetMapCopy, POLL_TIMEOUT).await;
-        let (_, rival) = stores.into_iter().min_by_key(|&(store, _)| store)?;
-        if !rival.conflicts_with(map) {
-            return None;
-        }
+        let rival = self.stores_map().await.filter(|rival| rival.conflicts_with(map))?;
         let voters = map.member_nodes(ReplicaGroup::Map);
         let asked = if self.is_only_voter(map) {
             // This node may never have heard of them.
@@ -130,6 +128,41 @@ impl MapVoter {
         let copies = network.call_all(&asked, &GetMapCopy, POLL_TIMEOUT).await;
         let dissenters = copies.values().filter(|theirs| theirs.conflicts_with(map)).count();
         (2 * dissenters >= voters.len()).then_some(rival)
+    }
+
+    /// Waits until this node must give up its log of the map. In a tie it lets its turn pass for as
+    /// long as the database may be on its side.
+    pub(super) async fn wait_to_give_up_log(&self, group: &Group) {
+        let NodeDiscovery { saved, network, .. } = &self.discovery;
+        loop {
+            raft_group_helpers::wait_to_give_way(group, ReplicaGroup::Map, self.me, saved, network)
+                .await;
+            let obstacle = || group.status().borrow().obstacle;
+            if obstacle() == Some(RejoinObstacle::Foreign)
+                || (self.should_lose_tie().await == Some(true)
+                    && obstacle() == Some(RejoinObstacle::RivalHistories))
+            {
+                return;
+            }
+        }
+    }
+
+    /// Whether the stores' map conflicts with this node's, or with no voter's. It is `None` if a
+    /// needed member does not answer.
+    async fn should_lose_tie(&self) -> Option<bool> {
+        let NodeDiscovery { map: copy, network, .. } = &self.discovery;
+        let (chosen, own) = (self.stores_map().await?, copy.get());
+        let voters = self.members(&own.target_members(ReplicaGroup::Map));
+        let copies = network.call_all(&voters, &GetMapCopy, POLL_TIMEOUT).await;
+        let is_undisputed = copies.values().all(|theirs| !theirs.conflicts_with(&chosen));
+        (copies.len() == voters.len()).then(|| own.conflicts_with(&chosen) || is_undisputed)
+    }
+
+    /// The map of the first store that answers.
+    async fn stores_map(&self) -> Option<Arc<ClusterMap>> {
+        let network = &self.discovery.network;
+        let stores = network.call_all(&network.cluster().stores, &GetMapCopy, POLL_TIMEOUT).await;
+        stores.into_iter().min_by_key(|&(store, _)| store).map(|(_, map)| map)
     }
 
     fn is_only_voter(&self, map: &ClusterMap) -> bool {
