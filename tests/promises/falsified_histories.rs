@@ -44,6 +44,10 @@ pub fn last(record: &mut RunHistory, kind: impl Fn(&RecordedRead) -> bool) -> &m
     record.reads.iter_mut().rfind(|read| read.reply.is_ok() && kind(read)).unwrap()
 }
 
+pub fn no_index_by_http() -> RequestError {
+    RequestError::Http(404, "index_not_found_exception: no such index [items]".into())
+}
+
 fn answer(read: &mut RecordedRead) -> &mut ReadAnswer {
     read.reply.as_mut().unwrap()
 }
@@ -384,8 +388,8 @@ fn a_large_run_that_never_reached_the_cache() {
 #[test]
 fn an_index_that_is_missing_while_another_takes_over() {
     expect(Promise::Errors, "404", |record| {
-        record.takeovers.push(TimeSpan { from: 0, until: Micros::MAX });
-        last(record, is_fresh).reply = Err(RequestError::Http(404, String::new()));
+        record.takeovers.push(Takeover::within(TimeSpan { from: 0, until: Micros::MAX }));
+        last(record, is_fresh).reply = Err(no_index_by_http());
     });
 }
 

@@ -1,11 +1,12 @@
 //! The promises, checked under faults with fixed seeds. Between them they have every kind of fault
 //! but `IdleThenCrash`, which is slow. Those with PostgreSQL as the database are in [`postgres`], and
-//! those with restores in [`histories`].
+//! those with restores in [`histories`]. Those that change the mapping are in [`rebuilds`].
 //! `docs/promises.md` says how to run others, and what to do with a failure.
 
 mod falsified_histories;
 mod histories;
 mod postgres;
+mod rebuilds;
 
 use std::path::Path;
 

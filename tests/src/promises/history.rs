@@ -46,8 +46,15 @@ pub struct RunHistory {
     pub lags: BTreeMap<Micros, TimeSpan>,
     /// When the index may have been missing, because it was being built again.
     pub rebuilds: Vec<TimeSpan>,
-    /// When a new index may have been taking over from the old, which leaves no gap.
-    pub takeovers: Vec<TimeSpan>,
+    /// Each time that a new index may have taken over from the old, which leaves no gap.
+    pub takeovers: Vec<Takeover>,
+    /// Each time that the index may have got another mapping, in order, and whether it then maps `note`.
+    /// At first it does not.
+    #[serde(default)]
+    pub mappings: Vec<(TimeSpan, bool)>,
+    /// When the cluster was recovering from a restore or a reload, which may end any pin or token.
+    #[serde(default)]
+    pub recoveries: Vec<TimeSpan>,
     /// Each time that the database was taken back, in order. Each begins a history, and the first is 0.
     #[serde(default)]
     pub restores: Vec<Restore>,
@@ -82,6 +89,17 @@ pub struct RunHistory {
     /// What more there is to know if the database was PostgreSQL.
     #[serde(default)]
     pub postgres: Option<PostgresEvents>,
+}
+
+/// A rebuild of the index in place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The new index had certainly been filled by then, so a later snapshot is not older than the rebuild.
+    pub built: Micros,
+    /// It took over at some moment within this.
+    pub commit: TimeSpan,
+    /// Whether its mapping is not the old one's.
+    pub changes_mapping: bool,
 }
 
 /// A restore of the database, or a reload of the whole cluster.
@@ -307,6 +325,9 @@ pub struct HitsPage {
     pub total: u64,
     /// The first rows, and their scores.
     pub hits: Vec<(Row, f64)>,
+    /// How many of them have a `note`, which tells the mapping of the index that gave them.
+    #[serde(default)]
+    pub notes: usize,
     /// The commonest zones, and their counts.
     pub zones: Vec<(String, u64)>,
     /// `sum_other_doc_count` of the zones.
@@ -357,6 +378,13 @@ impl TimeSpan {
     }
 }
 
+impl Takeover {
+    /// One with the same mapping, of which nothing is known but that it happened within `span`.
+    pub fn within(span: TimeSpan) -> Takeover {
+        Takeover { built: span.until, commit: span, changes_mapping: false }
+    }
+}
+
 impl PostgresEvents {
     /// Whether a relay was certainly ended between two moments.
     pub fn has_restarted_between(&self, from: Micros, until: Micros) -> bool {
@@ -370,6 +398,12 @@ impl RequestError {
         matches!(self, RequestError::Sql(code, _) if code == sqlstate)
     }
 
+    /// Whether it says that the index is not there, or not for this snapshot.
+    pub fn is_no_index(&self) -> bool {
+        matches!(self, RequestError::Http(404, why) if why.starts_with("index_not_found_exception"))
+            || self.is("42P01")
+    }
+
     /// Whether it says that the token or the index is not there.
     pub fn is_not_found(&self) -> bool {
         matches!(self, RequestError::Http(404, _)) || self.is("72000") || self.is("42P01")
@@ -380,6 +414,11 @@ impl RunHistory {
     /// The number of the history that the database was in at `moment`.
     pub fn history_at(&self, moment: Micros) -> usize {
         self.restores.partition_point(|restore| restore.at < moment)
+    }
+
+    /// Whether the index maps `note` after the last change of its mapping.
+    pub fn maps_note(&self) -> bool {
+        self.mappings.last().is_some_and(|(_, maps_note)| *maps_note)
     }
 
     /// Whether `read` named a pin.

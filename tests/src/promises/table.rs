@@ -80,6 +80,11 @@ pub fn zone_name(zone: u8) -> String {
     format!("z{zone:02}")
 }
 
+/// The text in the `note` column of every row.
+pub fn note() -> String {
+    "n".repeat(NOTE_BYTES)
+}
+
 /// The statements that make the table, with only its heads in it.
 pub fn create() -> [String; 2] {
     let table = "CREATE TABLE items (id bigint PRIMARY KEY, lane bigint, stamp bigint, \
@@ -89,7 +94,7 @@ pub fn create() -> [String; 2] {
 
 /// An `INSERT` of these rows.
 pub fn insert(rows: impl Iterator<Item = Row>) -> String {
-    let note = "n".repeat(NOTE_BYTES);
+    let note = note();
     let values = rows.map(|Row { id, stamp, amount, zone, title }| {
         let lane = lane_of(id);
         let zone = zone_literal(zone);

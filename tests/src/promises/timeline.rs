@@ -45,7 +45,8 @@ pub fn timeline(title: &str, record: &RunHistory, violations: &[Violation]) -> S
     picture.faults(record);
     picture.processes(record, end);
     picture.spans("no majority", &record.outages);
-    picture.spans("rebuilds", &[&record.rebuilds[..], &record.takeovers].concat());
+    let takeovers = Vec::from_iter(record.takeovers.iter().map(|it| it.commit));
+    picture.spans("rebuilds", &[&record.rebuilds[..], &takeovers].concat());
     picture.clients(record);
     picture.axis(top, end);
     picture.violations(top, end, violations);

@@ -5,6 +5,7 @@
 //! - [`commit_chains`] finds which transactions committed.
 //! - [`commit_order`] checks that each answer shows the right commits.
 //! - [`histories`] applies those two to each history, if the database was restored.
+//! - [`rebuilds`] checks which mapping each answer has, and says who may lose the index.
 //! - [`request_errors`] checks the requests that failed.
 //! - [`postgres`] checks the promises that apply only to PostgreSQL.
 
@@ -16,6 +17,7 @@ mod histories;
 mod model;
 mod postgres;
 mod random_searches;
+mod rebuilds;
 mod request_errors;
 
 use std::fmt;
@@ -78,6 +80,7 @@ pub fn judge(record: &RunHistory) -> Vec<Violation> {
     } else if let Some(chains) = commit_chains::CommitChains::find(record, &model, &mut verdict) {
         commit_order::check(record, &model, &chains, &mut verdict);
     }
+    rebuilds::check(record, &mut verdict);
     request_errors::check(record, &mut verdict);
     record.postgres.iter().for_each(|it| postgres::check(record, it, &mut verdict));
     record.failures.iter().for_each(|failure| verdict.broken(Promise::Recovers, failure));

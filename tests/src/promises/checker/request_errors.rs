@@ -1,10 +1,10 @@
 //! Checks that the cluster refused what it had to refuse and nothing that it had to accept, with the
 //! documented error codes.
 
-use super::{CheckResult, Promise, histories, postgres};
+use super::{CheckResult, Promise, histories, postgres, rebuilds};
 use crate::promises::history::{
-    ReadChannel, RecordedRead, RequestError, RequestKind, RunHistory, TimeSpan, TokenLifetime,
-    Transaction, TransactionOutcome,
+    RecordedRead, RequestError, RequestKind, RunHistory, TokenLifetime, Transaction,
+    TransactionOutcome,
 };
 
 pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
@@ -22,11 +22,9 @@ pub fn check(record: &RunHistory, verdict: &mut CheckResult) {
         }
     }
     for (at, request, refusal) in &record.errors {
-        let rebuilding = record.rebuilds.iter().any(|span| span.contains(*at));
         let no_room = refusal.is("53100") && record.shortages.iter().any(|it| it.contains(*at));
-        let no_index = *request == RequestKind::Pin && refusal.is_not_found() && rebuilding;
         let bad_disk = postgres::blames_the_disk(record, *at, refusal);
-        if !is_documented(*request, refusal) && !no_index && !no_room && !bad_disk {
+        if !is_documented(*request, refusal) && !no_room && !bad_disk {
             verdict.broken_at(Promise::Errors, *at, format!("{request:?} got {refusal:?} at {at}"));
         }
     }
@@ -54,23 +52,12 @@ fn check_read(record: &RunHistory, read: &RecordedRead, verdict: &mut CheckResul
         }
         Ok(_) => {}
         Err(refusal) if postgres::excuses(record, read, refusal) => {}
-        Err(refusal) if refusal.is_not_found() => {
-            let taken = read.snapshot.taken.from;
-            let answered = read.span.until;
-            let meets = |span: &TimeSpan| span.from < answered && taken < span.until;
-            // A takeover leaves only pins and transactions behind.
-            let held = read.token.is_some() || !matches!(read.via, ReadChannel::Http(_));
-            if record.rebuilds.iter().any(meets) || (held && record.takeovers.iter().any(meets)) {
-                return;
-            }
-            match token {
-                Some(token) if !refusal.is("42P01") && !was_open(record, read, token) => {}
-                Some(_) => {
-                    verdict.broken_by(Promise::Tokens, read, format!("{token:?}: {refusal:?}"))
-                }
-                None => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
-            }
-        }
+        Err(refusal) if rebuilds::excuses(record, read, refusal) => {}
+        Err(refusal) if refusal.is_not_found() => match token {
+            Some(token) if !refusal.is("42P01") && !was_open(record, read, token) => {}
+            Some(_) => verdict.broken_by(Promise::Tokens, read, format!("{token:?}: {refusal:?}")),
+            None => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
+        },
         Err(refusal) if is_documented(RequestKind::Statement, refusal) => {}
         Err(refusal) => verdict.broken_by(Promise::Errors, read, format!("{refusal:?}")),
     }

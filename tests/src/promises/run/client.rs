@@ -297,11 +297,10 @@ impl<'a> Client<'a> {
         self.ask(question, lane, via, token, snapshot)
     }
 
-    /// Asks a node for the heads alone, at a fresh snapshot.
-    pub fn read_heads(&mut self) {
+    /// Asks for the heads alone, at a fresh snapshot, and with no other search beside it.
+    pub fn read_heads(&mut self, via: ReadChannel) {
         let shared = self.shared;
         let lane = self.rng.random_range(0..LANES);
-        let via = ReadChannel::Http(self.any_node());
         _ = self.ask(ReadQuery::Heads, lane, via, None, |from| shared.snapshot_since(from));
     }
 
@@ -316,7 +315,8 @@ impl<'a> Client<'a> {
         let search = read_query::search(question, lane);
         let from = self.shared.now();
         // Two requests share a snapshot only by a token, and two calls by being in one statement.
-        let shares = via == ReadChannel::Search || token.is_some();
+        let shares =
+            (via == ReadChannel::Search || token.is_some()) && question != ReadQuery::Heads;
         let extra_search = (shares && self.shared.plan.is_varied())
             .then(|| ExtraSearchAtSnapshot::draw(&mut self.rng));
         let reports = shares && self.shared.plan.has_reports();
@@ -370,7 +370,7 @@ impl<'a> Client<'a> {
         self.read(ReadChannel::Http(node), Some(token), |_| token.snapshot)
     }
 
-    /// A response for each search, or one refusal.
+    /// A response for each search. They are in one statement, so a refusal is of them all.
     fn ask_store(&mut self, searches: &[Value]) -> Vec<Result<Value, RequestError>> {
         let calls = searches.iter().map(|search| format!("snapdex.search('items', '{search}')"));
         match self.try_sql(&format!("SELECT {}", Vec::from_iter(calls).join(", "))) {
@@ -378,7 +378,7 @@ impl<'a> Client<'a> {
                 let cell = |at| reply.rows.first()?.get(at).and_then(|it: &String| it.parse().ok());
                 (0..searches.len()).map(|at| Ok(cell(at).unwrap_or(Value::Null))).collect()
             }
-            Err(refusal) => vec![Err(refusal)],
+            Err(refusal) => vec![Err(refusal); searches.len()],
         }
     }
 

@@ -222,7 +222,10 @@ fn start_readers<'a>(
         start(scope, client(28, HASTY), 10, |client| client.browse());
     }
     if plan.has_reports() {
-        start(scope, client(29, HASTY), 30, |client| client.read_heads());
+        start(scope, client(29, HASTY), 30, |client| {
+            let via = ReadChannel::Http(client.any_node());
+            client.read_heads(via)
+        });
     }
     if plan.has_reports() && plan.keeps_a_pin() {
         let mut pins = Vec::new();

@@ -17,6 +17,8 @@ const FIRST_LASTING_SEED: u64 = 100_000;
 const FIRST_REPORT_SEED: u64 = 200_000;
 /// And those below this, the meaning that they had before there were pipelines and large clusters.
 const FIRST_PIPELINE_SEED: u64 = 300_000;
+/// And those below this, the meaning that they had before a rebuild could change the mapping.
+const FIRST_REMAP_SEED: u64 = 500_000;
 /// More than 12, above which only some nodes lead shards.
 const MANY_NODES: usize = 14;
 
@@ -116,6 +118,8 @@ pub enum Fault {
     LoseNodes,
     /// The index is rebuilt in place with another number of shards, while processes are struck.
     Reshard,
+    /// The same, and the new index maps one column more or one fewer.
+    Remap,
     /// A node joins and another is drained and removed, with other faults in the middle of the moves.
     Drain,
     /// A node joins, and another dies and is removed.
@@ -234,6 +238,11 @@ impl RunPlan {
         self.seed >= FIRST_PIPELINE_SEED && !self.postgres
     }
 
+    /// Whether it draws rebuilds that change the mapping.
+    pub(super) fn has_remaps(&self) -> bool {
+        self.seed >= FIRST_REMAP_SEED
+    }
+
     /// How many rows its bulk lane is filled with at the start, if it is.
     pub(super) fn filling(&self) -> Option<u64> {
         match self.seed % 4 {
@@ -256,6 +265,7 @@ impl RunPlan {
         faults.retain(|fault| self.seed >= FIRST_LASTING_SEED || !lasting.contains(fault));
         faults.retain(|fault| self.has_reports() || *fault != Fault::StalePairingPromise);
         faults.retain(|it| self.seed >= FIRST_PIPELINE_SEED || *it != Fault::RelayedSnapshots);
+        faults.retain(|fault| self.has_remaps() || *fault != Fault::Remap);
         // PostgreSQL's own are in the deck twice, since the others are also run without it.
         let own = Fault::value_variants().iter().filter(|fault| !fault.applies(false));
         faults.extend(own);
@@ -282,19 +292,25 @@ impl RunPlan {
     }
 
     pub(super) fn create_index(&self) -> String {
-        format!("SELECT snapdex.create_index('items', '{}')", self.index_body(self.shards()))
+        format!("SELECT snapdex.create_index('items', '{}')", self.index_body(self.shards(), false))
     }
 
-    pub(super) fn index_body(&self, shards: u64) -> Value {
+    pub(super) fn index_body(&self, shards: u64, maps_note: bool) -> Value {
         let mut settings = json!({"number_of_shards": shards, "number_of_replicas": 2});
         if self.is_routed() {
             settings["routing_column"] = "zone".into();
         }
         let long = json!({"type": "long"});
-        json!({"settings": settings, "mappings": {"properties": {
-            "id": long, "lane": long, "stamp": long, "amount": long,
-            "zone": {"type": "keyword"}, "title": {"type": "text"},
-        }}})
+        let mut properties = json!({"id": long, "lane": long});
+        // It is not the last field, so that others have different numbers in the two mappings.
+        if maps_note {
+            properties["note"] = json!({"type": "keyword"});
+        }
+        properties["stamp"] = long.clone();
+        properties["amount"] = long;
+        properties["zone"] = json!({"type": "keyword"});
+        properties["title"] = json!({"type": "text"});
+        json!({"settings": settings, "mappings": {"properties": properties}})
     }
 
     fn shards(&self) -> u64 {

@@ -10,7 +10,7 @@ use crate::Response;
 use crate::promises::history::{
     HitsPage, NO_SCORE, PartitionChecksum, RandomSearchAnswer, ReadAnswer, ReadQuery, RequestError,
 };
-use crate::promises::table::{LANES, Row, RowPartition, TITLES, head_key};
+use crate::promises::table::{LANES, Row, RowPartition, TITLES, head_key, note};
 
 /// How many hits a search asks for.
 pub const HITS: usize = 6;
@@ -128,9 +128,12 @@ fn parse_page(response: &Value) -> Option<HitsPage> {
         (hit["_id"].as_str()?.parse() == Ok(row.id)).then_some((row, score))
     };
     let zone = |it: &Value| Some((it["key"].as_str()?.to_string(), whole(&it["doc_count"])?));
+    let notes = hits["hits"].as_array()?.iter().filter_map(|hit| hit["_source"].get("note"));
+    let notes: Vec<_> = notes.map(|it| (*it == note()).then_some(())).collect::<Option<_>>()?;
     let page = HitsPage {
         total: whole(&hits["total"]["value"])?,
         hits: each(&hits["hits"], hit)?,
+        notes: notes.len(),
         zones: each(&zones["buckets"], zone)?,
         other_zones: whole(&zones["sum_other_doc_count"])?,
     };

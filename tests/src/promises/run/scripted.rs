@@ -22,7 +22,8 @@ use crate::promises::history::TransactionOutcome::{Aborted, Acknowledged, Died, 
 use crate::promises::history::*;
 use crate::promises::random_search::RandomSearch;
 use crate::promises::table::{
-    EditKind, LANES, Row, RowEdit, RowPartition, Rows, TITLES, ZONES, head_key, lane_of, zone_name,
+    EditKind, LANES, Row, RowEdit, RowPartition, Rows, TITLES, ZONES, head_key, lane_of, note,
+    zone_name,
 };
 
 /// With this many, a history has `Enough`.
@@ -45,6 +46,20 @@ pub fn with_postgres() -> RunHistory {
     script.postgres().restarts.push(RelayRestart { began, gone, back });
     script.postgres().relays = vec![(before, 1), (back, 2)];
     script.play(ROUNDS / 2);
+    script.finish()
+}
+
+/// A history in which a rebuild changes the mapping halfway.
+pub fn with_remap() -> RunHistory {
+    let mut script = Script::new(None);
+    script.play(ROUNDS / 2);
+    let built = script.tick();
+    let commit = script.span();
+    script.record.takeovers.push(Takeover { built, commit, changes_mapping: true });
+    script.record.mappings.push((commit, true));
+    script.mapping = mapping(true);
+    // One round more leaves `Enough` when a test takes an answer away.
+    script.play(ROUNDS / 2 + 1);
     script.finish()
 }
 
@@ -88,18 +103,11 @@ struct Writer {
 
 impl Script {
     fn new(postgres: Option<PostgresEvents>) -> Script {
-        let plan = RunPlan { seed: 0, schedule: FaultSchedule::Listed(vec![]), postgres: false };
-        let numbers = ["id", "lane", "stamp", "amount"].map(|name| (name, ColumnType::BigInt));
-        let texts = ["zone", "title"].map(|name| (name, ColumnType::Text));
-        let columns = numbers.into_iter().chain(texts);
-        let columns =
-            Vec::from_iter(columns.map(|(name, kind)| Column { name: name.into(), kind }));
-        let definition = parse_definition("items", "id", &columns, &plan.index_body(1).to_string());
         Script {
             record: RunHistory { postgres, ..RunHistory::default() },
             rows: (0..LANES).map(|lane| (head_key(lane), Row::head(lane, 0))).collect(),
-            mapping: definition.expect("real runs use this definition").mapping,
-            rng: StdRng::seed_from_u64(plan.seed),
+            mapping: mapping(false),
+            rng: StdRng::seed_from_u64(0),
             now: 0,
         }
     }
@@ -323,6 +331,16 @@ impl Writer {
     }
 }
 
+fn mapping(maps_note: bool) -> Mapping {
+    let plan = RunPlan { seed: 0, schedule: FaultSchedule::Listed(vec![]), postgres: false };
+    let numbers = ["id", "lane", "stamp", "amount"].map(|name| (name, ColumnType::BigInt));
+    let texts = ["zone", "title", "note"].map(|name| (name, ColumnType::Text));
+    let columns = numbers.into_iter().chain(texts);
+    let columns = Vec::from_iter(columns.map(|(name, kind)| Column { name: name.into(), kind }));
+    let body = plan.index_body(1, maps_note).to_string();
+    parse_definition("items", "id", &columns, &body).expect("real runs use this definition").mapping
+}
+
 /// A row as the oracle takes it.
 fn mapped(row: &Row, mapping: &Mapping) -> snapdex_schema::Row {
     let values = mapping.fields.iter().map(|field| match field.name.as_str() {
@@ -331,6 +349,7 @@ fn mapped(row: &Row, mapping: &Mapping) -> snapdex_schema::Row {
         "stamp" => Value::Int(row.stamp as i64),
         "amount" => Value::Int(row.amount as i64),
         "zone" => row.zone.map_or(Value::Null, |zone| Value::Text(zone_name(zone))),
+        "note" => Value::Text(note()),
         _ => Value::Text(TITLES[row.title as usize].into()),
     });
     snapdex_schema::Row { key: Key::Int(row.id as i64), values: values.collect() }

@@ -225,7 +225,7 @@ impl FaultInjector<'_> {
         let others = without(all, &[failing]);
         (0..3).try_for_each(|_| self.gust(&others, all))?;
         let recovered = self.set_disk(failing, DiskBehavior::Sound).and_then(|()| self.recover());
-        if stores.contains(&failing) {
+        if stores.contains(&failing) && !matches!(disk, DiskBehavior::SyncFails) {
             self.shared.record().shortages.push(self.shared.since(from));
         }
         recovered

@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{FaultInjector, copy_folder, names};
-use crate::promises::history::{Restore, TimeSpan, TransactionOutcome};
+use crate::promises::history::{Restore, Takeover, TimeSpan, TransactionOutcome};
 use crate::promises::run::client::Client;
 use crate::promises::run::{BULK_LANE, Fault, build_index, postgres_maintenance};
 use crate::promises::table;
@@ -35,6 +35,7 @@ struct Backup {
     nodes: Vec<SavedFolder>,
     /// Whether `pg_basebackup` made it. It then has only the folder `data`, without the relay's slot.
     is_base_backup: bool,
+    maps_note: bool,
 }
 
 #[derive(Clone)]
@@ -54,7 +55,8 @@ impl FaultInjector<'_> {
         use Fault::*;
         let mut afterwards = [EarlierFolder, EarlierFolder, EarlierFolder, KillLeader];
         afterwards[1..].shuffle(&mut self.rng);
-        let meanwhile = self.pick(&[KillLeader, KillAll, Reshard, Rebuild]);
+        let in_place = if self.shared.plan.has_remaps() { Remap } else { Reshard };
+        let meanwhile = self.pick(&[KillLeader, KillAll, in_place, Rebuild]);
         [&[Backup, meanwhile, step_back], &afterwards[..]].concat()
     }
 
@@ -79,7 +81,14 @@ impl FaultInjector<'_> {
         }
         let made = self.shared.since(from);
         let nodes = self.copy_running_nodes()?;
-        self.archive.backups.push(Backup { made, stores: copies, nodes, is_base_backup });
+        let maps_note = self.shared.record().maps_note();
+        self.archive.backups.push(Backup {
+            made,
+            stores: copies,
+            nodes,
+            is_base_backup,
+            maps_note,
+        });
         Ok(())
     }
 
@@ -120,7 +129,11 @@ impl FaultInjector<'_> {
             }
             self.recover()
         });
-        shared.record().takeovers.push(shared.since(from));
+        let span = shared.since(from);
+        let mut record = shared.record();
+        record.recoveries.push(span);
+        record.takeovers.push(Takeover::within(span));
+        record.mappings.push((span, backup.maps_note));
         recovered
     }
 
@@ -139,7 +152,11 @@ impl FaultInjector<'_> {
         all.iter().try_for_each(|name| self.save(name, true).map(drop))?;
         shared.record().restores.push(Restore { backup: None, at: shared.now() });
         let loaded = self.restart_slowly(&all).and_then(|()| self.load());
-        shared.record().rebuilds.push(shared.since(from));
+        let span = shared.since(from);
+        let mut record = shared.record();
+        record.recoveries.push(span);
+        record.rebuilds.push(span);
+        record.mappings.push((span, false));
         shared.indexed.store(true, Ordering::SeqCst);
         loaded
     }

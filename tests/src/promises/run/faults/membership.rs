@@ -4,6 +4,7 @@
 //! which is the next one's spare, so nodes come back under old names, some with their old folders.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Instant;
 
@@ -12,14 +13,15 @@ use rand::RngExt;
 use serde_json::{Value, json};
 
 use super::{FaultInjector, without};
-use crate::promises::history::{Micros, TimeSpan};
-use crate::promises::run::client::Client;
+use crate::promises::history::{Micros, ReadChannel, Takeover, TimeSpan};
+use crate::promises::run::client::{Client, SharedRunState};
 use crate::promises::run::{Fault, HASTY, PROBE, PROBE_LANE};
 use crate::{TIMEOUT, wait_for};
 
 const USUAL_COPY_RATE: u64 = 100 << 20;
 /// Slow enough that a fault can fall in the middle of a copy.
 const SLOW_COPY_RATE: u64 = 64 << 10;
+const LONE_SEARCHERS: u64 = 3;
 
 impl<'a> FaultInjector<'a> {
     pub(super) fn swap_nodes(&mut self, fault: Fault) -> Result<()> {
@@ -109,31 +111,47 @@ impl<'a> FaultInjector<'a> {
     pub(super) fn rebuild_by_command(&self, from: Micros) -> Result<()> {
         let rebuilt =
             wait_for("`snapdex rebuild` to succeed", || self.shared.command(&["rebuild", "items"]));
-        self.shared.record().takeovers.push(self.shared.since(from));
+        self.shared.record().takeovers.push(Takeover::within(self.shared.since(from)));
         rebuilt
     }
 
-    pub(super) fn reshard(&mut self) -> Result<()> {
+    /// Rebuilds the index in a transaction that commits a little later. So some snapshots are known to be
+    /// no older than the rebuild, although they are from before the takeover.
+    pub(super) fn rebuild_in_place(&mut self, fault: Fault) -> Result<()> {
         let shared = self.shared;
         let shards = self.pick(&[1, 2, 3, 5]);
         let victim = self.aim()?;
-        let call =
-            format!("SELECT snapdex.rebuild_index('items', '{}')", shared.plan.index_body(shards));
+        let changes_mapping = fault == Fault::Remap;
+        let maps_note = shared.record().maps_note() != changes_mapping;
+        let body = shared.plan.index_body(shards, maps_note);
+        let build = format!("BEGIN; SELECT snapdex.rebuild_index('items', '{body}')");
         let mut builder = Client::new(shared, self.rng.random(), TIMEOUT);
-        let from = shared.now();
-        self.note(Fault::Reshard, &[&format!("to {shards} shards")]);
+        let mut built = Micros::MAX;
+        let mut first_commit = Micros::MAX;
+        let attempt = || {
+            builder.session = None;
+            ensure!(builder.connect(), "no store gives a session");
+            builder.try_sql(&build).map_err(|refusal| anyhow!("{refusal:?}"))?;
+            built = shared.now();
+            builder.think(1000);
+            // An attempt that seems to have failed may still have committed.
+            first_commit = first_commit.min(shared.now());
+            builder.try_sql("COMMIT").map(drop).map_err(|refusal| anyhow!("{refusal:?}"))
+        };
+        self.note(fault, &[&format!("to {shards} shards")]);
         let rebuilt = thread::scope(|scope| {
-            let rebuilt = scope.spawn(move || {
-                wait_for("the index to be rebuilt", || {
-                    ensure!(builder.connect(), "no store gives a session");
-                    builder.try_sql(&call).map(drop).map_err(|refusal| anyhow!("{refusal:?}"))
-                })
+            let rebuilt = scope.spawn(|| {
+                let rebuild = || (wait_for("the index to be rebuilt", attempt), shared.now());
+                search_alone_during(shared, rebuild)
             });
             self.idle(500);
             self.gust(&[victim], &self.members())?;
-            rebuilt.join().ok().context("the builder panicked")?
+            rebuilt.join().ok().context("the builder panicked")
         });
-        shared.record().takeovers.push(shared.since(from));
+        let (rebuilt, until) = rebuilt.unwrap_or_else(|failure| (Err(failure), shared.now()));
+        let commit = TimeSpan { from: first_commit.min(until), until };
+        shared.record().takeovers.push(Takeover { built, commit, changes_mapping });
+        shared.record().mappings.push((commit, maps_note));
         rebuilt
     }
 
@@ -233,4 +251,25 @@ impl<'a> FaultInjector<'a> {
         let nodes = status["nodes"].as_array().context("the status has no nodes")?;
         Ok(nodes.iter().find(|node| node["name"] == name).cloned().unwrap_or_default())
     }
+}
+
+/// Does `work` while some clients send one lone search in SQL after another, so that a takeover overtakes some.
+fn search_alone_during<T>(shared: &SharedRunState, work: impl FnOnce() -> T) -> T {
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        for seed in 0..LONE_SEARCHERS {
+            scope.spawn(move || {
+                let mut client = Client::new(shared, seed, HASTY);
+                while !is_over.load(Ordering::SeqCst) {
+                    if client.connect() {
+                        client.read_heads(ReadChannel::Search);
+                    }
+                    client.think(2);
+                }
+            });
+        }
+        let outcome = work();
+        is_over.store(true, Ordering::SeqCst);
+        outcome
+    })
 }

@@ -137,7 +137,7 @@ impl<'a> FaultInjector<'a> {
             Fault::BadDisk => self.bad_disk(),
             Fault::BadDisks => self.bad_disks(&nodes),
             Fault::LoseShard | Fault::LoseNodes => self.lose_every_copy(fault, &nodes),
-            Fault::Reshard => self.reshard(),
+            Fault::Reshard | Fault::Remap => self.rebuild_in_place(fault),
             Fault::Drain | Fault::Remove | Fault::AbandonNode => self.swap_nodes(fault),
             Fault::OnBadNetwork => self.conditions(&all),
             Fault::PileUp => self.pile_up(&nodes, &all),
@@ -339,6 +339,7 @@ impl<'a> FaultInjector<'a> {
             })
         });
         shared.record().rebuilds.push(shared.since(from));
+        shared.record().mappings.push((shared.since(from), false));
         built
     }
 
