@@ -13,6 +13,7 @@ a node that is to leave, that move never ends, and the shard makes no other. Com
 The map and the members that it starts then take the leader's by their usual rule. The rules for voting are unchanged.
 Ordering memberships by their terms would not have helped a group that makes no further change, nor one whose terms have gone back.
 
-**Test.** `a_leader_supersedes_a_membership_that_the_group_has_abandoned`, and `a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows` for placement's model. The consensus simulation's checker now keeps the highest index, as the map does.
+**Test.** `a_leader_supersedes_a_membership_that_the_group_has_abandoned`, and `a_node_has_its_group_supersede_a_membership_that_only_the_map_knows` for the node's part.
+`a_move_ends_once_the_group_has_superseded_an_abandoned_membership` shows that placement needs no more than that; its group is a model, so it passes without the fix. The consensus simulation's checker now keeps the highest index, as the map does.
 
 **Cost.** As many empty entries as were abandoned, at up to 1,024 a tick. The group makes no other change of membership meanwhile.

@@ -1,13 +1,26 @@
 //! The leader's changes to the map, in a real Raft group of one member.
 
-use snapdex_consensus::{Event, Events, StartMode};
-use snapdex_protocol::{Cluster, Member};
+use snapdex_consensus::{Event, Events, Options, StartMode};
+use snapdex_protocol::{Cluster, Member, Membership};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+fn only_node() -> (MemberId, Network) {
+    let node = Member { name: "a".into(), address: "127.0.0.1:1".into() };
+    let me = node.id();
+    let network = Network::new(&Cluster {
+        name: "shop".into(),
+        secret: [7; 32].into(),
+        identity: Default::default(),
+        nodes: vec![node],
+        stores: vec![],
+    });
+    (me, network)
+}
 
 /// Starts the only voter of a map, and waits until it leads.
 async fn only_voter(consensus: &Consensus, network: Network, me: MemberId) -> MapGroupMember {
@@ -47,15 +60,7 @@ async fn apply(mut events: Events, applied: watch::Sender<AppliedMap>) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_is_made_to_the_map_of_one_that_was_proposed_and_given_up() {
     let dir = tempfile::tempdir().unwrap();
-    let node = Member { name: "a".into(), address: "127.0.0.1:1".into() };
-    let me = node.id();
-    let network = Network::new(&Cluster {
-        name: "shop".into(),
-        secret: [7; 32].into(),
-        identity: Default::default(),
-        nodes: vec![node],
-        stores: vec![],
-    });
+    let (me, network) = only_node();
     let consensus = Consensus::open(&dir.path().join("log"), me, network.clone()).unwrap();
     let rounds = async {
         let member = only_voter(&consensus, network, me).await;
@@ -81,4 +86,35 @@ async fn a_change_is_made_to_the_map_of_one_that_was_proposed_and_given_up() {
         }
     };
     timeout(TIMEOUT, rounds).await.unwrap();
+}
+
+/// The map goes by the highest index, so it would never take the group's real membership.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_has_its_group_supersede_a_membership_that_only_the_map_knows() {
+    let dir = tempfile::tempdir().unwrap();
+    let (me, network) = only_node();
+    let options = Options { has_witness: true, ..Options::default() };
+    let consensus = Consensus::open_with(dir.path(), me, network.clone(), options).unwrap();
+    let learner = Member { name: "b".into(), address: String::new() }.id();
+    let abandoned = Membership { index: 74, term: 1, voters: vec![me], learners: vec![learner] };
+    let superseded = async {
+        let MapGroupMember { group, first, .. } = only_voter(&consensus, network, me).await;
+        let mut map = ClusterMap::clone(&first);
+        map.memberships.insert(ReplicaGroup::Map, abandoned.clone());
+        let copy = CachedMap::default();
+        assert!(copy.offer_hint(map.into()));
+        let following = group.clone();
+        tokio::spawn(async move {
+            raft_group_helpers::follow_target_members(&following, ReplicaGroup::Map, me, &copy)
+                .await
+        });
+        loop {
+            match group.progress().await.membership {
+                membership if membership.index > abandoned.index => return membership,
+                _ => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let membership = tokio::time::timeout(TIMEOUT, superseded).await.expect("it is not superseded");
+    assert_eq!(Vec::from_iter(membership.members()), [me]);
 }

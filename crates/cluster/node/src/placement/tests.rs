@@ -254,8 +254,9 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
+/// The group here is a model. That a real one supersedes such a membership is tested with the map.
 #[test]
-fn a_move_ends_although_the_group_has_abandoned_a_membership_that_the_map_knows() {
+fn a_move_ends_once_the_group_has_superseded_an_abandoned_membership() {
     let mut world = SimulatedCluster::new(3, 0);
     world.add_index(1, 3);
     world.add_node();
@@ -478,6 +479,46 @@ fn in_a_large_cluster_few_nodes_lead_and_a_node_that_is_down_changes_none() {
             assert_eq!(leaders(&world), before);
         }
     }
+}
+
+/// Only a node with a replica can lead a shard, so the shares cannot always be equal.
+#[test]
+fn in_a_large_cluster_no_leading_node_has_more_shards_than_it_must() {
+    for (first, nodes, zones, shards) in [
+        (13, 13, 0, 60),
+        (14, 14, 0, 24),
+        (3, 14, 0, 60),
+        (20, 20, 3, 30),
+        (40, 40, 0, 60),
+        (40, 40, 3, 60),
+        (3, 40, 0, 60),
+        (20, 40, 0, 60),
+        (40, 40, 0, 240),
+    ] {
+        let mut world = SimulatedCluster::new(first, zones);
+        world.add_index(shards, 2);
+        (first..nodes).for_each(|_| world.add_node());
+        world.settle();
+        let shards = &world.map.routings[&Generation(1)].shards;
+        let mut led = BTreeMap::<MemberId, usize>::new();
+        shards.iter().for_each(|replica_nodes| *led.entry(replica_nodes[0]).or_default() += 1);
+        let busiest = led.values().copied().max().unwrap();
+        let case = format!("from {first} to {nodes} nodes in {zones} zones: {:?}", led.values());
+        assert_eq!(busiest, least_busiest(shards, &Vec::from_iter(led.keys().copied())), "{case}");
+        let share_of_twelve = shards.len().div_ceil(leader_balance::MAX_LEADING_NODES);
+        assert!(busiest <= share_of_twelve * if zones == 0 { 1 } else { 2 }, "{case}");
+    }
+}
+
+/// The fewest shards that the busiest of `leading` can lead. By Hall's theorem, that is decided by the
+/// set of them that has the most shards for each node which no other can lead.
+fn least_busiest(shards: &[Vec<MemberId>], leading: &[MemberId]) -> usize {
+    let bit = |node| leading.iter().position(|it| it == node).map(|at| 1_u32 << at);
+    let able: Vec<u32> = shards.iter().map(|nodes| nodes.iter().filter_map(bit).sum()).collect();
+    let share = |set: u32| {
+        able.iter().filter(|&able| able & !set == 0).count().div_ceil(set.count_ones() as usize)
+    };
+    (1..1 << leading.len()).map(share).max().unwrap()
 }
 
 #[test]
