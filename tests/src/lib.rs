@@ -36,6 +36,7 @@ pub mod promises;
 pub mod random;
 mod sql;
 mod wait;
+mod watchdog;
 
 pub use self::postgres::again_if_relay_is_lost;
 pub use add_nodes::TWIN_PORTS;

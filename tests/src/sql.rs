@@ -7,6 +7,7 @@ use postgres::{Client, NoTls, SimpleQueryMessage};
 use serde_json::Value;
 
 use crate::finish_scan;
+use crate::watchdog::watched;
 
 /// Rows in PostgreSQL's text form. NULL is `None`.
 pub type Rows = Vec<Vec<Option<String>>>;
@@ -18,12 +19,13 @@ pub struct Sql(Client);
 impl Sql {
     /// Opens a session, given a libpq connection string.
     pub fn connect(connection: &str) -> Result<Sql> {
-        Ok(Sql(Client::connect(connection, NoTls)?))
+        Ok(Sql(watched("a request for a session", || Client::connect(connection, NoTls))?))
     }
 
-    /// Runs statements by the simple protocol, and returns their rows.
+    /// Runs statements by the simple protocol, and returns their rows. If they hang, the test program ends.
     pub fn run(&mut self, statements: &str) -> Result<Rows> {
-        let messages = self.simple_query(statements).with_context(|| excerpt(statements))?;
+        let excerpt = excerpt(statements);
+        let messages = watched(&excerpt, || self.simple_query(statements)).context(excerpt)?;
         let rows = messages.iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => {
                 Some((0..row.len()).map(|at| row.get(at).map(finish_scan).transpose()).collect())

@@ -5,6 +5,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use snapdex_protocol::{FrameKey, Network};
@@ -14,6 +15,8 @@ use snapdex_tests::{Cluster, TIMEOUT, wait_for};
 use super::survives;
 
 const SQL_GREETING: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0u\0\0";
+/// The shortest time limit of any step of a peer's handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[test]
 fn noise_on_every_port() -> Result<()> {
@@ -133,9 +136,15 @@ fn noise_in_peer_frames() -> Result<()> {
         let member = cluster.as_member()?;
         for callee in member.members() {
             let connect = || {
-                // A handshake has a time limit, which a busy machine can exceed.
-                let greeting = || Network::connect_at(&member, &callee.address, Some(callee.id()));
-                let (stream, keys) = wait_for("a handshake", || Ok(runtime.block_on(greeting())?))?;
+                // A busy machine can exceed either side's time limit. The callee then just hangs up.
+                let (stream, keys) = wait_for("a handshake in time", || {
+                    let began = Instant::now();
+                    let greeting = Network::connect_at(&member, &callee.address, Some(callee.id()));
+                    match runtime.block_on(greeting) {
+                        Err(error) if began.elapsed() >= HANDSHAKE_TIMEOUT => Err(error.into()),
+                        outcome => Ok(outcome),
+                    }
+                })??;
                 let stream = stream.into_std()?;
                 stream.set_nonblocking(false)?;
                 anyhow::Ok((stream, keys.sending))
