@@ -10,6 +10,6 @@ The old three formed the shard again, and it took no commit even after the intac
 
 **Fix.** Such a shard is given up, and its index is [rebuilt with no operator](lost-index-is-never-rebuilt.md). The old three can still form a group, as the [limits](../../docs/limits.md#durability) say.
 
-**Test.** No test has this very fault. `a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt` tests that a shard which lacks changes is given up and rebuilt.
+**Test.** `a_shard_that_is_formed_again_by_disks_from_before_a_move_is_rebuilt`.
 
 **Cost.** A rebuild, although one replica was intact.

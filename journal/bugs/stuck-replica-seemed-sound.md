@@ -9,6 +9,7 @@ State: fixed
 
 **Fix.** A shard is also given up if it has no leader, most of its replicas have failed, and every sound one is behind them and has not advanced for 15 s.
 
-**Test.** `a_sound_replica_that_is_behind_a_failed_majority_must_make_progress` covers the rule. The race needs thousands of commits, so no test plays it. By hand, the script stalled in five runs of six without the fix, and in none of five with it.
+**Test.** `a_sound_replica_that_is_behind_a_failed_majority_must_make_progress` covers the rule. `a_shard_whose_only_sound_replica_is_stuck_behind_two_that_failed_is_given_up` brings a real cluster to the same state, by a repeated key.
+The race after a restore needs thousands of commits, so no test plays it. By hand, its script stalled in five runs of six without the fix, and in none of five with it.
 
 **Cost.** If two replicas fail by themselves while the third lags, and copying it takes over 15 s, the index is rebuilt needlessly.

@@ -3,9 +3,9 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use snapdex_tests::{Cluster, wait_for};
+use snapdex_tests::{Cluster, Sql, wait_for};
 
-use crate::map_histories::restart;
+use crate::map_histories::{back_up, expect_service, restart, restore};
 use crate::sample_table::{
     self, expect_error, expect_prices, expect_recovery, expect_stale, expect_state, hold_rebuilds,
     reprice,
@@ -71,6 +71,50 @@ fn a_shard_that_lacks_changes_of_an_earlier_incarnation_is_rebuilt() -> Result<(
     expect_recovery(&cluster, 1)
 }
 
+/// The three cannot tell that the shards have moved on. They form them again, without the latest changes.
+#[test]
+fn a_shard_that_is_formed_again_by_disks_from_before_a_move_is_rebuilt() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 2)?;
+    let restored = ["node-1", "node-2"];
+    let backups = [back_up(&cluster, restored[0])?, back_up(&cluster, restored[1])?];
+    let newcomer = cluster.spare_node(None)?;
+    cluster.kill("node-3")?;
+    cluster.restart(&newcomer)?;
+    let place = |seconds: u64| {
+        let settings = json!({"replace_after_seconds": seconds}).to_string();
+        wait_for("a setting", || cluster.http(0).request("PUT", "/_placement", &settings)?.ok())
+    };
+    place(2)?;
+    wait_for("the node to be replaced", || {
+        let status = cluster.status()?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        let is_replaced = nodes.any(|node| node["name"] == "node-3" && node["replicas"] == 0);
+        ensure!(is_replaced && status["settled"] == true, "{status}");
+        Ok(())
+    })?;
+    place(300)?;
+    reprice(&cluster, 1)?;
+    // The next incarnation cannot send those changes again.
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+
+    cluster.pause(&newcomer)?;
+    restart(&cluster, &restored, |name| {
+        restore(&cluster, name, &backups[usize::from(name == restored[1])])
+    })?;
+    cluster.restart("node-3")?;
+    wait_for("the old three to elect a leader", || {
+        let status = cluster.status()?;
+        let mut shards = status["indexes"][0]["shards"].as_array().into_iter().flatten();
+        let has_leader = shards.any(|shard| shard["leader"].is_string());
+        ensure!(has_leader || !cluster.automatic_rebuilds().is_empty(), "{status}");
+        Ok(())
+    })?;
+    cluster.resume(&newcomer)?;
+    expect_service(&cluster, 2)?;
+    cluster.verify("shop")
+}
+
 /// Both replicas are intact, but neither can lead without a log that reaches its checkpoint.
 #[test]
 fn a_shard_whose_logs_are_all_lost_is_rebuilt() -> Result<()> {
@@ -132,16 +176,7 @@ fn a_shard_without_a_majority_is_waited_for_until_its_nodes_are_given_up() -> Re
 #[test]
 fn a_table_with_a_repeated_key_can_be_written_while_its_index_is_stale() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
-    let mut sql = cluster.sql()?;
-    sql.run("CREATE COLLATION words (provider = icu, locale = 'en')")?;
-    sql.run("CREATE TABLE shop (id text COLLATE words PRIMARY KEY, title text, price bigint)")?;
-    sql.run("INSERT INTO shop SELECT unnest('{aa, aal, b, c, d, e, f, g, h}'::text[]), 'old', 1")?;
-    let body = json!({"mappings": {"properties": sample_table::fields()}});
-    sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
-    // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
-    sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;
-    let mut sql = cluster.sql()?;
-    sql.run("INSERT INTO shop VALUES ('aa', 'new', 2), ('aal', 'new', 2)")?;
+    let mut sql = repeat_keys(&cluster)?;
 
     sql.run("BEGIN; DELETE FROM shop WHERE id || title = 'aaold'")?;
     expect_state(sql.search("shop", "{}"), "22023")?;
@@ -154,6 +189,43 @@ fn a_table_with_a_repeated_key_can_be_written_while_its_index_is_stale() -> Resu
     sql.run("REINDEX TABLE shop")?;
     cluster.wait_for_green()?;
     cluster.verify("shop")
+}
+
+/// The third never gets the changes of the commit at which the others have failed, so it seems sound.
+#[test]
+fn a_shard_whose_only_sound_replica_is_stuck_behind_two_that_failed_is_given_up() -> Result<()> {
+    let cluster = Cluster::options().postgres().start()?;
+    let mut sql = repeat_keys(&cluster)?;
+    cluster.wait_for_green()?;
+    cluster.kill("node-3")?;
+    sql.run("DELETE FROM shop WHERE id || title = 'aaold'")?;
+    // If the database notices them before the third is back, it gives the shard up by another rule.
+    wait_for("two replicas to fail", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        let replicas = status["indexes"][0]["shards"][0]["replicas"].as_array();
+        let failed = replicas.into_iter().flatten().filter(|it| it["report"]["failed"] == true);
+        ensure!(failed.count() == 2 || status["stale_indexes"] == json!(["shop"]), "{status}");
+        Ok(())
+    })?;
+    cluster.restart("node-3")?;
+    expect_stale(&cluster, &["shop"])?;
+    sql.run("DELETE FROM shop WHERE id || title = 'aalold'")?;
+    cluster.wait_for_green()
+}
+
+/// Makes an indexed table in PostgreSQL that has the keys `aa` and `aal` twice, as `old` and as `new`.
+fn repeat_keys(cluster: &Cluster) -> Result<Sql> {
+    let mut sql = cluster.sql()?;
+    sql.run("CREATE COLLATION words (provider = icu, locale = 'en')")?;
+    sql.run("CREATE TABLE shop (id text COLLATE words PRIMARY KEY, title text, price bigint)")?;
+    sql.run("INSERT INTO shop SELECT unnest('{aa, aal, b, c, d, e, f, g, h}'::text[]), 'old', 1")?;
+    let body = json!({"mappings": {"properties": sample_table::fields()}});
+    sql.run(&format!("SELECT snapdex.create_index('shop', '{body}')"))?;
+    // In Danish "aa" comes after "z", so a new session looks for these keys in the wrong place.
+    sql.run("UPDATE pg_collation SET colliculocale = 'da' WHERE collname = 'words'")?;
+    let mut sql = cluster.sql()?;
+    sql.run("INSERT INTO shop VALUES ('aa', 'new', 2), ('aal', 'new', 2)")?;
+    Ok(sql)
 }
 
 #[test]
