@@ -256,12 +256,17 @@ impl Cluster {
         self
     }
 
+    /// All that a process has logged, in any of its runs.
+    pub fn log(&self, name: &str) -> Result<String> {
+        let log = fs::read(self.dir().join(format!("logs/{name}.log")))?;
+        Ok(String::from_utf8_lossy(&log).into())
+    }
+
     /// What the database has logged each time that it began to rebuild an index by itself.
     pub fn automatic_rebuilds(&self) -> Vec<String> {
         let mut rebuilds = Vec::new();
         for store in self.stores() {
-            let log = fs::read(self.dir().join(format!("logs/{}.log", store.name)));
-            let log = String::from_utf8_lossy(log.as_deref().unwrap_or_default());
+            let log = self.log(&store.name).unwrap_or_default();
             let lines = log.lines().filter(|line| line.contains("rebuilding the stale index"));
             rebuilds.extend(lines.map(String::from));
         }

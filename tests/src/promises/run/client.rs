@@ -18,8 +18,8 @@ use super::raw_pg_client::{RawPgClient, Reply};
 use super::{RunPlan, read_query};
 use crate::promises::extra_search::ExtraSearchAtSnapshot;
 use crate::promises::history::{
-    Micros, PostgresEvents, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RequestError,
-    RequestKind, RunHistory, Snapshot, TimeSpan,
+    Micros, PostgresEvents, ReadAnswer, ReadChannel, ReadQuery, RecordedRead, RelayRestart,
+    RequestError, RequestKind, RunHistory, Snapshot, TimeSpan,
 };
 use crate::promises::random_search::RandomSearch;
 use crate::promises::table::{LANES, RowPartition};
@@ -28,6 +28,8 @@ use crate::{Cluster, Http, Process, binary, wait_for};
 const TOKENS_OFFERED: usize = 8;
 /// The chance that a read with an extra search also has a report.
 const REPORT_CHANCE: f64 = 0.25;
+/// A relay that starts again more often than this in one run is not excused.
+const MAX_INCARNATION_RESTARTS: usize = 50;
 
 /// The state of a run.
 pub struct SharedRunState<'a> {
@@ -48,6 +50,8 @@ pub struct SharedRunState<'a> {
     pub doubting: AtomicBool,
     /// The latest tokens of transactions, for others to use while they end and afterwards.
     offered: Mutex<VecDeque<HeldToken>>,
+    /// How often the relay had started again for a higher incarnation, and when that was looked up.
+    incarnation_restarts: Mutex<(usize, Micros)>,
     record: Mutex<RunHistory>,
     numbers: AtomicU64,
     start: Instant,
@@ -89,6 +93,7 @@ impl<'a> SharedRunState<'a> {
             reloading: false.into(),
             doubting: false.into(),
             offered: Mutex::default(),
+            incarnation_restarts: Mutex::default(),
             record: Mutex::new(record),
             numbers: AtomicU64::new(1),
             start: Instant::now(),
@@ -148,6 +153,26 @@ impl<'a> SharedRunState<'a> {
         let hits: u64 = self.serving().into_iter().flat_map(|(node, _)| hits_of(node)).sum();
         let mut record = self.record();
         record.cache_hits = record.cache_hits.max(hits);
+    }
+
+    /// Records each time that the relay has started again to take an incarnation above the nodes', and
+    /// returns how often it has. After a restore it may do so whenever it meets a node that knows one.
+    pub fn note_incarnation_restarts(&self) -> anyhow::Result<usize> {
+        let mut known = self.incarnation_restarts.lock().unwrap_or_else(PoisonError::into_inner);
+        let (noted, last_look) = *known;
+        let look = self.now();
+        let mut logged = noted;
+        if self.plan.postgres && !self.record().restores.is_empty() {
+            let log = self.cluster.log(&self.cluster.stores()[0].name)?;
+            let restarts = log.matches("the Snapdex relay starts again, above incarnation");
+            logged = restarts.take(MAX_INCARNATION_RESTARTS).count();
+        }
+        if logged > noted {
+            let restart = RelayRestart { began: last_look, gone: self.now(), back: Micros::MAX };
+            self.postgres(|it| it.restarts.push(restart));
+        }
+        *known = (logged, look);
+        Ok(logged)
     }
 
     pub fn now(&self) -> Micros {

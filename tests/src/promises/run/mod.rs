@@ -336,5 +336,6 @@ fn finish(shared: &SharedRunState, pins: &[HeldToken]) -> Result<()> {
             })?;
         }
     }
+    shared.note_incarnation_restarts()?;
     shared.command(&["verify", "items"]).context("verify, at the end")
 }

@@ -231,7 +231,11 @@ impl Client<'_> {
         for attempt in 0..20 {
             let node = self.any_node();
             let response = self.nodes[node].request("DELETE", "/_search/point_in_time", &body);
-            match read_query::body(response) {
+            let reply = read_query::body(response);
+            if reply.as_ref().is_err_and(RequestError::is_not_found) {
+                _ = self.shared.note_incarnation_restarts();
+            }
+            match reply {
                 Ok(_) => token.closed_from = Some(self.shared.now()),
                 Err(refusal)
                     if refusal.is_not_found() && (attempt > 0 || self.may_have_ended(pin)) => {}

@@ -168,8 +168,7 @@ impl<'a> FaultInjector<'a> {
     fn losses(&self) -> Result<Vec<String>> {
         let mut losses = Vec::new();
         for store in self.cluster.stores() {
-            let log = fs::read(self.cluster.dir().join(format!("logs/{}.log", store.name)))?;
-            let log = String::from_utf8_lossy(&log);
+            let log = self.cluster.log(&store.name)?;
             losses
                 .extend(log.lines().filter(|line| line.contains("] is lost: ")).map(String::from));
         }
@@ -178,13 +177,18 @@ impl<'a> FaultInjector<'a> {
 
     /// Waits until the cluster is green and at work.
     pub fn recover(&mut self) -> Result<()> {
+        let restarts = self.shared.note_incarnation_restarts()?;
         self.shared.wait_for_green()?;
         self.progress(&[])?;
         if self.shared.plan.has_reports() {
             self.wait_until_nobody_is_blamed()?;
         }
         self.idle(700);
-        self.note_relay()?;
+        let relay = self.sight_relay()?;
+        if self.shared.note_incarnation_restarts()? > restarts {
+            return self.recover();
+        }
+        self.shared.postgres(|it| it.relays.extend(relay));
         self.shared.note_cache_hits();
         Ok(())
     }

@@ -65,13 +65,10 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Records which process the relay is, so that an end which nobody asked for shows.
-    pub(super) fn note_relay(&self) -> Result<()> {
-        if self.shared.plan.postgres {
-            let sighting = (self.shared.now(), self.cluster.relay_pid()?);
-            self.shared.postgres(|it| it.relays.push(sighting));
-        }
-        Ok(())
+    /// Which process the relay is, if there is one, so that an end which nobody asked for shows.
+    pub(super) fn sight_relay(&self) -> Result<Option<(Micros, i32)>> {
+        let sight = || Ok((self.shared.now(), self.cluster.relay_pid()?));
+        self.shared.plan.postgres.then(sight).transpose()
     }
 
     /// Freezes one of the clients' backends, and returns its pid.
