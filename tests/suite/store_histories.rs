@@ -2,7 +2,6 @@
 //! lost their folders.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -10,6 +9,7 @@ use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use crate::addresses::move_store;
+use crate::map_histories::{copy, restart};
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
 const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
@@ -370,29 +370,18 @@ fn leave_the_third_behind(cluster: &Cluster) -> Result<()> {
     insert(cluster, 2)
 }
 
-/// Kills these processes, calls `meanwhile` for each, and starts them again.
-fn restart(
-    cluster: &Cluster,
-    names: &[&str],
-    meanwhile: impl Fn(&str) -> Result<()>,
-) -> Result<()> {
-    names.iter().try_for_each(|name| cluster.kill(name))?;
-    names.iter().try_for_each(|name| meanwhile(name))?;
-    names.iter().try_for_each(|name| cluster.restart(name))
-}
-
 fn back_up(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
-    copy(cluster.process(name)?.dir.clone(), cluster.dir().join(format!("{name}.{day}")))
+    copy(&cluster.process(name)?.dir, &cluster.dir().join(format!("{name}.{day}")))
 }
 
 fn put_back(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
     cluster.wipe(name)?;
-    copy(cluster.dir().join(format!("{name}.{day}")), cluster.process(name)?.dir.clone())
+    copy(&cluster.dir().join(format!("{name}.{day}")), &cluster.process(name)?.dir)
 }
 
 /// Puts a backup back without removing the folder, so that the files in it are overwritten.
 fn copy_over(cluster: &Cluster, name: &str, day: &str) -> Result<()> {
-    copy(cluster.dir().join(format!("{name}.{day}/.")), cluster.process(name)?.dir.clone())
+    copy(&cluster.dir().join(format!("{name}.{day}/.")), &cluster.process(name)?.dir)
 }
 
 /// Stands for a snapshot of the file system: a copy in which the files whose birth times matter
@@ -410,11 +399,6 @@ fn take_snapshot(cluster: &Cluster, name: &str) -> Result<()> {
 fn roll_back(cluster: &Cluster, name: &str) -> Result<()> {
     cluster.wipe(name)?;
     Ok(fs::rename(cluster.dir().join(format!("{name}.snapshot")), &cluster.process(name)?.dir)?)
-}
-
-fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
-    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
-    Ok(())
 }
 
 /// Checks that every store waits and says why, and then tells them to go on.

@@ -55,13 +55,7 @@ impl FakeCluster {
             nodes.push(Member { name: name.into(), address });
             listeners.push((name, listener));
         }
-        let cluster = Cluster {
-            name: "shop".into(),
-            secret: [7; 32].into(),
-            identity: Default::default(),
-            nodes,
-            stores: vec![],
-        };
+        let cluster = cluster_of(nodes);
         let generation = Generation(1);
         let definition = definition(shards);
         let layout = IndexRouting {
@@ -246,4 +240,10 @@ impl Database for IdleDatabase {
     async fn describe(&self) -> StoreReport {
         unreachable!("these nodes ask nothing")
     }
+}
+
+/// A cluster that has these nodes, and no stores.
+pub fn cluster_of(nodes: Vec<Member>) -> Cluster {
+    let identity = Default::default();
+    Cluster { name: "shop".into(), secret: [7; 32].into(), identity, nodes, stores: vec![] }
 }

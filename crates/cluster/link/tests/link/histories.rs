@@ -8,10 +8,10 @@ use snapdex_mvcc::{FeedCursor, Generation, Incarnation, IncarnationNonce, Positi
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::to_database::{DatabaseError, ReadFeed};
 use snapdex_protocol::to_node::{ChangeMap, IdentifyDatabase, MapAuthority, MapOffer, WatchMap};
-use snapdex_protocol::{Cluster, Member, MemberId, Network, Router, bind};
+use snapdex_protocol::{Member, MemberId, Network, Router, bind};
 use tokio::sync::watch;
 
-use crate::fake_cluster::IdleDatabase;
+use crate::fake_cluster::{IdleDatabase, cluster_of};
 
 const OURS: Incarnation = Incarnation::new(2, 77);
 
@@ -19,14 +19,7 @@ const OURS: Incarnation = Incarnation::new(2, 77);
 async fn serve(router: Router) -> Network {
     let listener = bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let nodes = vec![Member { name: "a".into(), address }];
-    let cluster = Cluster {
-        name: "shop".into(),
-        secret: [7; 32].into(),
-        identity: Default::default(),
-        nodes,
-        stores: vec![],
-    };
+    let cluster = cluster_of(vec![Member { name: "a".into(), address }]);
     tokio::spawn(router.serve(listener, &cluster));
     Network::new(&cluster)
 }
