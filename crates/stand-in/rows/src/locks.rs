@@ -21,6 +21,9 @@ use crate::{Result, SqlState, TableId};
 
 /// The maximum number of locks that are released while the lock table's latch is held.
 const RELEASE_CHUNK: usize = 256;
+/// Releasing this many chunks takes a few milliseconds.
+const CHUNKS_BETWEEN_PAUSES: usize = 16;
+const MAX_PAUSE: Duration = Duration::from_millis(2);
 const FEW_LOCKS: usize = 16;
 
 /// Identifies a lockable object, like PostgreSQL's `LOCKTAG`.
@@ -68,6 +71,8 @@ pub(crate) struct LockTable {
     holders: PartitionedHashMap<LockTag, SmallVec<[LockRequest; 1]>>,
     queues: HashMap<LockTag, Vec<LockRequest>>,
     waits: HashMap<LockOwner, LockWaiter>,
+    /// Who last asked for a lock, since a large release last looked.
+    last_requester: Option<LockOwner>,
 }
 
 /// For each lock and mode whose holders a search has visited, the waiters at the front of its queue
@@ -204,13 +209,31 @@ impl HeldLocks {
 
     /// Releases all but the first `count`.
     pub fn release_from(&mut self, count: usize) {
-        while self.held.len() > count {
-            let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
-            let mut table = self.table.write();
-            for (name, mode) in self.held.drain(from..).rev() {
-                self.key_bytes -= name.key_bytes();
-                table.release(&name, LockRequest { owner: self.owner, mode });
+        self.release_with_pauses(count, std::thread::sleep);
+    }
+
+    /// A statement takes the latch for each of its rows, and would get it only once between two
+    /// chunks. So while others are taking locks, a large release pauses for as long as it works.
+    fn release_with_pauses(&mut self, count: usize, mut pause: impl FnMut(Duration)) {
+        while self.held.len() > count + RELEASE_CHUNK * CHUNKS_BETWEEN_PAUSES {
+            let began = Instant::now();
+            (0..CHUNKS_BETWEEN_PAUSES).for_each(|_| self.release_chunk(count));
+            let last_requester = self.table.write().last_requester.take();
+            if last_requester.is_some_and(|requester| requester != self.owner) {
+                pause(began.elapsed().min(MAX_PAUSE));
             }
+        }
+        while self.held.len() > count {
+            self.release_chunk(count);
+        }
+    }
+
+    fn release_chunk(&mut self, count: usize) {
+        let from = count.max(self.held.len().saturating_sub(RELEASE_CHUNK));
+        let mut table = self.table.write();
+        for (name, mode) in self.held.drain(from..).rev() {
+            self.key_bytes -= name.key_bytes();
+            table.release(&name, LockRequest { owner: self.owner, mode });
         }
     }
 }
@@ -248,6 +271,7 @@ impl LockTable {
 
     /// Grants the request, or else queues it and returns the notifier that will wake its owner.
     fn request(&mut self, name: &LockTag, claim: LockRequest) -> Result<Option<Arc<Notify>>> {
+        self.last_requester = Some(claim.owner);
         if !self.queues.contains_key(name) {
             let holders = self.holders.get_or_default(name.clone());
             if claim.is_compatible_with(holders) {
@@ -418,6 +442,8 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -434,5 +460,28 @@ mod tests {
                 order.iter().flat_map(|it| table.new_blockers(LockOwner(*it), &mut followed));
             assert!(blockers.eq((0..WAITERS).map(LockOwner)));
         }
+    }
+
+    #[test]
+    fn a_large_release_pauses_only_while_others_take_locks() {
+        let table = Arc::default();
+        let [mut large, mut other] =
+            [1, 2].map(|owner| HeldLocks::new(Arc::clone(&table), LockOwner(owner)));
+        let take = |locks: &mut HeldLocks| {
+            let row = LockTag::Row(TableId(locks.owner.0), RowSlot(locks.count() as u32));
+            locks.acquire(row, LockMode::Exclusive).now_or_never().unwrap().unwrap();
+        };
+        (0..100_000).for_each(|_| take(&mut large));
+        large.release_with_pauses(50_000, |_| panic!("nobody else has asked for a lock"));
+
+        take(&mut other);
+        let mut pauses = 0;
+        large.release_with_pauses(0, |_| {
+            pauses += 1;
+            if pauses < 5 {
+                take(&mut other);
+            }
+        });
+        assert_eq!((pauses, large.count()), (5, 0));
     }
 }

@@ -29,6 +29,7 @@ use tokio::time::sleep;
 
 use self::checkpoints::{CheckpointManager, CheckpointOutcome, UninstalledCheckpointFile};
 pub use self::cleaner::RowVersionCleaner;
+pub use self::large_commits::Spacing;
 pub use self::state::{CleanupState, LogOperation, PinnedSnapshot, ReplicatedState};
 
 const GROUP: GroupId = GroupId(0);

@@ -5,8 +5,9 @@
 //! next position, which is the same number in the tables and in the feed. A large commit takes a
 //! [later one](super::large_commits).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -26,7 +27,7 @@ use snapdex_rows::{
 use tokio::sync::watch;
 
 use super::ancestry::Ancestry;
-use super::large_commits::{ReservedPosition, ReservedPositions};
+use super::large_commits::{ReservedPosition, ReservedPositions, Spacing};
 use crate::index_descriptor::stale_marking;
 
 /// One change to the replicated state. A writer's id is unique within its incarnation.
@@ -51,7 +52,7 @@ pub enum LogOperation {
         last_piece: Bytes,
         for_feed: Option<Commit>,
     },
-    /// The commit point of a large commit, which takes effect up to `gap` positions later.
+    /// What earlier releases logged in place of `CommitLarge`. It goes ahead of no other.
     CommitLater {
         writer: u64,
         last_piece: Bytes,
@@ -97,6 +98,15 @@ pub enum LogOperation {
     AcceptLoss {
         term: u64,
     },
+    /// The commit point of a large commit, which takes effect at a position that it reserves.
+    CommitLarge {
+        writer: u64,
+        last_piece: Bytes,
+        for_feed: Option<Commit>,
+        spacing: Spacing,
+    },
+    /// No more large commits may go ahead of those that reserved this position or an earlier one.
+    WithdrawSpare(Position),
 }
 
 /// The work on the tables that remains for an operation after it has been added to the feed.
@@ -104,7 +114,7 @@ enum TableApplyAction {
     Perform(LogOperation),
     Commit { writer: u64, last_piece: Bytes },
     BeginLargeCommit { writer: u64, last_piece: Bytes, position: Position },
-    PublishLargeCommit { writer: u64 },
+    PublishLargeCommit { writer: u64, position: Position },
 }
 
 /// A pin's snapshot, which every store holds open.
@@ -166,8 +176,8 @@ pub struct ReplicatedState {
     incarnation_start: Mutex<IncarnationStart>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
     reservations: Mutex<ReservedPositions>,
-    /// The rows of each reserved commit, in the same order, as far as this store has written them.
-    pending: Mutex<VecDeque<PendingCommit>>,
+    /// The rows of each reserved commit, oldest first, as far as this store has written them.
+    pending: Mutex<Vec<PendingCommit>>,
     /// Changes whenever a large commit or a new secondary index may have had its last row written.
     rows_written: watch::Sender<()>,
     applied: watch::Sender<u64>,
@@ -209,6 +219,7 @@ struct CheckpointMetadata {
     lineage: Lineage,
     loss: LossState,
     ancestry: Ancestry,
+    spare_ends: Vec<Option<Position>>,
 }
 
 impl LogOperation {
@@ -217,7 +228,8 @@ impl LogOperation {
         64 + match self {
             LogOperation::Stage { piece, .. } => piece.len(),
             LogOperation::Commit { last_piece, .. }
-            | LogOperation::CommitLater { last_piece, .. } => last_piece.len(),
+            | LogOperation::CommitLater { last_piece, .. }
+            | LogOperation::CommitLarge { last_piece, .. } => last_piece.len(),
             LogOperation::Unpin(tokens) => size_of_val(&tokens[..]),
             LogOperation::Horizon(horizon) => size_of_val(horizon.open()),
             _ => 0,
@@ -311,10 +323,11 @@ impl ReplicatedState {
                     let record = CommitRecord { pieces: pieces.clone() };
                     let commit =
                         PendingCommit::begin(&database, record, rows::Position(position.0));
-                    self.pending.lock().push_back(commit);
+                    self.pending.lock().push(commit);
                 }
-                TableApplyAction::PublishLargeCommit { writer } => {
-                    let commit = self.pending.lock().pop_front();
+                TableApplyAction::PublishLargeCommit { writer, position } => {
+                    let is_due = |commit: &mut PendingCommit| commit.position().0 == position.0;
+                    let commit = self.pending.lock().extract_if(.., is_due).next();
                     commit.expect("each reservation has its commit").publish()?;
                     self.staged.lock().remove(&writer);
                     self.rows_written.send_replace(());
@@ -335,10 +348,16 @@ impl ReplicatedState {
 
     /// Writes up to `limit` rows of each. Only the thread that applies entries may call it.
     pub fn write_rows(&self, limit: usize) -> Result<()> {
-        if let Some(commit) = self.pending.lock().iter_mut().find(|commit| !commit.is_written()) {
-            commit.write(limit)?;
-            if commit.is_written() {
-                self.rows_written.send_replace(());
+        // A commit waits for the older ones that precede it. One that went ahead is written side by
+        // side with those that it passed, so that neither starves the other.
+        let mut earliest = rows::Position(u64::MAX);
+        for commit in self.pending.lock().iter_mut().filter(|commit| !commit.is_written()) {
+            if commit.position() < earliest {
+                earliest = commit.position();
+                commit.write(limit)?;
+                if commit.is_written() {
+                    self.rows_written.send_replace(());
+                }
             }
         }
         if self.database.read().fill_index(limit as u32) {
@@ -355,16 +374,23 @@ impl ReplicatedState {
         }
     }
 
-    /// Makes the large commit of `writer` take effect. It waits until its rows have been written,
-    /// because an earlier `Publish` would stop all other commits until then. `log` logs an operation,
-    /// and waits until that has been applied.
-    pub async fn publish<F: Future>(
+    /// Makes the large commit of `writer` take effect, whose entry has been applied. It waits until
+    /// its rows have been written, and those of the commits before it, because an earlier `Publish`
+    /// would stop all other commits until then. `log` logs an operation, and waits until that has
+    /// been applied.
+    pub async fn publish<E, F: Future<Output = Result<(), E>>>(
         &self,
         writer: u64,
         log: impl Fn(LogOperation) -> F,
-    ) -> F::Output {
+    ) -> Result<(), E> {
+        let position = self.has_written(writer).await;
+        // Otherwise another commit could go ahead just before the `Publish`, with no row written.
+        if self.reservations.lock().has_spare_through(position) {
+            log(LogOperation::WithdrawSpare(position)).await?;
+        }
+        self.has_written_within(..=position).await;
         // Even if it was published meanwhile, this waits until that has been applied.
-        log(LogOperation::Publish(self.has_written(writer).await)).await
+        log(LogOperation::Publish(position)).await
     }
 
     /// Like [`publish`](Self::publish), for all large commits that have been queued for the log.
@@ -380,8 +406,7 @@ impl ReplicatedState {
         }
     }
 
-    /// The writer of the last large commit that is not visible yet. Its rows are written last, and
-    /// publishing it publishes all the others.
+    /// The writer with the highest reserved position. Publishing its commit publishes all the others.
     fn last_large_commit(&self) -> Option<u64> {
         self.reservations.lock().iter().last().map(|reserved| reserved.writer)
     }
@@ -389,17 +414,23 @@ impl ReplicatedState {
     /// Waits until this store has written the rows of `writer`'s large commit, whose entry it has
     /// applied, and returns the position to publish.
     async fn has_written(&self, writer: u64) -> Position {
-        let mut changes = self.rows_written.subscribe();
         let reserved = self.reservations.lock().iter().find(|it| it.writer == writer).cloned();
         // If the reservation is gone, an entry that publishes the commit is being applied or has
         // been.
         let position = reserved.map_or(Position(0), |reserved| reserved.position);
-        let is_unwritten =
-            |commit: &PendingCommit| commit.position().0 == position.0 && !commit.is_written();
+        self.has_written_within(position..=position).await;
+        position
+    }
+
+    /// Waits until this store has written the rows of the large commits that reserved `positions`.
+    async fn has_written_within(&self, positions: impl RangeBounds<Position>) {
+        let mut changes = self.rows_written.subscribe();
+        let is_unwritten = |commit: &PendingCommit| {
+            positions.contains(&Position(commit.position().0)) && !commit.is_written()
+        };
         while self.pending.lock().iter().any(is_unwritten) {
             let _ = changes.changed().await;
         }
-        position
     }
 
     /// Assigns positions to an entry's operations, and adds their records to the feed.
@@ -422,7 +453,8 @@ impl ReplicatedState {
                 head = reserved.position;
                 let event = reserved.for_feed.map(FeedEvent::Commit);
                 records.extend(event.map(|event| FeedRecord { position: head, event }));
-                actions.push(TableApplyAction::PublishLargeCommit { writer: reserved.writer });
+                let writer = reserved.writer;
+                actions.push(TableApplyAction::PublishLargeCommit { writer, position: head });
             }
 
             let next = Position(head.0 + 1);
@@ -454,8 +486,16 @@ impl ReplicatedState {
                     TableApplyAction::Perform(operation)
                 }
                 LogOperation::CommitLater { writer, last_piece, for_feed, gap } => {
-                    let position = reservations.reserve(head, gap, writer, for_feed);
+                    let position = reservations.reserve_last(head, gap, writer, for_feed);
                     TableApplyAction::BeginLargeCommit { writer, last_piece, position }
+                }
+                LogOperation::CommitLarge { writer, last_piece, for_feed, spacing } => {
+                    let position = reservations.reserve(head, spacing, writer, for_feed);
+                    TableApplyAction::BeginLargeCommit { writer, last_piece, position }
+                }
+                LogOperation::WithdrawSpare(position) => {
+                    reservations.withdraw_spare_through(position);
+                    continue;
                 }
                 LogOperation::MarkStale(_) => {
                     take_position(None);
@@ -494,6 +534,8 @@ impl ReplicatedState {
             LogOperation::Discard { writer } => _ = self.staged.lock().remove(&writer),
             LogOperation::Commit { .. }
             | LogOperation::CommitLater { .. }
+            | LogOperation::CommitLarge { .. }
+            | LogOperation::WithdrawSpare(_)
             | LogOperation::Publish(_) => {
                 unreachable!("these have actions of their own")
             }
@@ -547,6 +589,8 @@ impl ReplicatedState {
         let save = |(token, pin): (&Token, &PinnedSnapshot)| {
             (*token, pin.snapshot.position(), pin.details.clone())
         };
+        let reservations = self.reservations.lock().clone();
+        let spare_ends = reservations.spare_ends();
         let metadata = CheckpointMetadata {
             log_index: self.log_index(),
             incarnation_start: self.incarnation_start(),
@@ -555,10 +599,11 @@ impl ReplicatedState {
             last_pin: *self.last_pin.lock(),
             cleanup: self.cleanup(),
             writers_of_pieces,
-            reservations: self.reservations.lock().clone(),
+            reservations,
             lineage: self.lineage(),
             loss: self.loss(),
             ancestry: self.ancestry.lock().clone(),
+            spare_ends,
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -590,7 +635,7 @@ impl ReplicatedState {
             )
         };
         *self.pending.lock() = metadata.reservations.iter().map(begin).collect();
-        *self.reservations.lock() = metadata.reservations;
+        *self.reservations.lock() = metadata.reservations.with_spare_ends(metadata.spare_ends);
         self.rows_written.send_replace(());
         *self.last_pin.lock() = metadata.last_pin;
         *self.cleanup.lock() = metadata.cleanup;
@@ -646,8 +691,8 @@ impl LoadedCheckpoint {
     pub fn read(input: &mut impl Read) -> Result<LoadedCheckpoint> {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
-        // The metadata of format 6 ends before the lineage, and zeros give the default values.
-        let metadata = [metadata, &[0; 7][..]].concat();
+        // Older metadata ends as early as before the lineage, and zeros give the default values.
+        let metadata = [metadata, &[0; 8][..]].concat();
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(&metadata)?,

@@ -31,7 +31,7 @@ use tokio::time::timeout;
 use super::change_forwarder::ChangeForwarder;
 use crate::index_descriptor::expect_rebuildable;
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
-use crate::replica::LogOperation;
+use crate::replica::{LogOperation, Spacing};
 use crate::table_budget::TableMemoryBudget;
 
 /// The maximum number of pieces of one commit in the queue. This limits how long it delays others.
@@ -43,6 +43,10 @@ const MAX_INLINE_CHANGES: usize = 2000;
 /// Applying more changes than this at once would delay other commits for milliseconds. An update
 /// counts as two changes.
 const MAX_CHANGES_APPLIED_AT_ONCE: usize = 500;
+
+/// Writing more changes than this takes so long that smaller large commits must be able to go ahead.
+/// That costs the commit one more entry in the log.
+const MAX_CHANGES_AWAITED: usize = 20_000;
 
 /// After this time, a waiting session checks whether its commit has been queued.
 const CHECK_AFTER: Duration = Duration::from_millis(100);
@@ -60,7 +64,7 @@ struct CommitAwaitingDurability {
     forwarder: ChangeForwarder,
     notifier: ApplyNotifier,
     last_piece: Bytes,
-    gap: Option<u32>,
+    spacing: Option<Spacing>,
 }
 
 /// Commits `transaction`, which has changes.
@@ -120,7 +124,7 @@ async fn prepare_and_log(
     last_piece: Bytes,
 ) -> Result<()> {
     let writer = forwarder.writer();
-    let gap = gap_before(transaction);
+    let spacing = spacing_before(transaction);
     let (applied, queued_at) = loop {
         // Read before sending the changes: `queue` rejects the commit if a capture starts after
         // this.
@@ -132,7 +136,7 @@ async fn prepare_and_log(
         let preparation = forwarder.preparation();
         let (notifier, mut applied) = oneshot::channel();
         let last_piece = last_piece.clone();
-        let unqueued = CommitAwaitingDurability { forwarder, notifier, last_piece, gap };
+        let unqueued = CommitAwaitingDurability { forwarder, notifier, last_piece, spacing };
         let handoff =
             Arc::new(Mutex::new(CommitHandoff { unqueued: Some(unqueued), queued: None }));
         let queuing_leader = leader.clone();
@@ -155,7 +159,7 @@ async fn prepare_and_log(
     };
     // A large commit is durable now, but becomes visible only when it is published.
     let visible = match applied {
-        Ok(()) if gap.is_some() => leader.publish(writer).await,
+        Ok(()) if spacing.is_some() => leader.publish(writer).await,
         applied => applied.map_err(|_| LeadershipLost),
     };
     CommitStage::Log.record(queued_at.elapsed());
@@ -177,14 +181,14 @@ fn queue(
     let Some(handoff) = handoff.upgrade().filter(|_| !leader.has_ended()) else { return };
     leader.captures.unless_started_since(starts, || {
         let mut handoff = handoff.lock();
-        let Some(CommitAwaitingDurability { forwarder, notifier, last_piece, gap }) =
+        let Some(CommitAwaitingDurability { forwarder, notifier, last_piece, spacing }) =
             handoff.unqueued.take()
         else {
             return;
         };
         let writer = forwarder.writer();
-        let commit = match gap {
-            Some(gap) => LogOperation::CommitLater { writer, last_piece, for_feed, gap },
+        let commit = match spacing {
+            Some(spacing) => LogOperation::CommitLarge { writer, last_piece, for_feed, spacing },
             None => LogOperation::Commit { writer, last_piece, for_feed },
         };
         forwarder.hand_over();
@@ -199,9 +203,12 @@ fn queue(
 
 /// The positions that a large commit leaves for others, which are more than can be applied while it
 /// is written.
-fn gap_before(transaction: &Transaction) -> Option<u32> {
+fn spacing_before(transaction: &Transaction) -> Option<Spacing> {
     let changes = change_count(transaction);
-    (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| u32::try_from(changes).unwrap_or(u32::MAX))
+    (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| Spacing {
+        gap: u32::try_from(changes).unwrap_or(u32::MAX),
+        leaves_spare: changes > MAX_CHANGES_AWAITED,
+    })
 }
 
 fn change_count(transaction: &Transaction) -> usize {
@@ -224,12 +231,12 @@ mod tests {
         let mut transaction = Transaction::begin(&Database::new(), "a test");
         transaction.create_table(Schema { name: "t".into(), columns, key: 0 }).await?;
         let table = transaction.open("t").await?;
-        assert_eq!(gap_before(&transaction), None);
+        assert_eq!(spacing_before(&transaction), None);
         for id in 0..1000 {
             let row = table.schema().row(vec![Datum::Int(id)])?;
             transaction.insert(&table, row, OnConflict::Fail).await?;
         }
-        assert_eq!(gap_before(&transaction), Some(1000));
+        assert_eq!(spacing_before(&transaction), Some(Spacing { gap: 1000, leaves_spare: false }));
         Ok(())
     }
 }

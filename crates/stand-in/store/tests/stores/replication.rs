@@ -150,3 +150,64 @@ async fn large_commits_are_whole_among_small_ones_builds_and_a_change_of_leader(
     let seen = updates_seen(&rig.connect().await).await;
     assert!((acknowledged.get()..=acknowledged.get() + 1).contains(&seen));
 }
+
+#[tokio::test]
+async fn bulk_commits_are_whole_beside_much_larger_ones_builds_and_a_change_of_leader() {
+    /// The first and last keys of each writer's rows. Only the first leaves spare positions.
+    const RANGES: [(i64, i64); 3] = [(10_001, 22_000), (1001, 1300), (2001, 2600)];
+    let (mut rig, setup) = TestCluster::with_rows().await;
+    for (first, last) in RANGES {
+        setup
+            .run(&format!("INSERT INTO t SELECT i, 0 FROM generate_series({first}, {last}) i"))
+            .await;
+    }
+    setup.run(&INDEX.replace(r#""n": {"#, r#""id": {"type": "long"}, "n": {"#)).await;
+    // How many of each writer's updates a search sees. The scan must agree, and none may be seen in part.
+    let updates_seen = async |session: &Session| {
+        let aggregation = r#"{"n": {"stats": {"field": "n"}}}"#;
+        let mut seen = Vec::new();
+        for (first, last) in RANGES {
+            let query = serde_json::json!({"range": {"id": {"gte": first, "lte": last}}});
+            let body = format!(r#"'{{"size": 0, "query": {query}, "aggs": {aggregation}}}'"#);
+            let both = format!("SELECT snapdex.search('t', {body}), snapdex.scan('t', {body})");
+            let messages = session.0.simple_query(&both).await.unwrap();
+            let SimpleQueryMessage::Row(row) = &messages[1] else { panic!("no row") };
+            let [found, scanned] = [0, 1].map(|column| {
+                let mut response: serde_json::Value = row.get(column).unwrap().parse().unwrap();
+                response["aggregations"]["n"].take()
+            });
+            assert_eq!(found, scanned);
+            assert_eq!(found["count"], last - first + 1);
+            assert_eq!(found["min"], found["max"], "a commit was seen in part");
+            seen.push(found["min"].as_f64().unwrap() as i64);
+        }
+        seen
+    };
+
+    let (leader, reader) = rig.leader().await;
+    let acknowledged = RANGES.map(|_| std::cell::Cell::new(0));
+    let sessions = futures::future::join_all(RANGES.map(|_| rig.connect())).await;
+    let write = async |writer: usize| {
+        let (first, last) = RANGES[writer];
+        let update = format!("UPDATE t SET n = n + 1 WHERE id BETWEEN {first} AND {last}");
+        while sessions[writer].attempt(&update).await.is_ok() {
+            acknowledged[writer].set(acknowledged[writer].get() + 1);
+        }
+    };
+    let checks = async {
+        while acknowledged.iter().any(|count| count.get() < 6) {
+            reader.run("SELECT snapdex.rebuild_index('t')").await;
+            let least = acknowledged.clone();
+            let seen = updates_seen(&reader).await;
+            assert!(seen.iter().zip(least).all(|(seen, least)| *seen >= least.get()));
+        }
+        rig.stores[leader] = None;
+    };
+    tokio::join!(write(0), write(1), write(2), checks);
+
+    // The commits that were under way may have gone either way.
+    let seen = updates_seen(&rig.connect().await).await;
+    for (seen, acknowledged) in seen.iter().zip(acknowledged) {
+        assert!((acknowledged.get()..=acknowledged.get() + 1).contains(seen));
+    }
+}
