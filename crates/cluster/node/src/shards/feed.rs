@@ -127,7 +127,7 @@ impl FeedDispatcher {
 
     /// Dispatches a batch that was read for `shards`, or for all shards. Returns how many replicas
     /// it woke.
-    fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
+    pub(super) fn dispatch(&self, batch: &FeedBatch, shards: Option<&[ShardId]>) -> usize {
         let mut subscribers = self.subscribers.lock();
         // The feed was trimmed or restored, so every replica has missed the range before this batch.
         if batch.after != *self.dispatched.borrow() {

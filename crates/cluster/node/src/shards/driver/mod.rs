@@ -570,23 +570,4 @@ async fn next_input(
 }
 
 #[cfg(test)]
-mod tests {
-    use snapdex_mvcc::{Incarnation, Serial};
-
-    use super::*;
-
-    #[test]
-    fn an_undecodable_entry_is_an_error_but_an_empty_one_is_not() {
-        let decode = |data: &[u8]| {
-            decode_batch(&Entry { index: 7, term: 1, nonce: None, data: data.to_vec().into() })
-        };
-        let batch =
-            ChangeBatch { incarnation: Incarnation(1), first: Serial(1), changes: Vec::new() };
-        let encoded = postcard::to_stdvec(&batch).unwrap();
-
-        assert_eq!(decode(&encoded).unwrap(), Some(batch));
-        assert_eq!(decode(&[]).unwrap(), None);
-        let error = decode(&encoded[..encoded.len() - 1]).unwrap_err();
-        assert!(error.to_string().contains("entry 7"));
-    }
-}
+mod tests;
