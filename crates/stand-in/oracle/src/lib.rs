@@ -45,8 +45,9 @@ pub trait TableRows: Sync {
     /// once for a chunk, and must give the same rows each time.
     fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row));
 
-    /// Called within [`visit`](Self::visit), before each row and after each new bucket. An error
-    /// ends the scan.
+    /// Called within [`visit`](Self::visit), before each row and after each new bucket. The thread
+    /// that called [`scan`] then calls it for each bucket that it orders or prints. An error ends the
+    /// scan.
     fn may_continue(&self) -> Result<()> {
         Ok(())
     }
@@ -103,7 +104,7 @@ pub fn scan(
         .with("_shards", r#"{"total":1,"successful":1,"skipped":0,"failed":0}"#)
         .with("hits", hits.print(index_name));
     if !request.aggregations.is_empty() {
-        let report = AggregationPrinter::new(mapping, &statistics);
+        let report = AggregationPrinter::new(mapping, &statistics, rows);
         let aggregations = report.subs(JsonObject::default(), &request.aggregations, &all)?;
         response = response.with("aggregations", aggregations);
     }
@@ -145,7 +146,8 @@ fn fold<State: Send>(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use snapdex_schema::{ErrorKind, Key};
+    use snapdex_query::Body;
+    use snapdex_schema::{ErrorKind, Field, FieldType, Key, KeyType, Value};
 
     use super::*;
 
@@ -178,5 +180,44 @@ mod tests {
         };
         assert!(fold(&rows, || (), count, |(), ()| ()).is_err());
         assert_eq!(rows.0.into_inner(), 1);
+    }
+
+    /// Rows whose reader gives up after a number of checks.
+    struct LimitedRows(Vec<Row>, AtomicUsize);
+
+    impl TableRows for LimitedRows {
+        fn chunks(&self) -> usize {
+            self.0.chunks()
+        }
+
+        fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row)) {
+            self.0.visit(chunk, each);
+        }
+
+        fn may_continue(&self) -> Result<()> {
+            let left = self.1.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+            left.map(drop).map_err(|_| ErrorKind::Unavailable.because("abandoned"))
+        }
+    }
+
+    #[test]
+    fn a_scan_can_be_stopped_while_it_orders_empty_buckets() {
+        let mapping = Mapping {
+            key_column: "id".into(),
+            key_type: KeyType::Int,
+            fields: vec![Field { name: "n".into(), kind: FieldType::Long }],
+            source: false,
+            sort: Vec::new(),
+        };
+        let body = r#"{"aggs": {"a": {"terms": {"field": "n", "size": 300},
+            "aggs": {"b": {"terms": {"field": "n", "size": 1, "min_doc_count": 0}}}}}}"#;
+        let request = Request::parse(&Body::parse(body).unwrap(), &mapping, 0).unwrap();
+        let scan_with = |checks| {
+            let rows = (0..300).map(|n| Row { key: Key::Int(n), values: vec![Value::Int(n)] });
+            scan(&request, &mapping, "t", &LimitedRows(rows.collect(), AtomicUsize::new(checks)))
+        };
+        // Each of the 300 buckets orders all 300 values.
+        assert!(scan_with(80_000).is_err());
+        assert!(scan_with(100_000).is_ok());
     }
 }

@@ -10,6 +10,7 @@ use snapdex_query::{
 };
 use snapdex_schema::{FieldType, Mapping, Result};
 
+use crate::TableRows;
 use crate::aggregate::{AggregationState, Bucket};
 use crate::buckets::{self, BucketKey, too_many};
 use crate::json::{self, JsonObject, NULL};
@@ -20,6 +21,7 @@ use crate::values::OrderedValue;
 pub struct AggregationPrinter<'a> {
     mapping: &'a Mapping,
     statistics: &'a TableStatistics,
+    rows: &'a dyn TableRows,
     buckets_left: Cell<usize>,
     results_left: Cell<usize>,
 }
@@ -32,10 +34,15 @@ struct BucketsByKey<'a> {
 }
 
 impl<'a> AggregationPrinter<'a> {
-    pub fn new(mapping: &'a Mapping, statistics: &'a TableStatistics) -> Self {
+    pub fn new(
+        mapping: &'a Mapping,
+        statistics: &'a TableStatistics,
+        rows: &'a dyn TableRows,
+    ) -> Self {
         AggregationPrinter {
             mapping,
             statistics,
+            rows,
             buckets_left: Cell::new(MAX_BUCKETS),
             results_left: Cell::new(MAX_RESULTS),
         }
@@ -59,6 +66,7 @@ impl<'a> AggregationPrinter<'a> {
         state: &AggregationState,
     ) -> Result<JsonObject> {
         take_one(&self.results_left)?;
+        self.rows.may_continue()?;
         let out = JsonObject::default().with_some("meta", aggregation.meta.as_ref());
         let all = &BucketsByKey::new(aggregation, state);
         match &aggregation.kind {
@@ -124,7 +132,7 @@ impl<'a> AggregationPrinter<'a> {
         if terms.min_doc_count == 0 {
             values.extend(self.statistics.all_values(&terms.values));
         }
-        let mut values = self.ordered(all, values, terms.min_doc_count, &terms.order);
+        let mut values = self.ordered(all, values, terms.min_doc_count, &terms.order)?;
         values.truncate(terms.size);
         let counted: u64 = all.state.buckets.values().map(|bucket| bucket.count).sum();
         let shown: u64 = values.iter().map(|value| all.of_value(value).count).sum();
@@ -159,7 +167,7 @@ impl<'a> AggregationPrinter<'a> {
         {
             found.extend(buckets::between(steps, first, last)?);
         }
-        let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order);
+        let ordered = self.ordered(all, &found, histogram.min_doc_count, &histogram.order)?;
 
         let heads = ordered.into_iter().map(|step| {
             let key = json::scalar(&buckets::key(steps, step), kind);
@@ -226,6 +234,7 @@ impl<'a> AggregationPrinter<'a> {
         let mut in_order = Vec::new();
         for (bucket_key, name, head) in heads {
             take_one(&self.buckets_left)?;
+            self.rows.may_continue()?;
             let bucket = all.get(&bucket_key);
             let printed = self.subs(head.with("doc_count", bucket.count), all.subs, bucket)?;
             if keyed {
@@ -244,7 +253,7 @@ impl<'a> AggregationPrinter<'a> {
         values: impl IntoIterator<Item = &'v Scalar>,
         min_doc_count: u64,
         order: &[Order],
-    ) -> Vec<&'v Scalar> {
+    ) -> Result<Vec<&'v Scalar>> {
         let rank = |value: &Scalar, key: &Order| {
             let bucket = all.of_value(value);
             let figure = match &key.by {
@@ -254,10 +263,13 @@ impl<'a> AggregationPrinter<'a> {
             };
             OrderedValue::new(figure, key.descending, Nulls::Last)
         };
-        let mut values: Vec<&Scalar> = values.into_iter().collect();
-        values.retain(|value| all.of_value(value).count >= min_doc_count);
-        values.sort_by_cached_key(|value| Vec::from_iter(order.iter().map(|key| rank(value, key))));
-        values
+        let mut ranked = Vec::new();
+        for value in values.into_iter().filter(|value| all.of_value(value).count >= min_doc_count) {
+            self.rows.may_continue()?;
+            ranked.push((Vec::from_iter(order.iter().map(|key| rank(value, key))), value));
+        }
+        ranked.sort_by(|(a, _), (b, _)| a.cmp(b));
+        Ok(ranked.into_iter().map(|(_, value)| value).collect())
     }
 
     fn metric_at(

@@ -83,7 +83,9 @@ pub async fn answer(
         memory: Mutex::new((0, memory)),
     };
     let _waiting = source.abandoned.clone().drop_guard();
-    let scan =
-        move || snapdex_oracle::scan(&request, &definition.mapping, &definition.name, &source);
+    let scan = move || {
+        UNCHARGED.set(AllocationMeter::start());
+        snapdex_oracle::scan(&request, &definition.mapping, &definition.name, &source)
+    };
     Ok(spawn_blocking(scan).await.or_else(task_failed)??)
 }

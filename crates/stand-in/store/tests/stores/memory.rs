@@ -89,15 +89,20 @@ async fn tokens_are_charged() {
 #[tokio::test]
 async fn a_scan_is_charged() {
     let (_rig, session) = small_stores(0).await;
-    let setup = r#"CREATE TABLE u (id bigint PRIMARY KEY, tags text[]);
+    let setup = r#"CREATE TABLE u (id bigint PRIMARY KEY, tags text[], n bigint);
         INSERT INTO u VALUES (1, ARRAY(SELECT g::text FROM generate_series(1, 500) g));
-        SELECT snapdex.create_index('u', '{"mappings": {"properties": {"tags": {"type": "keyword"}}}}')"#;
+        SELECT snapdex.create_index('u', '{"mappings": {"properties": {"tags": {"type": "keyword"}, "n": {"type": "long"}}}}')"#;
     session.run(setup).await;
     let terms = r#""terms": {"field": "tags"}"#;
     let scan = |aggregation| {
         format!(r#"SELECT snapdex.scan('u', '{{"aggs": {{"a": {{{aggregation}}}}}}}')"#)
     };
     session.run(&scan(terms.to_owned())).await;
+    // Few buckets are counted, and many are printed.
+    let empty = r#""histogram": {"field": "n", "interval": 1, "extended_bounds": {"min": 1, "max": 60000}}"#;
+    let named =
+        format!(r#"{empty}, "aggs": {{"{}": {{"max": {{"field": "n"}}}}}}"#, "x".repeat(200));
+    assert_eq!(session.refusal(&scan(named)).await, "53000");
     assert_eq!(
         session.refusal(&scan(format!(r#"{terms}, "aggs": {{"b": {{{terms}}}}}"#))).await,
         "53000"
