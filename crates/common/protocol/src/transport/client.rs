@@ -315,9 +315,10 @@ impl Peer {
             return Err(failed("too much is waiting to be sent to it".into()));
         }
         let body = reply.await.map_err(|error| failed(error.to_string()))?.map_err(failed)?;
-        // The connection's task allocated these bytes, and this task is about to free them.
-        snapdex_runtime::memory::charge_received(body.len());
-        postcard::from_bytes(&body).map_err(|error| failed(format!("a garbled reply: {error}")))
+        let decoded = postcard::from_bytes(&body);
+        // The connection's task allocated these bytes, and may still share their buffer.
+        snapdex_runtime::memory::uncharged(|| drop(body));
+        decoded.map_err(|error| failed(format!("a garbled reply: {error}")))
     }
 
     /// Sends `message`, or drops it if the peer is down or far behind. It never blocks. It may

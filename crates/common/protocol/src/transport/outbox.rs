@@ -113,7 +113,8 @@ impl Outbox {
         if queue.idle.take().is_some() {
             self.filled.notify_one();
         }
-        queue.bytes.extend_from_slice(bytes);
+        // The writing task frees these bytes, so a sender would be charged for them for ever.
+        snapdex_runtime::memory::uncharged(|| queue.bytes.extend_from_slice(bytes));
         queue.has_sent = true;
     }
 
@@ -179,11 +180,23 @@ impl Drop for CloseOutboxOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
+    use snapdex_runtime::memory::{AllocationMeter, Allocator};
     use tokio::io::AsyncReadExt;
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::transport::frame::{self, FrameKind};
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn a_sender_is_not_charged_for_what_the_writing_task_will_free() {
+        let (outbox, frame) = (Outbox::default(), vec![0; 1 << 20]);
+        let meter = AllocationMeter::start();
+        assert!(outbox.send_on(Channel::Search, &frame));
+        assert!(meter.net_bytes() < 1 << 10, "it was charged {} bytes", meter.net_bytes());
+    }
 
     /// Nothing is read until all is sent, which is more than a socket holds, so some write is partial.
     #[tokio::test]
