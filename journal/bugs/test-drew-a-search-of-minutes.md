@@ -7,8 +7,9 @@ State: fixed
 
 **Cause.** It drew a `terms` with a `min_doc_count` of 0, ordered by a metric, below a `date_histogram`, over a table with thousands of values. Every value is then a group in every bucket. The oracle took 12 s, and the engine 64 s for each of six searches. The first of them was checked again, and was right. A node would have ended it at its timeout.
 
-**Fix.** That test gives a `terms` below a histogram a `min_doc_count` of at least 1. The tests of small parts still draw 0 there.
+**Fix.** A first fix forbade that shape below a histogram, in that one test. But `terms` and `composite` have buckets too, and other tests draw it on large parts. So each test with random seeds and more than a few rows now has the oracle count the work
+of a request that has such a `terms` below any aggregation, and leaves it out if that passes 250,000 rows and groups.
 
-**Test.** The test itself.
+**Test.** `random_requests_are_left_out_by_their_work_and_not_by_their_shape`.
 
-**Cost.** That shape is no longer compared on large parts. The engine is still five times slower than the oracle on it, which docs/limits.md now lists.
+**Cost.** That shape is compared on large parts only if it has few buckets or few values.

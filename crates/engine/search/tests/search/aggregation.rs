@@ -47,7 +47,7 @@ proptest! {
         let bodies: Vec<_> = (0..12).map(body).collect();
         for _ in 0..3 {
             for body in &bodies {
-                let Ok(request) = layout.request(body) else { continue };
+                let Some(request) = layout.quick_request(body) else { continue };
                 let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "in one leaf: {body}");
                 let gathered = layout.search_in_rounds(&request).map(|it| it.json).map_err(|it| it.kind);
@@ -55,6 +55,22 @@ proptest! {
             }
             layout.leaves = changed(&layout.leaves, &table, 3, random);
         }
+    }
+}
+
+#[test]
+fn random_requests_are_left_out_by_their_work_and_not_by_their_shape() {
+    let rows = Vec::from_iter((0..3000).map(|id| row_with(id, "count", Value::Int(id))));
+    let empty = json!({"b": {"terms": {"field": "count", "min_doc_count": 0}}});
+    let sources = json!([{"x": {"terms": {"field": "count"}}}]);
+    for parent in [
+        json!({"terms": {"field": "count", "size": 300}, "aggs": empty}),
+        json!({"composite": {"sources": sources, "size": 300}, "aggs": empty}),
+        json!({"histogram": {"field": "count", "interval": 3}, "aggs": empty}),
+    ] {
+        let body = json!({"aggs": {"a": parent}}).to_string();
+        assert!(sealed(&rows[..300]).quick_request(&body).is_some(), "{body}");
+        assert!(sealed(&rows).quick_request(&body).is_none(), "{body}");
     }
 }
 
@@ -211,21 +227,6 @@ fn bodies_for_large_parts(random: &mut Random) -> Vec<String> {
     aggregations.map(|it| json!({"size": 0, "query": query, "aggs": {"a": it}}).to_string()).into()
 }
 
-/// Such a `terms` has a group for every value of the table in each of the histogram's buckets. With
-/// thousands of each, one search takes minutes. The tests of small parts still draw it.
-fn drop_empty_terms_below_histograms(aggregations: &mut Json, is_below: bool) {
-    for aggregation in aggregations.as_object_mut().into_iter().flat_map(|all| all.values_mut()) {
-        if is_below && aggregation.pointer("/terms/min_doc_count") == Some(&json!(0)) {
-            aggregation["terms"]["min_doc_count"] = 1.into();
-        }
-        let is_histogram =
-            ["histogram", "date_histogram"].iter().any(|it| aggregation.get(it).is_some());
-        if let Some(subs) = aggregation.get_mut("aggs") {
-            drop_empty_terms_below_histograms(subs, is_below || is_histogram);
-        }
-    }
-}
-
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 0, ..Default::default() })]
 
@@ -250,15 +251,13 @@ proptest! {
         let mut requests = RequestGenerator::new(random.fork(0));
         let body = |number| {
             let query = if number % 3 > 0 { json!({"match_all": {}}) } else { requests.body()["query"].take() };
-            let mut aggregations = requests.aggregations(2, true);
-            drop_empty_terms_below_histograms(&mut aggregations, false);
-            json!({"size": 0, "query": query, "aggs": aggregations}).to_string()
+            json!({"size": 0, "query": query, "aggs": requests.aggregations(2, true)}).to_string()
         };
         let mut bodies: Vec<_> = (0..10).map(body).collect();
         bodies.extend(bodies_for_large_parts(random));
         for _ in 0..2 {
             for body in &bodies {
-                let Ok(mut request) = layout.request(body) else { continue };
+                let Some(mut request) = layout.quick_request(body) else { continue };
                 let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "cached: {body}");
                 request.uses_cache = false;

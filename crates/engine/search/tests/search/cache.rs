@@ -97,7 +97,7 @@ proptest! {
             layout.leaves = changed(&pick(random, &snapshots), &table, pick(random, &[3, 3, 60]), random);
             snapshots.push(layout.leaves.clone());
             for body in &bodies {
-                let Ok(request) = layout.request(&body.to_string()) else { continue };
+                let Some(request) = layout.quick_request(&body.to_string()) else { continue };
                 let plain = plainly(&layout).answer(&request);
                 let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
                 assert_eq!(plain.clone().map_err(|it| it.kind), expected, "oracle: {body}");
@@ -169,7 +169,7 @@ proptest! {
             history.push(shards);
             for query in &queries {
                 let body = json!({"size": 3, "query": query, "aggs": pick(random, &aggregations)});
-                let Ok(request) = layout.request(&body.to_string()) else { continue };
+                let Some(request) = layout.quick_request(&body.to_string()) else { continue };
                 let expected = layout.oracle_answer(&request).map_err(|it| it.kind);
                 assert_eq!(layout.answer(&request).map_err(|it| it.kind), expected, "{body}");
                 let gathered = layout.search_in_rounds(&request).map(|it| it.json);

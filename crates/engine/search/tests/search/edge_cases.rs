@@ -132,7 +132,7 @@ proptest! {
             let tail = layout.leaves[0][0].clone();
             layout.leaves[0].splice(..0, segment.clone());
             let body = requests.body().to_string();
-            let Ok(request) = layout.request(&body) else { continue };
+            let Some(request) = layout.quick_request(&body) else { continue };
             let is_racing = random.percent(50);
             let during = thread::scope(|scope| {
                 if is_racing {

@@ -55,7 +55,7 @@ impl EquivalentIndexes {
     fn requests(&self, random: Random) -> impl Iterator<Item = (Request, String)> {
         let mut requests = RequestGenerator::new(random);
         let bodies = (0..2 * REQUESTS).map(move |_| requests.body().to_string());
-        let valid = bodies.filter_map(|body| Some((self.clean.request(&body).ok()?, body)));
+        let valid = bodies.filter_map(|body| Some((self.clean.quick_request(&body)?, body)));
         let valid: Vec<_> = valid.take(REQUESTS).collect();
         assert_eq!(valid.len(), REQUESTS, "too many requests are refused");
         valid.into_iter()

@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use snapdex_larkspur::Random;
-use snapdex_query::{Body, Request};
-use snapdex_schema::{Mapping, Result, Row};
+use snapdex_query::{Aggregation, AggregationKind, Body, Request};
+use snapdex_schema::{ErrorKind, Mapping, Result, Row};
 use snapdex_search::{
     CacheLimits, LeafSearch, ResponseMetadata, RootSearch, RoundOutcome, RoundResponse,
     SearchCaches, SearchResult, YieldCheck, search_locally,
@@ -17,6 +18,9 @@ use snapdex_search::{
 use snapdex_segment::{Doc, Part, Tail, View, write};
 
 use crate::row_generator::skewed;
+
+/// The engine takes about a second for a request whose oracle handles this many rows and groups.
+const MAX_ORACLE_STEPS: usize = 250_000;
 
 /// With these limits, nothing is cached.
 pub const NO_CACHES: CacheLimits = CacheLimits { ordinal_bytes: 0, entry_bytes: 0, ..EAGER };
@@ -91,6 +95,18 @@ impl TestIndex {
 
     pub fn request(&self, body: &str) -> Result<Request> {
         Request::parse(&Body::parse(body)?, &self.mapping, 0)
+    }
+
+    /// Parses a random request, unless it is invalid or would take minutes. A `terms` with a
+    /// `min_doc_count` of 0 has a group for every value in each bucket of its parents, so the oracle
+    /// first counts that work.
+    pub fn quick_request(&self, body: &str) -> Option<Request> {
+        let request = self.request(body).ok()?;
+        let rows = CountedRows { index: self, steps: AtomicUsize::new(0) };
+        if request.aggregations.iter().any(|it| has_empty_terms(&it.subs)) {
+            let _ = snapdex_oracle::scan(&request, &self.mapping, "things", &rows);
+        }
+        (rows.steps.into_inner() <= MAX_ORACLE_STEPS).then_some(request)
     }
 
     /// Searches as if one leaf had every view.
@@ -186,6 +202,36 @@ impl snapdex_oracle::TableRows for TestIndex {
             view.docs().for_each(|doc| each(view.part().row(doc)));
         }
     }
+}
+
+/// Stops the oracle after [`MAX_ORACLE_STEPS`].
+struct CountedRows<'a> {
+    index: &'a TestIndex,
+    steps: AtomicUsize,
+}
+
+impl snapdex_oracle::TableRows for CountedRows<'_> {
+    fn chunks(&self) -> usize {
+        self.index.chunks()
+    }
+
+    fn visit(&self, chunk: usize, each: &mut dyn FnMut(Row)) {
+        self.index.visit(chunk, each);
+    }
+
+    fn may_continue(&self) -> Result<()> {
+        match self.steps.fetch_add(1, Relaxed) < MAX_ORACLE_STEPS {
+            true => Ok(()),
+            false => Err(ErrorKind::Unavailable.because("this is too much work for a test")),
+        }
+    }
+}
+
+fn has_empty_terms(aggregations: &[Aggregation]) -> bool {
+    aggregations.iter().any(|it| {
+        matches!(&it.kind, AggregationKind::Terms(terms) if terms.min_doc_count == 0)
+            || has_empty_terms(&it.subs)
+    })
 }
 
 /// Appends a row to the view's part, if that is a tail. No view shows it, as after a rollback.
