@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** There was one limit for all clients together.
 
-**Fix.** A request for a pin names the client's address. That address is refused once it holds as many pins as are still
-free. The total is doubled, so that a client by itself can hold as many as before.
+**Fix.** A request for a pin names the client's address. That address is refused once it holds nine times as many pins as are still
+free. A first fix doubled the total, so that a client by itself could hold as many as before, but that broke the promise of at most 10,000.
 
-**Test.** `pin_deadlines::tests::one_client_cannot_use_up_anothers_pins`.
+**Test.** `pin_deadlines::tests::one_client_cannot_use_up_anothers_pins_and_all_share_one_limit`.
 
-**Cost.** `PinSnapshot` has a new field. There may be 20,000 pins instead of 10,000, and opening one counts the open
+**Cost.** `PinSnapshot` has a new field. One address can hold 9,000 pins instead of 10,000, and opening one counts the open
 ones. Clients behind one proxy share an address.

@@ -14,8 +14,8 @@ use snapdex_schema::{ErrorKind, Result};
 use crate::Token;
 
 const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
-/// The pins of all clients together.
-const MAX_ALL_PINS: usize = 2 * MAX_PINS;
+/// A client is refused once it holds this many pins for each one that is still free.
+const MAX_HELD_PER_FREE: usize = 9;
 
 /// When each open pin expires.
 #[derive(Default)]
@@ -29,15 +29,16 @@ struct OpenPin {
 
 impl PinDeadlines {
     /// Generates a token for a new pin, and reserves its place until [`PinDeadlines::start`]. A
-    /// client is refused once it holds as many as are still free, so it cannot use up another's.
+    /// client may take only a share of the pins that the others leave, so it cannot use them up.
     pub fn reserve(&self, client: Option<IpAddr>, keep_alive: Duration) -> Result<Token> {
         check(keep_alive)?;
         let token = Token::random()?;
         let mut deadlines = self.0.lock();
         let held = deadlines.values().filter(|pin| pin.client == client).count();
-        if held >= MAX_ALL_PINS.saturating_sub(deadlines.len()) {
+        if held >= MAX_HELD_PER_FREE * MAX_PINS.saturating_sub(deadlines.len()) {
             let reason = format!(
-                "{} snapshots are pinned already, {held} of them from this address; release some",
+                "{} of at most {MAX_PINS} snapshots are pinned, {held} of them from this address, \
+                 which must leave some for others; release some",
                 deadlines.len()
             );
             return Err(ErrorKind::Overloaded.because(reason));
@@ -95,13 +96,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_client_cannot_use_up_anothers_pins() {
+    fn one_client_cannot_use_up_anothers_pins_and_all_share_one_limit() {
         let deadlines = PinDeadlines::default();
         let pin = |last: u8| {
             let token = deadlines.reserve(Some([127, 0, 0, last].into()), MAX_KEEP_ALIVE);
             token.map(|token| deadlines.start(token, MAX_KEEP_ALIVE)).is_ok()
         };
-        assert_eq!((0..).take_while(|_| pin(1)).count(), MAX_PINS);
-        assert!(pin(2));
+        let held = Vec::from_iter((1..=6).map(|last| (0..).take_while(|_| pin(last)).count()));
+        assert_eq!(held, [9000, 900, 90, 9, 1, 0]);
     }
 }

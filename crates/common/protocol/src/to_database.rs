@@ -41,7 +41,7 @@ pub struct GetFreshSnapshot;
 
 /// The length of every token.
 pub const TOKEN_BYTES: usize = 32;
-/// The most pins that one client may hold, or release at once.
+/// The most pins that all clients together may hold, and that one request may release.
 pub const MAX_PINS: usize = 10_000;
 
 /// The error for a token that is not open. It is the same whatever the reason.
