@@ -233,6 +233,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// The same for an index without `_source`, of which only the keys can be compared.
+    pub fn verify_keys(&self, table: &str) -> Result<()> {
+        let Output { status, stdout, stderr } = self.command(&["verify", table])?;
+        let said = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+        ensure!(status.code() == Some(2) && said.contains("has the table's keys"), "{said}");
+        Ok(())
+    }
+
     /// Waits until every node says that health is green.
     pub fn wait_for_green(&self) -> Result<()> {
         self.wait_for_green_at(usize::MAX)

@@ -245,7 +245,7 @@ fn verify_does_not_call_an_index_equal_whose_values_it_cannot_read() -> Result<(
              '{"mappings": {"_source": {"enabled": false}, "properties": {"n": {"type": "long"}}}}')"#,
     )?;
     assert_refused(cluster.command(&["verify", "items"])?, "values cannot be compared");
-    Ok(())
+    cluster.verify_keys("items")
 }
 
 #[test]

@@ -118,9 +118,14 @@ impl Snapdex {
         self.http.send_to(node, Method::POST, path, PinnedSnapshot::put(pin, body)).await
     }
 
-    /// Fails unless `snapdex verify` finds the index equal to the table.
+    /// Fails unless `snapdex verify` finds the index equal to the table. Without `_source`, it can
+    /// find only that the keys are.
     pub fn verify(&self) -> Result<()> {
-        block_in_place(|| self.cluster.verify(snapdex_larkspur::table::NAME))
+        let table = snapdex_larkspur::table::NAME;
+        block_in_place(|| match self.indexing.has_source {
+            true => self.cluster.verify(table),
+            false => self.cluster.verify_keys(table),
+        })
     }
 
     /// Kills a node with SIGKILL.

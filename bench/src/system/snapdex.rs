@@ -28,7 +28,7 @@ use crate::options::Options;
 pub struct Snapdex {
     pub(super) cluster: Arc<Cluster>,
     index: &'static str,
-    indexing: IndexOptions,
+    pub(super) indexing: IndexOptions,
     passes_cache_by: AtomicBool,
     pub(super) http: HttpClient,
     /// Declared after the cluster, so that it goes when the stores have.

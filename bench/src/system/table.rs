@@ -24,7 +24,7 @@ pub struct Table {
 /// What a run's options change in any create-index body.
 pub struct IndexOptions {
     settings: Vec<(String, Value)>,
-    has_source: bool,
+    pub(super) has_source: bool,
 }
 
 impl Table {
