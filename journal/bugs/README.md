@@ -94,7 +94,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
-- [On the stand-in, a large commit delays other bulk commits](stand-in-bulk-commits-wait.md) **(open)**
+- [On the stand-in, a large commit delayed other bulk commits](stand-in-bulk-commits-wait.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
@@ -122,6 +122,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
 - [A node could not join after half of the stores had moved](node-could-not-join-after-stores-moved.md)
 - [After a restore, a map of the abandoned history replaced the live one, and the nodes deleted their indexes](old-map-outranks-the-live-one.md)
+- [`snapdex.scan` could not be stopped while it printed](scan-printed-without-limits.md)
 - [One client could use up every other client's pins](one-client-uses-up-pins.md)
 - [A million truncations stopped `TRUNCATE` for everybody](postgres-a-million-truncations.md)
 - [A client that read nothing could keep a new relay from starting](postgres-client-keeps-its-fence.md)
@@ -201,6 +202,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [`snapdex verify` could not reach a table in another schema](verify-compared-the-wrong-table.md)
 - [`snapdex verify` could not check wide rows](verify-failed-on-wide-rows.md)
 - [`snapdex verify` called an index equal to its table without having compared a value](verify-passed-without-values.md)
+- [A search of many rounds was charged for frames that had been freed](long-search-was-charged-for-its-frames.md)
 
 ## Faults of tests
 
