@@ -132,7 +132,7 @@ impl LoneReplica {
     async fn rows_at(&self, position: Position) -> u64 {
         let snapshot = Snapshot::at(position);
         let state = self.handle.proven(&snapshot, Instant::now() + TIMEOUT).await.unwrap();
-        state.views(&snapshot).unwrap().iter().map(|view| u64::from(view.count())).sum()
+        state.views(&snapshot).unwrap().iter().map(|view| view.count()).sum()
     }
 }
 

@@ -378,7 +378,7 @@ fn toggle(state: &ReplicatedState, keys: &BTreeSet<u32>) -> Transaction {
     let change = async {
         for key in keys {
             let row = table.schema().row(vec![Datum::Text(key.to_string())])?;
-            let found = transaction.view(&table).get(&row.key(0)).into_iter().next();
+            let found = transaction.view(&table).get(&row.key(0)).next();
             match found {
                 Some(version) => transaction.delete(&table, &version).await?,
                 None => _ = transaction.insert(&table, row, OnConflict::Fail).await?,
