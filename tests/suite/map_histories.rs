@@ -173,6 +173,26 @@ fn a_node_gives_way_to_an_only_voter_that_the_store_follows() -> Result<()> {
     expect_service(&cluster, 1)
 }
 
+#[test]
+fn a_map_whose_other_voters_no_longer_exist_gives_way() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    grow(&mut cluster, 3)?;
+    let larger = back_up(&cluster, "node-1")?;
+    cluster.kill("node-3")?;
+    restart(&cluster, &["store-1", "node-1", "node-2"], |name| cluster.wipe(name))?;
+    wait_for_voters(&cluster, 2)?;
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green_at(2)?;
+
+    restart(&cluster, &NODES[..2], |name| match name {
+        "node-1" => restore(&cluster, name, &larger),
+        _ => Ok(()),
+    })?;
+    reprice(&cluster, 1)?;
+    wait_for("an answer", || expect_prices(&cluster.http(0), 1))?;
+    cluster.wait_for_green_at(2)
+}
+
 /// The second node's map says that a shard has moved to the third, and none of its replicas knows.
 #[test]
 fn a_shard_whose_replicas_have_all_forgotten_its_move_is_rebuilt() -> Result<()> {

@@ -112,22 +112,22 @@ impl MapVoter {
         }
     }
 
-    /// The stores' map, if that is of another history than `map`, and so are
-    /// those of half of the voters of `map`. Against an only voter, one of the rival's is enough.
+    /// The stores' map, if that is of another history than `map`, and so is that of some voter of
+    /// either. It is no rival if most voters of `map` answer and agree with it, unless it has only one.
     async fn stores_rival_of(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
         let network = &self.discovery.network;
         let rival = self.stores_map().await.filter(|rival| rival.conflicts_with(map))?;
+        // This node may never have heard of them.
+        rival.nodes().iter().for_each(|node| network.learn_unless_told(node));
         let voters = map.member_nodes(ReplicaGroup::Map);
-        let asked = if self.is_only_voter(map) {
-            // This node may never have heard of them.
-            rival.nodes().iter().for_each(|node| network.learn_unless_told(node));
-            self.members(&rival.member_nodes(ReplicaGroup::Map))
-        } else {
-            self.members(&voters)
-        };
+        let asked = self.members(&[&voters[..], &rival.member_nodes(ReplicaGroup::Map)].concat());
         let copies = network.call_all(&asked, &GetMapCopy, POLL_TIMEOUT).await;
-        let dissenters = copies.values().filter(|theirs| theirs.conflicts_with(map)).count();
-        (2 * dissenters >= voters.len()).then_some(rival)
+        let agrees =
+            |voter: &&MemberId| copies.get(voter).is_some_and(|it| !it.conflicts_with(map));
+        let has_majority =
+            2 * voters.iter().filter(agrees).count() > voters.len() && !self.is_only_voter(map);
+        let is_disputed = copies.values().any(|theirs| theirs.conflicts_with(map));
+        (is_disputed && !has_majority).then_some(rival)
     }
 
     /// Waits until this node must give up its log of the map. In a tie it lets its turn pass for as
