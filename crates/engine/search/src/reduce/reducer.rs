@@ -30,6 +30,9 @@ use crate::ordered_key::OrderedKey;
 const GROUPS_PER_ROUND: usize = 1 << 20;
 /// When sub-aggregations must be computed to order the groups, each counts as this many groups.
 const GROUPS_PER_ORDERING_SUB: usize = 8;
+/// The root gives each group a state for every sub-aggregation, in a step that no budget can stop.
+/// This many states count as a group, unless they are in the reply and so have been charged.
+const SUBS_PER_GROUP: usize = 2;
 /// The lowest group limit of a reply, however many replies there are.
 const MIN_GROUP_LIMIT: usize = 4;
 /// The most extra groups that a leaf adds to its largest, to save a second round.
@@ -182,18 +185,20 @@ impl RoundRequestPlanner<'_> {
         builder: &mut RequestListBuilder,
     ) {
         let criteria = BucketSelectionCriteria::of(aggregation);
+        let unsent_subs = count_all(&aggregation.subs) - inline_metrics(aggregation).count();
+        let portions = 1 + unsent_subs / SUBS_PER_GROUP;
         match phase {
             SelectionPhase::TopByCount { is_long: true } => {
-                builder.portions += 1;
+                builder.portions += portions;
                 builder.list.push(AggregationRequest::TopByCount { size: usize::MAX, spare: 0 });
             }
             SelectionPhase::TopByCount { is_long: false } => {
                 let spare = if self.leaves == 1 { 0 } else { SPARE_GROUPS };
-                builder.portions += 1;
+                builder.portions += portions;
                 builder.list.push(AggregationRequest::TopByCount { size: criteria.size, spare });
             }
             SelectionPhase::TopByOrder if self.leaves == 1 => {
-                builder.portions += 1;
+                builder.portions += portions;
                 builder.list.push(AggregationRequest::TopByOrder {
                     size: criteria.size,
                     min_count: criteria.min_count,
@@ -201,7 +206,7 @@ impl RoundRequestPlanner<'_> {
             }
             SelectionPhase::TopByOrder => {
                 // Every leaf will be asked about the groups of all.
-                builder.portions += self.leaves;
+                builder.portions += self.leaves * portions;
                 builder.list.push(AggregationRequest::TopByOrder {
                     size: 2 * criteria.size + SPARE_CANDIDATES,
                     min_count: 1,
@@ -217,7 +222,11 @@ impl RoundRequestPlanner<'_> {
                 let needs_subs =
                     criteria.is_ranked && !order::paths(aggregation).iter().all(is_inline);
                 let subs = if needs_subs { count_all(&aggregation.subs) } else { 0 };
-                builder.page(cursor, criteria.page_limit(), 1 + GROUPS_PER_ORDERING_SUB * subs);
+                builder.page(
+                    cursor,
+                    criteria.page_limit(),
+                    portions.max(1 + GROUPS_PER_ORDERING_SUB * subs),
+                );
             }
             SelectionPhase::ComputeOrder(_, buckets) => {
                 self.request_subs(buckets, aggregation, builder)
@@ -419,7 +428,8 @@ impl RoundRequestPlanner<'_> {
         best.truncate(criteria.size);
         best.shrink_to_fit();
         // Better groups may still replace these, but the response will have at least as many
-        // buckets.
+        // buckets, each with all its sub-aggregations.
+        self.budget.add_results((best.len() - before) * of.subs.len())?;
         self.budget.add_buckets(best.len() - before)
     }
 
@@ -437,7 +447,9 @@ impl RoundRequestPlanner<'_> {
         if let AggregationKind::Histogram(histogram) = &of.kind
             && histogram.min_doc_count == 0
         {
+            let before = buckets.len();
             self.empty_buckets.fill(&mut buckets, histogram, &mut self.budget)?;
+            self.budget.add_results((buckets.len() - before) * of.subs.len())?;
         }
         if !of.subs.is_empty() {
             // With the keys in order, the next request is the same whatever the counts are, so the
@@ -453,7 +465,6 @@ impl RoundRequestPlanner<'_> {
     /// Opens the sub-aggregations of a chosen bucket, except for the metrics that are known
     /// already.
     fn open_subs(&mut self, bucket: &mut Bucket, of: &Aggregation) -> Result<()> {
-        self.budget.add_results(of.subs.len())?;
         bucket.subs.resize_with(of.subs.len(), || AggregationReduceState::Skipped);
         for (state, sub) in bucket.subs.iter_mut().zip(&of.subs) {
             if !matches!(state, AggregationReduceState::Metric(Some(_))) {
@@ -528,4 +539,32 @@ fn fixed(subs: Vec<Vec<AggregationReduceState>>) -> AggregationReduceState {
     let buckets =
         subs.into_iter().map(|subs| Bucket { ordered_key: OrderedKey::default(), count: 0, subs });
     AggregationReduceState::Fixed { buckets: buckets.collect(), counted: false }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Map, json};
+    use snapdex_query::{Body, Request};
+
+    use super::*;
+
+    #[test]
+    fn a_round_has_fewer_groups_if_each_has_many_sub_aggregations() {
+        let mapping = snapdex_larkspur::table::mapping();
+        let field = json!({"field": "seller_id"});
+        let subs: Map<_, _> =
+            (0..200).map(|at| (format!("c{at}"), json!({"cardinality": field}))).collect();
+        for order in [json!({"_count": "desc"}), json!({"_count": "asc"}), json!({"_key": "asc"})] {
+            let terms = json!({"field": "seller_id", "size": 60_000, "order": order});
+            let body =
+                Body::parse(&json!({"aggs": {"a": {"terms": terms, "aggs": subs}}}).to_string());
+            let request = Request::parse(&body.unwrap(), &mapping, 0).unwrap();
+            for leaves in [1, 3] {
+                let reducer =
+                    AggregationReducer::new(&request.aggregations, &mapping, leaves).unwrap();
+                let states = reducer.requests().group_limit * leaves * subs.len();
+                assert!(states <= SUBS_PER_GROUP * GROUPS_PER_ROUND, "{states} for {order}");
+            }
+        }
+    }
 }
