@@ -338,10 +338,12 @@ impl SharedLinkState {
         let poll = NodePoll::new(self.incarnation, &map, reports);
         let mut lost = losses.update(indexes, &poll, Instant::now());
         // Our copy of the map may be old, or from nodes that have all been emptied since. Only its
-        // leader can say what it lacks, and a change that drops nothing asks for that.
+        // leader can say what it lacks, and a change that drops nothing asks for that. Our copy rejects
+        // the answer of an only voter that is outnumbered, and then so must we.
         if indexes.iter().any(|index| poll.may_lack(index.generation())) {
             let change = ChangeMap::Drop(Vec::new());
             if let Ok(Ok(map)) = timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await
+                && !self.nodes.map.get().conflicts_with(&map)
             {
                 let generations = indexes.iter().map(Index::generation);
                 let missing = generations.filter(|it| !map.routings.contains_key(it));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use snapdex_link::{CommitFeed, Database, Index, Link, Transaction};
 use snapdex_mvcc::{ChangeBatch, Command, Generation, Incarnation, Position, Serial};
 use snapdex_protocol::maintenance::CleanupProgress;
@@ -147,7 +148,7 @@ fn node(
         })
 }
 
-fn definition(shards: u16) -> IndexDefinition {
+pub fn definition(shards: u16) -> IndexDefinition {
     let mapping = Mapping {
         key_column: "id".into(),
         key_type: KeyType::Int,
@@ -167,7 +168,11 @@ fn definition(shards: u16) -> IndexDefinition {
 
 /// It believes that it leads, and can never confirm that.
 #[derive(Default)]
-pub struct IdleDatabase(CommitFeed);
+pub struct IdleDatabase {
+    feed: CommitFeed,
+    /// The generations that it has been told are lost.
+    pub stale: Mutex<Vec<Generation>>,
+}
 
 #[async_trait]
 impl Database for IdleDatabase {
@@ -176,7 +181,7 @@ impl Database for IdleDatabase {
     }
 
     fn feed(&self) -> &CommitFeed {
-        &self.0
+        &self.feed
     }
 
     fn link(&self) -> Option<Link> {
@@ -227,7 +232,9 @@ impl Database for IdleDatabase {
 
     async fn fail_build(&self, _: Generation) {}
 
-    async fn mark_stale(&self, _: Generation) {}
+    async fn mark_stale(&self, generation: Generation) {
+        self.stale.lock().push(generation);
+    }
 
     async fn indexes_to_rebuild(&self) -> Vec<String> {
         Vec::new()

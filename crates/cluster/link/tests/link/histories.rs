@@ -1,17 +1,20 @@
 //! A link that meets a later history. It may have been restored, but it may also have been deposed,
 //! or be a copy.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use snapdex_link::{Link, routes};
 use snapdex_mvcc::{FeedCursor, Generation, Incarnation, IncarnationNonce, Position};
-use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::map::{BootId, ClusterMap, NodeInfo, RosterEntry};
+use snapdex_protocol::status::{DiskState, NodeReport};
 use snapdex_protocol::to_database::{DatabaseError, ReadFeed};
-use snapdex_protocol::to_node::{ChangeMap, IdentifyDatabase, MapAuthority, MapOffer, WatchMap};
+use snapdex_protocol::to_node::{
+    ChangeMap, GetNodeReport, IdentifyDatabase, MapAuthority, MapOffer, WatchMap,
+};
 use snapdex_protocol::{Member, MemberId, Network, Router, bind};
 use tokio::sync::watch;
 
-use crate::fake_cluster::{IdleDatabase, cluster_of};
+use crate::fake_cluster::{IdleDatabase, cluster_of, definition};
 
 const OURS: Incarnation = Incarnation::new(2, 77);
 
@@ -57,6 +60,50 @@ async fn only_the_incarnation_that_the_nodes_name_is_told_to_go_above_them() {
     }
     database.send_replace((Some(OURS.nonce()), 0));
     assert_eq!(link.foreign_history().await.later.map(Incarnation::number), Some(9));
+}
+
+#[tokio::test]
+async fn an_index_is_not_given_up_on_the_word_of_an_outnumbered_only_voter() {
+    let map = |bootstrap_id, voters: &[&str]| {
+        let map_voters = voters.iter().map(|name| MemberId::of(name)).collect();
+        ClusterMap { version: 1, bootstrap_id, map_voters, ..ClusterMap::default() }
+    };
+    let foreign = Arc::new(map(1, &["b"]));
+    let live = Arc::new(OnceLock::new());
+    let asked = watch::Sender::new(0);
+    let node = Router::default()
+        .request_with(&live, async |live, watch: WatchMap| match watch.is_confirmed {
+            false => {
+                live.get().cloned().map(|map| MapOffer { map, authority: MapAuthority::Leader })
+            }
+            true => std::future::pending().await,
+        })
+        .request(async |_: GetNodeReport| NodeReport {
+            boot: BootId(1),
+            map: None,
+            map_version: 1,
+            disk: DiskState::Healthy,
+            copied_bytes: 0,
+            change_memory_bytes: 1 << 30,
+            replicas: Vec::new(),
+            unusable_shards: Vec::new(),
+            map_group_nonce: None,
+        })
+        // It answers this as the other voter would, with a disk from when that was alone.
+        .request_with(&Arc::new((foreign, asked.clone())), async |state, _: ChangeMap| {
+            state.1.send_modify(|asked| *asked += 1);
+            Ok(state.0.clone())
+        });
+    let network = serve(node).await;
+    let member = network.nodes().remove(0);
+    let roster = [(member.id(), RosterEntry::new(NodeInfo { member, zone: None }))].into();
+    live.set(Arc::new(ClusterMap { roster, ..map(2, &["a", "b"]) })).unwrap();
+    let database = Arc::new(IdleDatabase::default());
+    let indexes = [(Generation(1), Arc::new(definition(1)))];
+    let _link = Link::start(OURS, database.clone(), network, indexes);
+
+    asked.subscribe().wait_for(|asked| *asked >= 3).await.unwrap();
+    assert_eq!(*database.stale.lock(), []);
 }
 
 #[tokio::test]
