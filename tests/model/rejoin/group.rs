@@ -243,15 +243,20 @@ impl Group {
     }
 
     /// The sets of members that a caller may name to decide between histories. It may have heard of
-    /// any committed membership, even one that is out of date or has been abandoned.
+    /// any committed membership, even one that is out of date or has been abandoned. In place of one
+    /// that has a single voter, it names any target that has others too.
     fn deciding_members(&self, scope: &ModelBounds) -> Vec<MemberSet> {
+        let targets = MemberSet::of(0..self.members.len()).subsets();
         if !scope.has(ProtocolSafeguard::VotersDecide) {
-            let targets = MemberSet::of(0..self.members.len()).subsets();
             return targets.filter(|target| target.len() == usize::from(scope.voters)).collect();
         }
         let committed = self.members.iter().flat_map(|member| &member.log[..member.commit]);
         let mut sets = Vec::from_iter(committed.map(|entry| entry.voters));
         sets.dedup();
+        if scope.has(ProtocolSafeguard::SeveralDecide) && sets.iter().any(|set| set.len() == 1) {
+            sets.extend(targets);
+            sets.retain(|set| set.len() > 1);
+        }
         sets
     }
 

@@ -112,6 +112,8 @@ pub enum ProtocolSafeguard {
     WitnessedMembers,
     /// Only the voters of a committed membership outvote a member, and not those that a move aims at.
     VotersDecide,
+    /// The only voter of a membership outvotes nobody by itself.
+    SeveralDecide,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.

@@ -415,6 +415,38 @@ fn a_learner_of_an_abandoned_history() -> ModelBounds {
     witnessed(ModelBounds { proposals: 2, ..three_and_a_spare(2, 1, OPENING) })
 }
 
+/// The group grows from 0 alone to three voters. 1 forgets a proposal of 0, and commits another with 2.
+fn a_former_only_voter_left_out() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Promote(0, 1),
+        Replicate(0, 1),
+        Commit(0),
+        Promote(0, 2),
+        Replicate(0, 1),
+        Replicate(0, 2),
+        Commit(0),
+        Replicate(0, 1),
+        Replicate(0, 2),
+        Propose(0),
+        Replicate(0, 1),
+        RollBack(1, 5),
+        TimeOut(1, NOBODY.with(2)),
+        AskReport(1, 2),
+        Attest(1),
+        Commit(0),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+        Replicate(1, 2),
+        Commit(1),
+        Propose(1),
+        Replicate(1, 2),
+        Commit(1),
+    ];
+    let bounds = ModelBounds { voters: 1, learners: 2, changes: 2, proposals: 3, ..three() };
+    witnessed(ModelBounds { opening: OPENING, ..bounds })
+}
+
 fn four_that_shrink() -> ModelBounds {
     ModelBounds { voters: 4, terms: 3, changes: 2, ..ModelBounds::default() }
 }
@@ -452,6 +484,7 @@ fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_broken_promise());
     holds(a_forgotten_vote_with_a_witness());
     holds(a_learner_of_an_abandoned_history());
+    holds(a_former_only_voter_left_out());
 }
 
 #[test]
@@ -485,6 +518,7 @@ fn every_guard_is_needed() {
         (a_broken_promise(), Attestation, KEPT),
         (a_forgotten_move(), WitnessedMembers, KEPT),
         (a_learner_of_an_abandoned_history(), VotersDecide, KEPT),
+        (a_former_only_voter_left_out(), SeveralDecide, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),

@@ -200,9 +200,13 @@ impl Member {
     ///
     /// During a move they are the voters, and not the target members. A learner takes the log of any
     /// leader, so it could make a majority of the target with one that was left out.
+    ///
+    /// But a membership with one voter may be that voter's word alone. It needs nobody's help to
+    /// recover on a disk of any history, and the caller then hears of the membership on that disk.
     pub(super) fn deciding_members(&self) -> &[MemberId] {
         let known = [&self.heard, &self.given].into_iter().find(|known| known.index > 0);
-        known.filter(|_| self.options.has_witness).map_or(&self.target.members, |it| &it.voters)
+        let known = known.filter(|it| self.options.has_witness && it.voters.len() > 1);
+        known.map_or(&self.target.members, |it| &it.voters)
     }
 
     /// A peer that has fallen silent may have given up its log since, so it does not count.

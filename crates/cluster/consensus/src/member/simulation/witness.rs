@@ -416,17 +416,19 @@ fn a_leader_supersedes_a_membership_that_the_group_has_abandoned() {
     world.recover();
 }
 
+/// Splits the network, and lets no message of Raft reach D.
+fn starve_d(world: &mut SimulatedGroup, sides: &'static [&[usize]]) {
+    world.network = Box::new(move |packet| match raft_message(packet) {
+        Some(_) if packet.to == D => PacketFate::Lost,
+        _ => within(sides, packet),
+    });
+}
+
 /// D is to replace C. It is slow to get its first entries, and gets them from A, which has been left out.
 #[test]
 fn a_learner_does_not_help_a_member_that_was_left_out_to_outvote_the_others() {
     let mut world = witnessed(3);
     world.add_spares(1);
-    let starve_d = |world: &mut SimulatedGroup, sides: &'static [&[usize]]| {
-        world.network = Box::new(move |packet| match raft_message(packet) {
-            Some(_) if packet.to == D => PacketFate::Lost,
-            _ => within(sides, packet),
-        });
-    };
     starve_d(&mut world, &[&[A, B, C, D]]);
     world.set_target_members(&[A, B, D]);
     world.run(1);
@@ -463,4 +465,30 @@ fn a_voter_that_is_leaving_helps_to_outvote_those_that_were_left_out() {
     world.set_target_members(&[A, B, C, D]);
     world.recover();
     assert_eq!(world.abandoned, 2);
+}
+
+/// A returns with a disk of an abandoned history, in which the group had shrunk to A alone. The map
+/// hears of that membership, which has the highest index.
+#[test]
+fn an_only_voter_of_another_history_outvotes_nobody() {
+    let mut world = witnessed(3);
+    let backup = world.back_up();
+    world.set_target_members(&[A]);
+    world.run_until(|world| world.has_arrived());
+    world.run(1);
+    let alone = world.disk(A);
+    world.restore(&backup);
+    world.target = vec![A, B, C];
+    world.recover();
+
+    world.checker.lose_disk_with_witness();
+    world.commit();
+    world.put_back(A, &alone);
+    world.tell(A);
+    split(&mut world, &[&[B, C]]);
+    world.run_until(|world| world.checker.membership().voters == [id(A)]);
+    split(&mut world, &[&[A, B, C]]);
+    world.run(5);
+    world.recover();
+    assert_eq!(world.abandoned, 1);
 }
