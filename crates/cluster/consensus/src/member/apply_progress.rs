@@ -22,7 +22,8 @@
 //!
 //! The doubt must outlast a restart, after which the checkpoint's index is all that the caller knows.
 //! So the log saves the origin of each such copy *before* the caller installs it. A member that starts
-//! with a checkpoint at a saved index takes it for that copy.
+//! with a checkpoint at a saved index takes it for that copy. So a checkpoint that a copy is to replace at
+//! the same index has its origin saved too, and a member that finds both trusts neither.
 
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -158,7 +159,7 @@ impl ApplyProgress {
             [] if is_committed => CheckpointStanding::Proven,
             [] => CheckpointStanding::Assumed,
             [copy] => CheckpointStanding::Imported(copy.history.clone()),
-            // It stopped while it replaced one copy with another.
+            // It stopped while it replaced one checkpoint with another.
             _ => CheckpointStanding::Unknown,
         };
         ApplyProgress {
@@ -236,8 +237,15 @@ impl Member {
         if !self.options.has_witness {
             _ = waiter.send(());
         } else if self.may_install(&origin.history) {
+            let index = origin.index;
+            let own = (index == self.applied.delivered)
+                .then(|| CheckpointOrigin { index, history: self.checkpoint_history() });
             let copies = self.raft.mut_store().copies_mut();
-            copies.retain(|it| it.index != origin.index || !it.is_in(&origin.history.lineage));
+            // The caller's present checkpoint must not pass for this copy, if that is never installed.
+            if copies.iter().all(|it| it.index != index) {
+                copies.extend(own);
+            }
+            copies.retain(|it| it.index != index || !it.is_in(&origin.history.lineage));
             copies.push(origin);
             let is_spare = |copy: &CheckpointOrigin| copy.index != self.applied.delivered;
             if copies.iter().filter(|copy| is_spare(copy)).count() > SAVED_COPIES

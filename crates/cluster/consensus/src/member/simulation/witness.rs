@@ -371,6 +371,32 @@ fn a_copy_is_still_in_doubt_after_the_log_has_committed_other_entries() {
     world.recover();
 }
 
+/// A has saved the origin of a peer's checkpoint at the same index, but stops before it installs that.
+#[test]
+fn an_abandoned_checkpoint_is_not_taken_for_the_copy_that_was_to_replace_it() {
+    let mut world = witnessed(3);
+    let yesterday = world.disk(B);
+    split(&mut world, &[&[A, B]]);
+    world.checker.lose_disk_with_witness();
+    world.checker.is_witness_behind = true;
+    world.propose(A);
+    world.run(1);
+    world.checker.is_witness_behind = false;
+    world.machines[A].checkpoint();
+    restart(&mut world, A);
+    world.restart_with(B, yesterday);
+    split(&mut world, &[&[B, C]]);
+
+    let index = world.disk(A).checkpoint.len();
+    world.run_until(|world| {
+        world.machines[C].checkpoint();
+        world.disk(C).checkpoint.len() == index
+    });
+    assert!(world.fetch(A, C, 0).is_some());
+    restart(&mut world, A);
+    world.recover();
+}
+
 #[test]
 fn a_member_attests_to_no_log_that_contradicts_its_copy() {
     let (mut world, _) = with_a_deposed_leader();
