@@ -183,6 +183,33 @@ fn a_node_that_is_terminated_saves_how_far_it_has_read() -> Result<()> {
     expect_commits_to_be_refused(&cluster)
 }
 
+/// The first process of a container ignores the signal in the same way.
+#[test]
+fn a_node_ends_on_sigterm_although_it_was_started_with_the_signal_ignored() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.kill("node-1")?;
+    for node in cluster.processes_mut().iter_mut().filter(|process| process.name == "node-1") {
+        node.command.splice(..0, ["sh", "-c", r#"trap '' TERM; exec "$0" "$@""#].map(String::from));
+    }
+    cluster.restart("node-1")?;
+    cluster.terminate("node-1")
+}
+
+#[test]
+fn a_node_that_is_terminated_leaves_no_bookmark_in_a_folder_that_has_been_emptied() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    stop_node_with_bookmark(&cluster)?;
+    // Without a database the node gets no later bookmark, which it would save by itself.
+    cluster.kill("store-1")?;
+    cluster.restart("node-1")?;
+    wait_for("the node to serve", || cluster.http(0).get("/_status"))?;
+    fs::remove_file(&bookmark)?;
+    cluster.terminate("node-1")?;
+    ensure!(!bookmark.exists(), "the node has saved its bookmark");
+    Ok(())
+}
+
 #[test]
 fn a_node_shows_a_rollback_although_the_database_has_moved_too() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).nodes(1).start()?;

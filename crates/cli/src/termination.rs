@@ -1,8 +1,8 @@
-//! What a node does on SIGTERM: it saves its bookmark, and then ends as it would have without a handler.
+//! What a node does on SIGTERM: it saves its bookmark, and then ends.
 
 use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
+use std::{process, thread};
 
 use anyhow::Result;
 use nix::sys::signal::{SigSet, Signal, raise};
@@ -25,6 +25,8 @@ pub fn close_on_sigterm(bookmark: BookmarkKeeper) -> Result<()> {
         });
         let _ = wait.recv_timeout(SAVE_TIMEOUT);
         let _ = signals.thread_unblock().and_then(|()| raise(Signal::SIGTERM));
+        // The first process of a container survives that. It would run on without saving a bookmark.
+        process::exit(128 + Signal::SIGTERM as i32);
     })?;
     Ok(())
 }

@@ -43,6 +43,10 @@ impl BookmarkKeeper {
         let Some(BookmarkFile { path, latest: Some(mut bookmark), read }) = file.take() else {
             return;
         };
+        // An operator may have emptied the folder, and the next start would refuse one with only this file.
+        if !path.exists() {
+            return;
+        }
         // A place under another nonce may be of a history that the database has since given up.
         let read = *read.borrow();
         if read.nonce == bookmark.cursor.nonce && read.position > bookmark.cursor.position {
