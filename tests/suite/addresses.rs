@@ -1,9 +1,10 @@
 //! Members that come back at other addresses, and addresses that pass to other members.
 
-use std::fs;
+use std::fs::{self, File};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use snapdex_tests::{Cluster, wait_for};
+use snapdex_tests::{Cluster, Process, wait_for};
 
 use crate::map_histories::{copy, expect_service, restart, restore};
 use crate::sample_table;
@@ -107,6 +108,39 @@ fn a_node_joins_after_most_stores_have_moved() -> Result<()> {
     wait_for("the cluster to be described", || Ok(fs::metadata(&known)?))?;
     moved.iter().try_for_each(|store| cluster.restart(store))?;
     wait_until_listed(&cluster, &late)
+}
+
+/// The backups have the cluster's id, and the addresses that the node was given.
+#[test]
+fn backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let mut backups: Vec<_> = cluster.stores().into_iter().cloned().collect();
+    for backup in &mut backups {
+        cluster.wait_for_green()?;
+        let dir = cluster.dir().join(format!("backup-{}", backup.name));
+        move_store(&mut cluster, &backup.name, |name| name.starts_with("store"))?;
+        restart(&cluster, &[&backup.name], |_| copy(&backup.dir, &dir))?;
+        backup.set_flag("--dir", &dir.to_string_lossy())?;
+        backup.set_flag("--sql", "127.0.0.1:0")?;
+    }
+    expect_service(&cluster, 1)?;
+
+    let expect_refusal = |backup: &Process, run: &str| {
+        let name = format!("{run}-backup-{}", backup.name);
+        cluster.spawn(&name, Command::new(&backup.command[0]).args(&backup.command[1..]))?;
+        wait_for("the backup to be refused", || {
+            let log = fs::read_to_string(cluster.dir().join(format!("logs/{name}.log")))?;
+            ensure!(log.contains("this folder may be out of date"), "{log}");
+            Ok(File::open(backup.flag("--dir")?)?.try_lock()?)
+        })
+    };
+    backups.iter().try_for_each(|backup| expect_refusal(backup, "first"))?;
+    // A supervisor would keep starting them, and so meet a moment when the live stores are down.
+    backups.iter().try_for_each(|backup| cluster.kill(&backup.name))?;
+    backups.iter().try_for_each(|backup| expect_refusal(backup, "second"))?;
+    backups.iter().try_for_each(|backup| cluster.restart(&backup.name))?;
+    expect_service(&cluster, 2)
 }
 
 #[test]

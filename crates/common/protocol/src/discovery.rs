@@ -51,10 +51,15 @@ pub struct GetMapId;
 #[derive(Serialize, Deserialize)]
 pub struct GetMapCopy;
 
+/// Asks any member which address this store has last announced.
+#[derive(Serialize, Deserialize)]
+pub struct LocateStore(pub MemberId);
+
 requests! {
     DescribeCluster = 30 => ClusterDescription;
     GetMapId = 36 => MapId;
     GetMapCopy = 48 => Arc<ClusterMap>;
+    LocateStore = 49 => Option<String>;
 }
 
 /// What a member knows of the cluster.
@@ -95,6 +100,12 @@ impl Message for AddressAnnouncement {
     const METHOD: u16 = 31;
 }
 
+/// What a store has last announced.
+struct AnnouncedStore {
+    member: Member,
+    has_moved: bool,
+}
+
 /// This process's knowledge of the cluster's members. Clones share it.
 #[derive(Clone)]
 pub struct NodeDiscovery {
@@ -108,8 +119,7 @@ pub struct NodeDiscovery {
     path: PathBuf,
     /// The last address that each node of the roster has announced, if that is not the roster's.
     moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
-    /// The last address that each store has announced, if it has moved.
-    moved_stores: Arc<Mutex<BTreeMap<MemberId, Member>>>,
+    announced_stores: Arc<Mutex<BTreeMap<MemberId, AnnouncedStore>>>,
     store_addresses: StoreAddresses,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
@@ -132,7 +142,7 @@ impl NodeDiscovery {
             saved,
             path: dir.join(FILE),
             moved_nodes: Arc::default(),
-            moved_stores: Arc::default(),
+            announced_stores: Arc::default(),
             _identity_task,
         }
     }
@@ -155,6 +165,9 @@ impl NodeDiscovery {
             })
             .request_with(&self.map, async |map, GetMapId| map.get().id())
             .request_with(&self.map, async |map, GetMapCopy| map.get())
+            .request_with(&self.announced_stores, async |stores, LocateStore(store)| {
+                stores.lock().get(&store).map(|store| store.member.address.clone())
+            })
             .message(move |announcement| listener.hear(announcement))
     }
 
@@ -194,9 +207,9 @@ impl NodeDiscovery {
     }
 
     fn moved_stores(&self) -> Vec<Member> {
-        let mut stores: Vec<_> = self.moved_stores.lock().values().cloned().collect();
-        stores.retain(|store| !self.network.is_down(store.id()));
-        stores
+        let stores = self.announced_stores.lock();
+        let moved = stores.values().filter(|store| store.has_moved).map(|store| &store.member);
+        moved.filter(|store| !self.network.is_down(store.id())).cloned().collect()
     }
 
     async fn announce(&self, member: &Member) {
@@ -241,10 +254,10 @@ impl NodeDiscovery {
         learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
         moved_nodes.iter().for_each(|node| self.network.learn(node));
         self.learn_stores(&moved_stores);
-        if store.is_some() && (has_moved || is_moved_store) {
-            self.moved_stores.lock().insert(member.id(), member.clone());
-        } else {
-            self.moved_stores.lock().remove(&member.id());
+        if store.is_some() {
+            let store =
+                AnnouncedStore { member: member.clone(), has_moved: has_moved || is_moved_store };
+            self.announced_stores.lock().insert(member.id(), store);
         }
         let mut moved = self.moved_nodes.lock();
         if is_elsewhere {

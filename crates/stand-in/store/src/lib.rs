@@ -18,6 +18,7 @@ mod replica;
 mod roll_call;
 mod session_threads;
 mod store;
+mod superseded;
 mod table_budget;
 mod transaction;
 mod write_budget;
@@ -113,6 +114,7 @@ async fn serve(
     // not on Raft's.
     let network = Network::with_search_runtime(cluster, sessions.handle().clone());
     let directory = NodeDiscovery::open(folder.path(), network.clone());
+    superseded::refuse_if_running_elsewhere(folder.path(), &directory, member).await?;
     // A change of leader ends every session, so leadership never moves back to a preferred member.
     let options = Options { return_to_preferred: false, ..Options::default() };
     abandoned::set_aside_if_asked(folder.path())?;
