@@ -10,6 +10,8 @@ use super::{assert_fails, create_index, restart_relay, with_items};
 fn health_is_red_while_the_relay_cannot_read_the_catalogue() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
+    // The relay reads the new index's row only after the commit, and the lock must not come first.
+    cluster.wait_for_green()?;
     let mut rewriter = cluster.sql()?;
     rewriter.run("BEGIN; ALTER TABLE snapdex.indexes SET UNLOGGED")?;
     // A relay that has read the catalogue goes on answering.
