@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 const FILE: &str = "superseded";
 /// The database must not depend on the nodes, so it waits no longer than this for them.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// A node may have several addresses, and each attempt tries the next.
+/// A node may have several addresses, and each attempt tries the next. A busy store may miss a handshake.
 const ATTEMPTS: usize = 3;
 
 /// Fails if the store `me` runs at another address, or was found to at an earlier start in `dir`.
@@ -67,10 +67,11 @@ async fn find_elsewhere(discovery: &NodeDiscovery, me: &Member) -> Option<String
         let Some(address) = timeout_at(deadline, calls.next()).await.ok()?? else { continue };
         answers += 1;
         // The node may have heard from an earlier run, so only a handshake proves anything.
-        if let Some(address) = address.filter(|address| *address != me.address)
-            && Network::connect_at(&cluster, &address, Some(me.id())).await.is_ok()
-        {
-            return Some(address);
+        let Some(address) = address.filter(|address| *address != me.address) else { continue };
+        for _ in 0..ATTEMPTS {
+            if Network::connect_at(&cluster, &address, Some(me.id())).await.is_ok() {
+                return Some(address);
+            }
         }
     }
     None
