@@ -204,6 +204,31 @@ fn it_starts_and_answers_searches_although_the_lock_table_was_filled() -> Result
     Ok(())
 }
 
+/// To take entries from such a table, even for a moment, could fail another session's statement.
+#[test]
+fn it_reserves_no_locks_while_the_lock_table_is_crowded() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run(LONG_TIMEOUT)?;
+    let reserved = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 93";
+    let mut guest = cluster.sql()?;
+    guest.run(
+        "SELECT count(pg_advisory_lock(n))
+         FROM generate_series(1, current_setting('max_locks_per_transaction')::int * (
+             current_setting('max_connections')::int + current_setting('max_wal_senders')::int
+             + current_setting('max_worker_processes')::int
+             + current_setting('autovacuum_max_workers')::int + 1)) n",
+    )?;
+
+    restart_relay(&mut sql)?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    sql.checked_search("items", "{}")?;
+    assert_eq!(sql.value(reserved)?, "0");
+
+    guest.run("SELECT pg_advisory_unlock_all()")?;
+    wait_until(&mut sql, &format!("SELECT ({reserved}) = 64"))
+}
+
 /// PostgreSQL drops such a temporary table after the extension's last hook, and tells the client. Each
 /// of its messages quotes the `CALL`, and so is too long for the socket's buffers.
 #[test]
