@@ -2,13 +2,14 @@
 //! `indexes/built_after_a_concurrent_write` has the small differences.
 
 use anyhow::Result;
+use serde_json::json;
 use snapdex_tests::{Cluster, Options, Sql, wait_for};
 
 use crate::sample_table::expect_state;
 
 const BUILD: &str = r#"SELECT snapdex.create_index('items',
     '{"settings": {"number_of_shards": 2}, "mappings": {"properties": {"price": {"type": "long"}}}}')"#;
-const SUM: &str = r#"{"size": 0, "aggs": {"sum": {"sum": {"field": "price"}}}}"#;
+const SUM: &str = r#"{"size": 0, "timeout": "100s", "aggs": {"sum": {"sum": {"field": "price"}}}}"#;
 
 #[test]
 fn the_stand_in_rewinds_as_far_as_the_nodes_have_room() -> Result<()> {
@@ -44,7 +45,7 @@ fn expect_only_memory_to_limit_a_rewind(options: Options) -> Result<()> {
 
     // The build itself needs no room. The link learns the nodes' limit from a poll, which may be late.
     let mut price = 2;
-    wait_for("a difference that is too large", || {
+    let status_at_token = wait_for("a difference that is too large", || {
         price += 1;
         sql.run("SELECT snapdex.drop_index('items')")?;
         builder.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM items")?;
@@ -52,9 +53,13 @@ fn expect_only_memory_to_limit_a_rewind(options: Options) -> Result<()> {
         builder.run(&format!("{BUILD}; SAVEPOINT built"))?;
         let search = builder.search("items", SUM);
         builder.run("ROLLBACK TO built")?;
+        let token = builder.value("SELECT snapdex.snapshot()")?;
+        let body = json!({"pit": {"id": token}}).to_string();
+        let at_token = cluster.http(0).post("/items/_search", &body)?;
         builder.run("COMMIT")?;
-        expect_state(search, "53000")
+        expect_state(search, "53000").map(|()| at_token.status)
     })?;
+    assert_eq!(status_at_token, 429);
     assert_eq!(sum(&mut builder)?, Some(f64::from(60_000 * price)));
     Ok(())
 }

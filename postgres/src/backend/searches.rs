@@ -82,6 +82,7 @@ pub fn export() -> String {
                 generation: built.generation,
                 since: Position(if answers.is_some() { 0 } else { u64::MAX }),
                 instead: answers.flatten().cloned().map(Box::new),
+                rewind_refusal: built.rewind_refusal.clone().map(Box::new),
             }
         });
         let own_indexes = own_indexes.collect();
@@ -168,13 +169,7 @@ fn ask(session: &mut BackendSession, table: &Table, body: &str) -> Result<String
                 return Err(too_early(&built.name));
             }
             let Some(instead) = built.answers(&view.pg_snapshot, snapshot.cid()) else {
-                built.rewind_refusal.clone().map_or(Ok(()), Err)?;
-                refuse!(
-                    SERIALIZATION_FAILURE,
-                    "could not search index [{}], because its table was written between this \
-                     transaction's snapshot and its build; try again, or commit before searching",
-                    built.name
-                );
+                return Err(built.rewind_refusal.clone().unwrap_or_else(|| too_early(&built.name)));
             };
             view.instead = instead.cloned();
             SearchTarget::Own(built.generation)

@@ -299,12 +299,14 @@ impl GenerationRegistry {
             generation: it.generation,
             since: Position(if it.answers(pg_snapshot) { 0 } else { u64::MAX }),
             instead: None,
+            rewind_refusal: None,
         });
         let stale = |(_, name): &(_, String)| IndexCatalogueEntry {
             name: name.clone(),
             generation: NO_GENERATION,
             since: Position(0),
             instead: None,
+            rewind_refusal: None,
         };
         served.chain(self.stale.iter().map(stale))
     }

@@ -33,6 +33,9 @@ pub struct IndexCatalogueEntry {
     /// transaction's token needs one for an index that the transaction built after taking its
     /// snapshot.
     pub instead: Option<Box<Snapshot>>,
+    /// What a snapshot before `since` is told, if the transaction built the index and could not
+    /// rewind it to that snapshot.
+    pub rewind_refusal: Option<Box<Error>>,
 }
 
 impl IndexCatalogueEntry {
@@ -68,6 +71,9 @@ impl SearchSnapshot {
         match self.indexes.iter().find(|entry| entry.name == name) {
             Some(entry) if entry.is_stale() => Err(entry.stale_error()),
             Some(entry) if entry.since <= self.snapshot.position => Ok(entry.generation),
+            Some(IndexCatalogueEntry { rewind_refusal: Some(refusal), .. }) => {
+                Err(Error::clone(refusal))
+            }
             Some(_) => Err(ErrorKind::NoIndex
                 .because(format!("index [{name}] was created after this snapshot was taken"))),
             None => Err(ErrorKind::NoIndex.because(format!("no such index [{name}]"))),

@@ -65,6 +65,7 @@ pub fn catalogue_entry(table: &Table) -> Option<IndexCatalogueEntry> {
         generation,
         since,
         instead: None,
+        rewind_refusal: None,
     })
 }
 

@@ -173,6 +173,7 @@ impl StoreTransaction {
             Some(IndexCatalogueEntry {
                 since: mvcc::Position(build.answers_since.0),
                 instead,
+                rewind_refusal: build.rewind_refusal.clone().map(Box::new),
                 ..entry
             })
         };
@@ -217,11 +218,6 @@ impl StoreTransaction {
             position if position >= since => Ok((generation, position.max(backfill_position))),
             position if self.may_use_new_mapping(transaction, table) => Ok((generation, position)),
             _ if let Some(refusal) = refusal => Err(refusal.clone().into()),
-            _ if self.own_build(generation).is_some() => Err(SqlState::SERIALIZATION_FAILURE
-                .because(format!(
-                    "could not search index [{name}], because its table was written between this \
-                 transaction's snapshot and its build; try again, or commit before searching"
-                ))),
             _ => Err(ErrorKind::NoIndex
                 .because(format!("index [{name}] was created after this snapshot was taken"))
                 .into()),
