@@ -120,6 +120,8 @@ impl Group {
                 } else {
                     RaftRole::Follower
                 },
+                barriers: [MemberSet::of((0..voters).filter(|_| me == 0 && scope.has_barriers()));
+                    MAX_MEMBERS],
                 unheard: MemberSet::default(),
                 rejoin: InternedRejoinState::WHOLE,
                 bond: None,
@@ -384,11 +386,14 @@ impl Group {
             && (has_own || !scope.has(ProtocolSafeguard::OwnEntryFirst))
         {
             for peer in (0..self.members.len()).filter(|&peer| peer != at) {
+                let is_past_barrier = !scope.has_barriers()
+                    || leader.barriers[peer].with(at).is_majority_of(newest.voters);
                 if !newest.includes(peer) {
                     actions.push(Action::AddLearner(at, peer));
                 } else if newest.learners.has(peer) {
-                    actions.extend([Action::Promote(at, peer), Action::Remove(at, peer)]);
-                } else if newest.voters.len() > fewest_voters(scope) {
+                    actions.extend(is_past_barrier.then_some(Action::Promote(at, peer)));
+                    actions.push(Action::Remove(at, peer));
+                } else if is_past_barrier && newest.voters.len() > fewest_voters(scope) {
                     actions.push(Action::Remove(at, peer));
                 }
             }
@@ -468,7 +473,10 @@ impl Group {
             Action::Remove(at, peer) => {
                 self.change(at, peer, MemberSet::without, MemberSet::without)
             }
-            Action::Replicate(at, peer) => self.replicate(scope, at, peer),
+            Action::Replicate(at, peer) => {
+                self.acknowledge_barriers(scope, at, peer);
+                self.replicate(scope, at, peer);
+            }
             Action::Commit(at) => self.commit(scope, at),
             Action::Restart(at, kept) => {
                 self.used.restarts += 1;
@@ -631,7 +639,23 @@ impl Group {
         if !leader.newest().includes(peer) {
             leader.forget(peer);
         }
+        leader.barriers = Default::default();
         self.used.changes += 1;
+    }
+
+    fn acknowledge_barriers(&mut self, scope: &ModelBounds, at: usize, peer: usize) {
+        let Member { log, commit, .. } = self.members[at];
+        let (now, index) = self.members[at].membership();
+        let is_due = scope.has_barriers() && self.used.changes < scope.changes && index <= commit;
+        if !is_due || !now.voters.has(peer) {
+            return;
+        }
+        for changed in 0..self.members.len() {
+            if now.voters.has(changed) || self.members[changed].log.starts_with(&log[..index]) {
+                let barrier = &mut self.members[at].barriers[changed];
+                *barrier = barrier.with(peer);
+            }
+        }
     }
 
     fn replicate(&mut self, scope: &ModelBounds, at: usize, peer: usize) {

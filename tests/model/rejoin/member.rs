@@ -40,6 +40,9 @@ pub struct Member {
     /// The membership that its caller gives it when it starts, and the index of its entry.
     pub given: (Entry, usize),
     pub part: RaftRole,
+    /// For each member that it might promote or remove as a leader, those that have acknowledged the
+    /// barrier. That has no entry here, since it would look like a proposal.
+    pub barriers: [MemberSet; MAX_MEMBERS],
     /// The peers that have restarted without its having heard.
     pub unheard: MemberSet,
     pub rejoin: InternedRejoinState,
@@ -198,7 +201,7 @@ impl Member {
 
     /// A follower's commit index matters only for the membership, so no more of it is kept.
     pub fn follow(&mut self) {
-        self.part = RaftRole::Follower;
+        (self.part, self.barriers) = (RaftRole::Follower, Default::default());
         self.commit = changes(&self.log).rfind(|&index| index <= self.commit).unwrap_or(0);
     }
 

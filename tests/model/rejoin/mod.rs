@@ -114,6 +114,9 @@ pub enum ProtocolSafeguard {
     VotersDecide,
     /// The only voter of a membership outvotes nobody by itself.
     SeveralDecide,
+    /// With a witness, the voters change only once a majority has answered the leader again, after the
+    /// last change has committed and has reached the learner that is to vote.
+    Barrier,
     /// Nothing passes between members whose histories conflict.
     ComparingHistories,
     /// A term's nonce tells it from the same term of another history.
@@ -130,6 +133,10 @@ impl ModelBounds {
     /// Whether committed entries may be lost, as long as the witness does not rely on them.
     fn may_abandon_entries(&self) -> bool {
         self.timeouts > 0 && self.losses > 0
+    }
+
+    fn has_barriers(&self) -> bool {
+        self.timeouts > 0 && self.has(ProtocolSafeguard::Barrier)
     }
 
     fn without(self, guard: ProtocolSafeguard) -> ModelBounds {

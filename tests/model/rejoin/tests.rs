@@ -326,10 +326,14 @@ fn a_forgotten_move() -> ModelBounds {
         AddLearner(0, 3),
         Replicate(0, 1),
         Commit(0),
+        Replicate(0, 3),
+        Replicate(0, 1),
         Promote(0, 3),
         Replicate(0, 1),
         Replicate(0, 3),
         Commit(0),
+        Replicate(0, 1),
+        Replicate(0, 3),
         Remove(0, 2),
         Replicate(0, 3),
         Commit(0),
@@ -421,6 +425,8 @@ fn a_former_only_voter_left_out() -> ModelBounds {
         Promote(0, 1),
         Replicate(0, 1),
         Commit(0),
+        Replicate(0, 2),
+        Replicate(0, 1),
         Promote(0, 2),
         Replicate(0, 1),
         Replicate(0, 2),
@@ -445,6 +451,56 @@ fn a_former_only_voter_left_out() -> ModelBounds {
     ];
     let bounds = ModelBounds { voters: 1, learners: 2, changes: 2, proposals: 3, ..three() };
     witnessed(ModelBounds { opening: OPENING, ..bounds })
+}
+
+/// 1 helps to remove 2, forgets that, and commits with 2. The learner has answered, and knows of nothing.
+fn a_forgotten_removal() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Replicate(0, 1),
+        Remove(0, 2),
+        Replicate(0, 1),
+        Commit(0),
+        Replicate(0, 1),
+        RollBack(1, 2),
+        TimeOut(1, NOBODY.with(2).with(3)),
+        AskReport(1, 2),
+        AskReport(1, 3),
+        Attest(1),
+        Stand(1),
+        AskVote(1, 2),
+        Win(1),
+        Replicate(1, 2),
+        Commit(1),
+        Propose(1),
+        Replicate(1, 2),
+        Commit(1),
+    ];
+    witnessed(ModelBounds { proposals: 1, changes: 2, opening: OPENING, ..three_and_a_learner() })
+}
+
+/// 1 breaks its pairing promise to 2, helps to replace 2 with the learner, and forgets that.
+fn a_partner_removed_unawares() -> ModelBounds {
+    const OPENING: &[Action] = &[
+        Replicate(0, 1),
+        PromiseTo(1, 2, NOBODY),
+        BreakPromise(1),
+        Remove(0, 2),
+        Replicate(0, 1),
+        Commit(0),
+        Replicate(0, 3),
+        Replicate(0, 1),
+        Promote(0, 3),
+        Replicate(0, 3),
+        Commit(0),
+        RollBack(1, 2),
+        AskReport(1, 2),
+        AskReport(1, 3),
+        Attest(1),
+        Propose(0),
+        Replicate(0, 3),
+        Commit(0),
+    ];
+    ModelBounds { promises: 1, opening: OPENING, ..a_forgotten_removal() }
 }
 
 fn four_that_shrink() -> ModelBounds {
@@ -485,6 +541,7 @@ fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_forgotten_vote_with_a_witness());
     holds(a_learner_of_an_abandoned_history());
     holds(a_former_only_voter_left_out());
+    holds(a_forgotten_removal());
 }
 
 #[test]
@@ -519,6 +576,7 @@ fn every_guard_is_needed() {
         (a_forgotten_move(), WitnessedMembers, KEPT),
         (a_learner_of_an_abandoned_history(), VotersDecide, KEPT),
         (a_former_only_voter_left_out(), SeveralDecide, KEPT),
+        (a_forgotten_removal(), Barrier, KEPT),
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
@@ -592,6 +650,12 @@ fn nor_is_it_in_longer_histories() {
 fn nor_is_it_in_larger_groups() {
     holds(a_member_left_out(4));
     holds(a_member_left_out(5));
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn nor_is_it_when_a_partner_was_removed() {
+    holds(a_partner_removed_unawares());
 }
 
 #[test]

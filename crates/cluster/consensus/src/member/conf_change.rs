@@ -18,6 +18,12 @@
 //! A group that has a witness can abandon a committed change (see `rejoin.rs`), of which the cluster
 //! map may have heard. The map, and the members that it starts, go by the highest index. So a leader
 //! that hears of such a membership *supersedes* it: it logs its own again, at a higher index.
+//!
+//! There the voters may also go on without this leader, by the word of a learner that knows of no
+//! change. So before each change of voters it commits an empty entry, the *barrier*, which it logs only
+//! once a learner that is to vote has the membership in force. A voter that helps to commit it and then
+//! loses its disk finds that membership in the learner's report. If the voters have gone on already, the
+//! barrier never commits. Otherwise two changes could make this leader and the learner a second group.
 
 use raft::eraftpb::Entry;
 use snapdex_protocol::{MemberId, Membership};
@@ -80,9 +86,34 @@ impl Member {
             self.supersede(index);
         } else if self.target.is_named
             && let Some(next) = self.next_membership()
+            && self.pass_barrier(&next)
         {
             self.change_membership(next);
         }
+    }
+
+    /// Returns whether the change to `next` may begin. If not, logs its barrier when that is due.
+    fn pass_barrier(&mut self, next: &Membership) -> bool {
+        let now = self.membership();
+        if !self.options.has_witness || next.voters == now.voters {
+            return true;
+        }
+        let barrier = self.leadership.as_ref().and_then(|leadership| leadership.barrier.as_ref());
+        if let Some((_, index)) = barrier.filter(|(change, _)| change == next) {
+            return *index <= self.raft.raft_log.committed;
+        }
+        let is_informed = |&id| self.progress_of(id).is_some_and(|it| it.matched >= now.index);
+        if next.voters.iter().filter(|id| !now.voters.contains(id)).all(is_informed) {
+            self.log_empty_entries(1);
+            let barrier = (next.clone(), self.raft.raft_log.last_index());
+            self.leadership.iter_mut().for_each(|it| it.barrier = Some(barrier.clone()));
+        }
+        false
+    }
+
+    pub(super) fn log_empty_entries(&mut self, count: usize) {
+        let is_logged = self.raft.append_entry(&mut vec![Entry::default(); count]);
+        assert!(is_logged, "the crate was given no limit to refuse entries by");
     }
 
     /// The index of a membership that the caller would not give up for the one in force.
@@ -98,8 +129,7 @@ impl Member {
         let log = &self.raft.raft_log;
         let padding = index.min(log.committed + PADDING_ENTRIES).saturating_sub(log.last_index());
         if padding > 0 {
-            let is_logged = self.raft.append_entry(&mut vec![Entry::default(); padding as usize]);
-            assert!(is_logged, "the crate was given no limit to refuse entries by");
+            self.log_empty_entries(padding as usize);
         }
         if self.raft.raft_log.last_index() >= index {
             self.change_membership(self.membership().clone());

@@ -73,6 +73,8 @@ pub struct LeaderState {
     transfer: LeadershipTransfer,
     /// The tick at which the last leadership transfer was given up.
     transfer_failed_at: Option<u64>,
+    /// A change of voters that may begin once the entry at this index has committed.
+    pub barrier: Option<(Membership, u64)>,
 }
 
 struct FollowerState {
@@ -117,6 +119,7 @@ impl LeaderState {
             recent_commits: [raft.raft_log.last_index(); 2],
             transfer: LeadershipTransfer::Watching(None, 0),
             transfer_failed_at: None,
+            barrier: None,
         };
         leadership.lead(peers);
         leadership

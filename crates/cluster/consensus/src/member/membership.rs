@@ -15,7 +15,7 @@
 //! A new voter helps to commit nothing until it has the entry that promotes it. Until then it takes
 //! itself for a learner, so the rejoin rule would not look for committed entries in its log.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use raft::{ProgressTracker, StateRole};
 use snapdex_protocol::{MemberId, Membership};
 
@@ -92,8 +92,7 @@ impl Member {
         let term = self.raft.term;
         self.raft.mut_store().memberships_mut().push(Membership { index, term, ..next });
         self.enforce_membership();
-        let is_logged = self.raft.append_entry(&mut [Entry::default()]);
-        assert!(is_logged, "the crate was given no limit to refuse entries by");
+        self.log_empty_entries(1);
     }
 
     /// How much of the log up to `index`, which `follower` has acknowledged, counts as being on it.

@@ -88,9 +88,11 @@
 //!   which forces an election. A log with a proposal of the new term conflicts with that member's.
 //! - A lost entry may have moved the group to other members, which must not go on as a second group.
 //!   The witness knows of every move, so during one at most a single member may be left out, of all
-//!   that are involved.
+//!   that are involved. That member cannot make a second group with a learner that has answered,
+//!   because of the barrier between two changes (see `conf_change.rs`).
 //! - This way can end without the report of a partner, and so without inheriting its promise. In such
-//!   a group the third way therefore needs an attestation too.
+//!   a group the third way therefore needs an attestation too. The group may even have moved on without
+//!   that partner, so the partners must be a majority of the newest memberships that anybody names.
 //!
 //! **Vouching.** If a member is gone permanently, and no witness can help, an operator may
 //! declare that the survivors, a majority, have lost nothing, and silent members are left out.
@@ -473,6 +475,10 @@ impl RejoinPoll {
     fn by_partners(&self) -> Option<(u64, LogId)> {
         let bounds = self.reports().find_map(|first| {
             let partners = &first.promise.as_ref()?.partners;
+            let are_majority = |it: &Membership| it.has_majority(|id| partners.contains(&id));
+            if self.has_witness && !self.memberships().all(are_majority) {
+                return None;
+            }
             let mut holders = partners.iter().filter(|&&id| id != self.me);
             holders.try_fold((first.term, first.last), |(min_term, min_log), id| {
                 let report = self.responders.get(id)?.report.as_ref()?;

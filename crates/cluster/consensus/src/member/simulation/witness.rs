@@ -518,3 +518,75 @@ fn an_only_voter_of_another_history_outvotes_nobody() {
     world.recover();
     assert_eq!(world.abandoned, 1);
 }
+
+/// Checks that A, with D, does not commit beside B and C.
+fn assert_no_second_group(world: &mut SimulatedGroup) {
+    world.checker.is_witness_behind = true;
+    split(world, &[&[A, D], &[B, C]]);
+    world.run(5);
+    let commits =
+        |world: &mut SimulatedGroup| [A, B].map(|at| world.member(at).unwrap().progress().commit);
+    let before = commits(world);
+    (0..world.size()).for_each(|at| world.propose(at));
+    world.run(1);
+    let after = commits(world);
+    assert!(after[0] == before[0] || after[1] == before[1], "two groups commit");
+    world.checker.is_witness_behind = false;
+}
+
+/// A and B remove C, and neither C nor the learner D hears of it. B forgets that, and goes on with C
+/// because D has answered. D is then cut off from them, and takes the log of A.
+#[test]
+fn a_learner_that_has_answered_makes_no_second_group_with_the_member_that_was_left_out() {
+    let mut world = witnessed(3);
+    world.add_spares(1);
+    starve_d(&mut world, &[&[A, B, C, D]]);
+    world.set_target_members(&[A, B, D]);
+    world.run(1);
+    let yesterday = world.disk(B);
+    starve_d(&mut world, &[&[A, B, D]]);
+    world.run(3);
+    split(&mut world, &[&[A, B, D]]);
+    world.run_until(|world| !world.member(A).unwrap().is_voter(id(C)));
+    starve_d(&mut world, &[&[A, B, D]]);
+    world.run(1);
+
+    world.checker.lose_disk_with_witness();
+    world.restart_with(B, yesterday);
+    let paused = std::mem::take(&mut world.machines[A]);
+    world.packets.clear();
+    starve_d(&mut world, &[&[B, C, D]]);
+    world.commit();
+    world.run_until(|world| !world.checker.is_waiting());
+    world.machines[A] = paused;
+    assert_no_second_group(&mut world);
+    world.recover();
+}
+
+/// C still holds the promise of B, which has broken it, helped to replace C, and forgotten that.
+#[test]
+fn a_partner_that_was_removed_unawares_makes_no_second_group() {
+    let mut world = witnessed(3);
+    world.add_spares(1);
+    split(&mut world, &[&[B, C]]);
+    [B, C].into_iter().for_each(|at| world.member(at).unwrap().set_down(&[id(A)]));
+    world.run(5);
+    assert!(world.member(C).unwrap().progress().holds_promise);
+    let yesterday = world.disk(B);
+    let paused = std::mem::take(&mut world.machines[C]);
+    split(&mut world, &[&[A, B, D]]);
+    world.member(B).unwrap().set_down(&[]);
+    world.set_target_members(&[A, B, D]);
+    world.run_until(|world| world.has_arrived());
+
+    world.checker.lose_disk_with_witness();
+    world.restart_with(B, yesterday);
+    world.machines[C] = paused;
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => within(&[&[A, D], &[B, C]], packet),
+        None => within(&[&[A, D], &[B, C, D]], packet),
+    });
+    world.run(5);
+    assert_no_second_group(&mut world);
+    world.recover();
+}
