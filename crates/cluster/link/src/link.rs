@@ -339,11 +339,13 @@ impl SharedLinkState {
         let mut lost = losses.update(indexes, &poll, Instant::now());
         // Our copy of the map may be old, or from nodes that have all been emptied since. Only its
         // leader can say what it lacks, and a change that drops nothing asks for that. Our copy rejects
-        // the answer of an only voter that is outnumbered, and then so must we.
+        // the answer of an only voter that is outnumbered, and then so must we. And a deposed leader
+        // may only have missed a drop, so leadership is confirmed afterwards.
         if indexes.iter().any(|index| poll.may_lack(index.generation())) {
             let change = ChangeMap::Drop(Vec::new());
             if let Ok(Ok(map)) = timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await
                 && !self.nodes.map.get().conflicts_with(&map)
+                && let Ok(Ok(_)) = timeout(MAINTENANCE_INTERVAL, self.database.fresh()).await
             {
                 let generations = indexes.iter().map(Index::generation);
                 let missing = generations.filter(|it| !map.routings.contains_key(it));

@@ -6,7 +6,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use snapdex_link::{CommitFeed, Database, Index, Link, Transaction};
-use snapdex_mvcc::{ChangeBatch, Command, Generation, Incarnation, Position, Serial};
+use snapdex_mvcc::{
+    ChangeBatch, Command, FeedCursor, Generation, Incarnation, Position, Serial, Snapshot,
+};
 use snapdex_protocol::maintenance::CleanupProgress;
 use snapdex_protocol::map::{ClusterMap, IndexRouting};
 use snapdex_protocol::status::{PinStatus, StoreReport};
@@ -166,12 +168,19 @@ pub fn definition(shards: u16) -> IndexDefinition {
     }
 }
 
-/// It believes that it leads, and can never confirm that.
+/// It believes that it leads, and by default can never confirm that.
 #[derive(Default)]
 pub struct IdleDatabase {
     feed: CommitFeed,
+    can_confirm: bool,
     /// The generations that it has been told are lost.
     pub stale: Mutex<Vec<Generation>>,
+}
+
+impl IdleDatabase {
+    pub fn confirmed() -> IdleDatabase {
+        IdleDatabase { can_confirm: true, ..IdleDatabase::default() }
+    }
 }
 
 #[async_trait]
@@ -189,7 +198,10 @@ impl Database for IdleDatabase {
     }
 
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError> {
-        Err(DatabaseError::NotLeading)
+        let FeedCursor { position, nonce } = self.feed.end();
+        let snapshot = Snapshot { position, running: None, own: None, nonce };
+        let fresh = SearchSnapshot { snapshot, indexes: Arc::default(), pinned_index: None };
+        self.can_confirm.then_some(fresh).ok_or(DatabaseError::NotLeading)
     }
 
     async fn resolve(&self, _: &str, _: Option<Duration>) -> Result<SearchSnapshot, DatabaseError> {

@@ -62,13 +62,17 @@ async fn only_the_incarnation_that_the_nodes_name_is_told_to_go_above_them() {
     assert_eq!(link.foreign_history().await.later.map(Incarnation::number), Some(9));
 }
 
-#[tokio::test]
-async fn an_index_is_not_given_up_on_the_word_of_an_outnumbered_only_voter() {
-    let map = |bootstrap_id, voters: &[&str]| {
-        let map_voters = voters.iter().map(|name| MemberId::of(name)).collect();
-        ClusterMap { version: 1, bootstrap_id, map_voters, ..ClusterMap::default() }
-    };
-    let foreign = Arc::new(map(1, &["b"]));
+fn empty_map(bootstrap_id: u32, voters: &[&str]) -> ClusterMap {
+    let map_voters = voters.iter().map(|name| MemberId::of(name)).collect();
+    ClusterMap { version: 1, bootstrap_id, map_voters, ..ClusterMap::default() }
+}
+
+fn live_map() -> ClusterMap {
+    empty_map(2, &["a", "b"])
+}
+
+/// Whether a link gives up an index that no node has, if the map's leader answers with `answer`.
+async fn gives_up_index(database: IdleDatabase, answer: ClusterMap) -> bool {
     let live = Arc::new(OnceLock::new());
     let asked = watch::Sender::new(0);
     let node = Router::default()
@@ -89,21 +93,30 @@ async fn an_index_is_not_given_up_on_the_word_of_an_outnumbered_only_voter() {
             unusable_shards: Vec::new(),
             map_group_nonce: None,
         })
-        // It answers this as the other voter would, with a disk from when that was alone.
-        .request_with(&Arc::new((foreign, asked.clone())), async |state, _: ChangeMap| {
+        .request_with(&Arc::new((Arc::new(answer), asked.clone())), async |state, _: ChangeMap| {
             state.1.send_modify(|asked| *asked += 1);
             Ok(state.0.clone())
         });
     let network = serve(node).await;
     let member = network.nodes().remove(0);
     let roster = [(member.id(), RosterEntry::new(NodeInfo { member, zone: None }))].into();
-    live.set(Arc::new(ClusterMap { roster, ..map(2, &["a", "b"]) })).unwrap();
-    let database = Arc::new(IdleDatabase::default());
+    live.set(Arc::new(ClusterMap { roster, ..live_map() })).unwrap();
+    let database = Arc::new(database);
     let indexes = [(Generation(1), Arc::new(definition(1)))];
     let _link = Link::start(OURS, database.clone(), network, indexes);
 
     asked.subscribe().wait_for(|asked| *asked >= 3).await.unwrap();
-    assert_eq!(*database.stale.lock(), []);
+    !database.stale.lock().is_empty()
+}
+
+#[tokio::test]
+async fn an_index_is_not_given_up_on_the_word_of_an_outnumbered_only_voter() {
+    assert!(!gives_up_index(IdleDatabase::confirmed(), empty_map(1, &["b"])).await);
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_take_a_dropped_index_for_a_lost_one() {
+    assert!(!gives_up_index(IdleDatabase::default(), live_map()).await);
 }
 
 #[tokio::test]
