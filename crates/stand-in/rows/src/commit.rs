@@ -22,6 +22,17 @@ use crate::{CommitRecord, Database, Position, Result, Row, SqlState, Table};
 const CHANGES_PER_FLUSH: usize = 64;
 /// This many changes are written so quickly that readers only spin on the latch.
 const CHANGES_PER_HOLD: usize = 4;
+/// Writing to this many secondary indexes, or this many bytes, costs about as much as a plain change.
+const INDEXES_PER_CHANGE: usize = 4;
+const BYTES_PER_CHANGE: usize = 4096;
+
+/// Estimates the work of writing `changes` of `bytes` in all to `table`. The unit is a change of a
+/// short row in a table with few indexes.
+pub(crate) fn write_cost(table: Option<&Table>, changes: usize, bytes: usize) -> usize {
+    // Several indexes on one column share their entries.
+    let indexes = table.map_or(0, |it| it.indexes().len().min(it.schema().columns.len()));
+    changes * (1 + indexes / INDEXES_PER_CHANGE) + bytes / BYTES_PER_CHANGE
+}
 
 /// A commit that is not visible yet. It must be published, or the database must not be used again.
 pub struct PendingCommit {
@@ -85,7 +96,8 @@ impl PendingCommit {
         Ok(())
     }
 
-    /// Writes up to `limit` more changes. It fails only if the record is corrupt.
+    /// Writes more changes, until their [cost](crate::Transaction::write_cost) reaches `limit`. It
+    /// fails only if the record is corrupt.
     pub fn write(&mut self, limit: usize) -> Result<()> {
         self.read(limit)?;
         self.flush();
@@ -93,11 +105,15 @@ impl PendingCommit {
     }
 
     fn read(&mut self, limit: usize) -> Result<()> {
-        for _ in 0..limit {
-            if !self.piece.is_empty() {
+        let mut cost = 0;
+        while cost < limit {
+            let unread_bytes = self.piece.len();
+            if unread_bytes > 0 {
                 self.read_step()?;
+                cost += write_cost(self.table.as_ref(), 1, unread_bytes - self.piece.len());
             } else if let Some(piece) = self.later_pieces.next() {
                 self.piece = piece;
+                cost += 1;
             } else {
                 break;
             }

@@ -17,6 +17,7 @@ pub use self::growth::TableGrowth;
 pub use self::tables::check_relation_count;
 pub use self::writes::{InsertOutcome, OnConflict, RowLockOutcome};
 use crate::catalogue::CatalogueChange;
+use crate::commit::write_cost;
 use crate::commit_record::{CommitRecordBuilder, CommitRecordOperation};
 use crate::locks::{HeldLocks, LockOwner};
 use crate::snapshot::SnapshotScope;
@@ -226,6 +227,17 @@ impl Transaction {
             other_locks = other_locks.saturating_sub(own.len() * LOCKS_PER_CHANGE);
         }
         bytes + other_locks * LOCK_BYTES
+    }
+
+    /// Estimates the work of writing its commit. A change counts as one, or as more if its row is
+    /// long or its table has many indexes. An update is two changes.
+    pub fn write_cost(&self) -> usize {
+        let rows = self.writes.values().map(|(table, own)| {
+            let own = own.read();
+            write_cost(Some(table), own.len(), own.created_bytes())
+        });
+        // A removal has only the key of its row, which it has locked.
+        rows.sum::<usize>() + write_cost(None, 0, self.locks.key_bytes())
     }
 
     /// Whether committing it would insert or update any row, and not only delete rows.

@@ -37,8 +37,8 @@ const GROUP: GroupId = GroupId(0);
 /// What an entry costs in the log, beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
-/// The number of a large commit's changes that are written at a time. They take a fraction of a
-/// millisecond.
+/// The number of a large commit's changes that are written at a time, or fewer if they are costly.
+/// They take a fraction of a millisecond.
 const ROWS_BETWEEN_ENTRIES: usize = 64;
 
 /// A store is idle if it has logged less than this during one [`IDLE_PERIOD`].

@@ -40,8 +40,8 @@ const PIECES_IN_FLIGHT: usize = 2;
 /// Processing more changes than this inline would delay the other sessions on the thread.
 const MAX_INLINE_CHANGES: usize = 2000;
 
-/// Applying more changes than this at once would delay other commits for milliseconds. An update
-/// counts as two changes.
+/// Applying more changes than this at once would delay other commits for milliseconds. All these
+/// limits count changes by their [cost](Transaction::write_cost).
 const MAX_CHANGES_APPLIED_AT_ONCE: usize = 500;
 
 /// Writing more changes than this takes so long that smaller large commits must be able to go ahead.
@@ -83,7 +83,7 @@ pub async fn commit(
         ));
     }
     let room = table_budget.admit(&leader.database, &transaction)?;
-    let is_large = change_count(&transaction) > MAX_INLINE_CHANGES;
+    let is_large = transaction.write_cost() > MAX_INLINE_CHANGES;
     block_if_large(is_large, || expect_rebuildable(&transaction))?;
     let mut pieces = block_if_large(is_large, || transaction.record()).pieces;
     // All pieces but the last are logged first. They have no effect until the last one commits
@@ -204,15 +204,11 @@ fn queue(
 /// The positions that a large commit leaves for others, which are more than can be applied while it
 /// is written.
 fn spacing_before(transaction: &Transaction) -> Option<Spacing> {
-    let changes = change_count(transaction);
+    let changes = transaction.write_cost();
     (changes > MAX_CHANGES_APPLIED_AT_ONCE).then(|| Spacing {
         gap: u32::try_from(changes).unwrap_or(u32::MAX),
         leaves_spare: changes > MAX_CHANGES_AWAITED,
     })
-}
-
-fn change_count(transaction: &Transaction) -> usize {
-    transaction.written_tables().map(|table| transaction.change_count(table.id())).sum()
 }
 
 fn block_if_large<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
@@ -221,7 +217,10 @@ fn block_if_large<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
 
 #[cfg(test)]
 mod tests {
-    use snapdex_rows::{Column, ColumnType, Database, Datum, OnConflict, Schema};
+    use snapdex_rows::{
+        Column, ColumnType, Database, Datum, OnConflict, PendingCommit, Position, Schema,
+        SecondaryIndexDefinition,
+    };
 
     use super::*;
 
@@ -237,6 +236,44 @@ mod tests {
             transaction.insert(&table, row, OnConflict::Fail).await?;
         }
         assert_eq!(spacing_before(&transaction), Some(Spacing { gap: 1000, leaves_spare: false }));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_few_costly_rows_make_a_large_commit_that_is_written_a_row_at_a_time() -> Result<()> {
+        const ROWS: usize = 10;
+        const STEP: usize = 64;
+        for (indexes, text_bytes) in [(300, 1), (1, 300_000)] {
+            let database = Database::new();
+            let column = |at| Column::new(format!("c{at}"), ColumnType::Text);
+            let columns = (0..=indexes).map(column).collect();
+            let mut setup = Transaction::begin(&database, "a test");
+            setup.create_table(Schema { name: "t".into(), columns, key: 0 }).await?;
+            for column in 1..=indexes {
+                let table = setup.open("t").await?;
+                let index = SecondaryIndexDefinition { name: format!("i{column}"), column };
+                setup.create_index(&table, index).await?;
+            }
+            setup.commit()?;
+
+            let mut transaction = Transaction::begin(&database, "a test");
+            let table = transaction.open("t").await?;
+            for id in 0..ROWS {
+                let mut values = vec![Datum::Text("x".repeat(text_bytes)); indexes + 1];
+                values[0] = Datum::Text(id.to_string());
+                transaction.insert(&table, table.schema().row(values)?, OnConflict::Fail).await?;
+            }
+            // The gap must last while the rows are written.
+            let Spacing { gap, .. } = spacing_before(&transaction).expect("it is large");
+            assert!(gap as usize >= ROWS * STEP);
+            let mut commit = PendingCommit::begin(&database, transaction.record(), Position(100));
+            while !commit.is_written() {
+                let before = table.live_rows();
+                commit.write(STEP)?;
+                assert!(table.live_rows() <= before + 1);
+            }
+            assert_eq!(table.live_rows(), ROWS as u64);
+        }
         Ok(())
     }
 }
