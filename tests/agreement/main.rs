@@ -161,7 +161,7 @@ impl RandomIndex {
                     LeafSearch::new(request, &self.mapping, &leaves[at], cache, distant_deadline());
                 leaf.reply(&over_the_wire(&round)).map(|response| over_the_wire(&response))
             });
-            match root.absorb(responses.collect::<Result<_>>()?)? {
+            match root.absorb(responses.collect::<Result<_>>()?, distant_deadline())? {
                 RoundOutcome::NextRound(next) => round = next,
                 RoundOutcome::Done(answer) => return Ok(answer),
             }

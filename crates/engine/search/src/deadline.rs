@@ -2,6 +2,7 @@
 //! every doc.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Instant;
 
 use snapdex_schema::{ErrorKind, Result};
@@ -11,7 +12,7 @@ const WORK_BETWEEN_CHECKS: usize = 8192;
 /// Copying this many bytes is about as much work as handling one doc.
 const BYTES_PER_WORK: usize = 64;
 
-/// Decides whether a leaf may continue, like PostgreSQL's `CHECK_FOR_INTERRUPTS`. An [`Instant`]
+/// Decides whether a search may continue, like PostgreSQL's `CHECK_FOR_INTERRUPTS`. An [`Instant`]
 /// lets it continue until that time.
 pub trait YieldCheck: 'static {
     /// Fails if the search must stop. It may first block for a while, so the caller must not hold a
@@ -29,7 +30,13 @@ impl YieldCheck for Instant {
     }
 }
 
-/// Counts a leaf's work, and calls its [`YieldCheck`] after each fixed amount.
+impl<T: YieldCheck> YieldCheck for Rc<T> {
+    fn check(&self) -> Result<()> {
+        T::check(self)
+    }
+}
+
+/// Counts a search's work, and calls its [`YieldCheck`] after each fixed amount.
 pub(crate) struct Deadline {
     yield_check: Box<dyn YieldCheck>,
     unchecked: Cell<usize>,
@@ -45,7 +52,7 @@ impl Deadline {
         }
     }
 
-    /// Fails if the leaf must stop.
+    /// Fails if the search must stop.
     pub fn check(&self) -> Result<()> {
         self.checked.set(self.spent());
         self.unchecked.set(0);

@@ -12,12 +12,14 @@
 //! Most searches end after the first round. A round that is only about hits skips the leaves that
 //! cannot add any.
 
+use std::rc::Rc;
+
 use snapdex_query::{Aggregation, AggregationKind, Request};
 use snapdex_schema::{Mapping, Result};
 use snapdex_segment::View;
 
 use crate::cache::IndexCacheHandle;
-use crate::deadline::YieldCheck;
+use crate::deadline::{Deadline, YieldCheck};
 use crate::hits::HitReducer;
 use crate::json::SearchResult;
 use crate::leaf::LeafSearch;
@@ -78,8 +80,13 @@ impl<'a> RootSearch<'a> {
     }
 
     /// Takes the responses of the pending leaves, in that order. After an error or a result, the
-    /// search is over.
-    pub fn absorb(&mut self, mut responses: Vec<RoundResponse>) -> Result<RoundOutcome> {
+    /// search is over. `deadline` is checked while the states of many sub-aggregations are made.
+    pub fn absorb(
+        &mut self,
+        mut responses: Vec<RoundResponse>,
+        deadline: impl YieldCheck,
+    ) -> Result<RoundOutcome> {
+        let deadline = &Deadline::new(deadline);
         let aggregation_reducer =
             self.aggregation_reducer.as_mut().map_err(|error| error.clone())?;
         let asked = std::mem::take(&mut self.asked);
@@ -87,7 +94,8 @@ impl<'a> RootSearch<'a> {
             return Err(malformed());
         }
         self.hit_reducer.absorb(&asked, &mut responses)?;
-        aggregation_reducer.absorb(responses.into_iter().map(|response| response.replies))?;
+        aggregation_reducer
+            .absorb(responses.into_iter().map(|response| response.replies), deadline)?;
         let requests;
         (self.asked, requests) = match aggregation_reducer.is_complete() {
             true => (self.hit_reducer.open_leaves(), AggregationRequests::default()),
@@ -111,10 +119,11 @@ pub fn search_locally(
     cache: IndexCacheHandle,
     deadline: impl YieldCheck,
 ) -> Result<SearchResult> {
-    let mut leaf = LeafSearch::new(request, mapping, views, cache, deadline);
+    let deadline = Rc::new(deadline);
+    let mut leaf = LeafSearch::new(request, mapping, views, cache, deadline.clone());
     let (mut root, mut round) = RootSearch::new(request, mapping, 1);
     loop {
-        match root.absorb(vec![leaf.reply(&round)?])? {
+        match root.absorb(vec![leaf.reply(&round)?], deadline.clone())? {
             RoundOutcome::NextRound(next) => round = next,
             RoundOutcome::Done(answer) => return Ok(answer),
         }

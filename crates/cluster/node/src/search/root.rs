@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdex_protocol::map::ClusterMap;
+use snapdex_runtime::memory::{AllocationMeter, Reservation};
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{RootSearch, RoundOutcome, RoundRequest};
+use snapdex_search::{RootSearch, RoundOutcome, RoundRequest, YieldCheck};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -130,14 +131,33 @@ async fn run_round(
         }
     }
     partials.append(&mut added);
-    Ok(match root_search.absorb(partials)? {
+    let budget = plan.leaves.local.scheduler.memory();
+    let charge = ReductionCharge {
+        allocations: AllocationMeter::start(),
+        memory: RefCell::new(budget.empty_reservation()),
+    };
+    Ok(match root_search.absorb(partials, charge)? {
         RoundOutcome::NextRound(next) => Continue(next),
         RoundOutcome::Done(answer) => {
-            let memory = RefCell::new(plan.leaves.local.scheduler.memory().empty_reservation());
+            let memory = RefCell::new(budget.empty_reservation());
             let charge = |size_bytes| memory.borrow_mut().resize(size_bytes).map_err(out_of_memory);
             Break(plan.request.print(&answer, &charge)?)
         }
     })
+}
+
+/// Charges for what reducing a round allocates, while it does so. What the search keeps afterwards
+/// is charged to its request.
+struct ReductionCharge {
+    allocations: AllocationMeter,
+    memory: RefCell<Reservation>,
+}
+
+impl YieldCheck for ReductionCharge {
+    fn check(&self) -> Result<()> {
+        let held_bytes = self.allocations.net_bytes().try_into().unwrap_or(0);
+        self.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)
+    }
 }
 
 fn unexpected_response() -> Error {

@@ -254,7 +254,7 @@ impl SearchRunner<'_> {
             cost.rounds += 1;
             let responses =
                 root.pending_leaves().iter().map(|_| postcard::from_bytes(&bytes).unwrap());
-            match root.absorb(responses.collect()).unwrap() {
+            match root.absorb(responses.collect(), deadline).unwrap() {
                 RoundOutcome::NextRound(next) => round = next,
                 RoundOutcome::Done(_) => break,
             }
@@ -283,7 +283,7 @@ impl SearchRunner<'_> {
                 cost.bytes += bytes.len();
                 postcard::from_bytes(&bytes).unwrap()
             });
-            let step = root.absorb(responses.collect()).unwrap();
+            let step = root.absorb(responses.collect(), deadline).unwrap();
             cost.rounds += 1;
             match step {
                 RoundOutcome::NextRound(next) => round = next,

@@ -2,11 +2,13 @@
 
 use snapdex_query::limits::MAX_BUCKETS;
 use snapdex_query::{Aggregation, AggregationKind, Composite, Nulls, Order, OrderBy};
+use snapdex_schema::Result;
 
 use super::order;
 use super::paging::PageCursor;
 use super::state::{Bucket, BucketSelection, SelectionPhase};
 use crate::aggregation_shape::GroupingRules;
+use crate::deadline::Deadline;
 use crate::messages::{GroupResult, ranking_key};
 use crate::ordered_key::OrderedKey;
 
@@ -32,10 +34,20 @@ impl BucketSelectionCriteria {
         }
     }
 
-    /// The groups that are large enough, as buckets.
-    pub fn buckets(&self, groups: Vec<GroupResult>, of: &Aggregation) -> Vec<Bucket> {
+    /// The groups that are large enough, as buckets. Those with sub-aggregations can take far more
+    /// memory than their groups did.
+    pub fn buckets(
+        &self,
+        groups: Vec<GroupResult>,
+        of: &Aggregation,
+        deadline: &Deadline,
+    ) -> Result<Vec<Bucket>> {
         let large = groups.into_iter().filter(|group| group.count >= self.min_count);
-        large.map(|group| Bucket::new(group, of)).collect()
+        let buckets = large.map(|group| Bucket::new(group, of));
+        if of.subs.is_empty() {
+            return Ok(buckets.collect());
+        }
+        buckets.map(|bucket| deadline.spend(of.subs.len()).map(|()| bucket)).collect()
     }
 
     /// How many groups a leaf's page need have.

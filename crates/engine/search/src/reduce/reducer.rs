@@ -20,6 +20,7 @@ use super::state::{
 use super::top_by_count::{TopGroupsProof, prove_top_groups};
 use super::top_by_metric::beats_omitted_groups;
 use crate::aggregation_shape::BucketingKind;
+use crate::deadline::Deadline;
 use crate::messages::{
     AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, TopGroups,
     add_up_groups, are_plain_numbers, inline_metrics, malformed,
@@ -30,8 +31,8 @@ use crate::ordered_key::OrderedKey;
 const GROUPS_PER_ROUND: usize = 1 << 20;
 /// When sub-aggregations must be computed to order the groups, each counts as this many groups.
 const GROUPS_PER_ORDERING_SUB: usize = 8;
-/// The root gives each group a state for every sub-aggregation, in a step that no budget can stop.
-/// This many states count as a group, unless they are in the reply and so have been charged.
+/// The root gives each group a state for every sub-aggregation. This many states count as a group,
+/// unless they are in the reply.
 const SUBS_PER_GROUP: usize = 2;
 /// The lowest group limit of a reply, however many replies there are.
 const MIN_GROUP_LIMIT: usize = 4;
@@ -86,9 +87,13 @@ impl<'a> AggregationReducer<'a> {
     }
 
     /// Takes each leaf's replies to the last [`requests`](Self::requests).
-    pub fn absorb(&mut self, leaves: impl Iterator<Item = Vec<AggregationReply>>) -> Result<()> {
+    pub fn absorb(
+        &mut self,
+        leaves: impl Iterator<Item = Vec<AggregationReply>>,
+        deadline: &Deadline,
+    ) -> Result<()> {
         let mut replies = LeafReplies::new(leaves);
-        self.context.absorb_all(&mut self.states, self.aggregations, &mut replies)?;
+        self.context.absorb_all(&mut self.states, self.aggregations, &mut replies, deadline)?;
         replies.finish()
     }
 
@@ -252,9 +257,10 @@ impl RoundRequestPlanner<'_> {
         states: &mut [AggregationReduceState],
         aggregations: &[Aggregation],
         replies: &mut LeafReplies,
+        deadline: &Deadline,
     ) -> Result<()> {
         let mut open = states.iter_mut().zip(aggregations).filter(|(it, _)| !it.is_complete());
-        open.try_for_each(|(state, aggregation)| self.absorb(state, aggregation, replies))
+        open.try_for_each(|(state, aggregation)| self.absorb(state, aggregation, replies, deadline))
     }
 
     fn absorb(
@@ -262,6 +268,7 @@ impl RoundRequestPlanner<'_> {
         state: &mut AggregationReduceState,
         of: &Aggregation,
         replies: &mut LeafReplies,
+        deadline: &Deadline,
     ) -> Result<()> {
         match state {
             AggregationReduceState::Skipped => {}
@@ -284,17 +291,17 @@ impl RoundRequestPlanner<'_> {
                 *counted = true;
                 for bucket in buckets {
                     bucket.count = replies.count()?;
-                    self.absorb_all(&mut bucket.subs, &of.subs, replies)?;
+                    self.absorb_all(&mut bucket.subs, &of.subs, replies, deadline)?;
                 }
             }
             AggregationReduceState::Selecting(selection) => {
-                match self.advance_selection(selection, of, replies)? {
+                match self.advance_selection(selection, of, replies, deadline)? {
                     Some(phase) => selection.phase = phase,
-                    None => *state = self.finish_selection(selection, of)?,
+                    None => *state = self.finish_selection(selection, of, deadline)?,
                 }
             }
             AggregationReduceState::Selected { buckets, .. } => {
-                self.absorb_subs(buckets, of, replies)?
+                self.absorb_subs(buckets, of, replies, deadline)?
             }
         }
         Ok(())
@@ -305,8 +312,11 @@ impl RoundRequestPlanner<'_> {
         buckets: &mut [Bucket],
         of: &Aggregation,
         replies: &mut LeafReplies,
+        deadline: &Deadline,
     ) -> Result<()> {
-        buckets.iter_mut().try_for_each(|it| self.absorb_all(&mut it.subs, &of.subs, replies))
+        buckets
+            .iter_mut()
+            .try_for_each(|it| self.absorb_all(&mut it.subs, &of.subs, replies, deadline))
     }
 
     /// Advances a selection by one round. Returns its next phase, or `None` if it is finished.
@@ -315,6 +325,7 @@ impl RoundRequestPlanner<'_> {
         selection: &mut BucketSelection,
         of: &Aggregation,
         replies: &mut LeafReplies,
+        deadline: &Deadline,
     ) -> Result<Option<SelectionPhase>> {
         const READ_ALL: SelectionPhase = SelectionPhase::Page(PageCursor::After(None));
         let criteria = BucketSelectionCriteria::of(of);
@@ -332,7 +343,7 @@ impl RoundRequestPlanner<'_> {
                     }
                     TopGroupsProof::Unproven => return Ok(Some(READ_ALL)),
                     TopGroupsProof::Among { exact, to_recount } if to_recount.is_empty() => {
-                        (PageCursor::Finished, criteria.buckets(exact, of))
+                        (PageCursor::Finished, criteria.buckets(exact, of, deadline)?)
                     }
                     TopGroupsProof::Among { exact, to_recount } => {
                         return Ok(Some(SelectionPhase::Recount { exact, to_recount }));
@@ -341,7 +352,7 @@ impl RoundRequestPlanner<'_> {
             }
             SelectionPhase::Recount { mut exact, to_recount } => {
                 exact.extend(replies.groups(to_recount, of)?);
-                (PageCursor::Finished, criteria.buckets(exact, of))
+                (PageCursor::Finished, criteria.buckets(exact, of, deadline)?)
             }
             SelectionPhase::TopByOrder => {
                 let Some(tops) = replies.tops()?.map(with_common_metrics) else {
@@ -357,14 +368,15 @@ impl RoundRequestPlanner<'_> {
                     let ordered_keys = groups.into_iter().map(|group| group.ordered_key).collect();
                     return Ok(Some(SelectionPhase::Verify { ordered_keys, omitted_bounds }));
                 }
-                let mut found = criteria.buckets(groups, of);
-                if self.needs_order_values(&mut found, of) {
+                let mut found = criteria.buckets(groups, of, deadline)?;
+                if self.needs_order_values(&mut found, of, deadline)? {
                     return Ok(Some(SelectionPhase::ComputeOrder(PageCursor::Finished, found)));
                 }
                 (PageCursor::Finished, found)
             }
             SelectionPhase::Verify { ordered_keys, omitted_bounds } => {
-                let mut found = criteria.buckets(replies.groups(ordered_keys, of)?, of);
+                let mut found =
+                    criteria.buckets(replies.groups(ordered_keys, of)?, of, deadline)?;
                 // Later keys may not be known yet, but only the first matters to the proof.
                 order::sort(&mut found, of, self.mapping);
                 let last = found.get(criteria.size.saturating_sub(1));
@@ -373,7 +385,7 @@ impl RoundRequestPlanner<'_> {
                 {
                     return Ok(Some(READ_ALL));
                 }
-                if self.needs_order_values(&mut found, of) {
+                if self.needs_order_values(&mut found, of, deadline)? {
                     return Ok(Some(SelectionPhase::ComputeOrder(PageCursor::Finished, found)));
                 }
                 (PageCursor::Finished, found)
@@ -381,14 +393,14 @@ impl RoundRequestPlanner<'_> {
             SelectionPhase::Page(mut cursor) => {
                 let pages = replies.pages()?;
                 selection.total = pages.iter().map(|page| page.total).fold(0, u64::saturating_add);
-                let mut found = criteria.buckets(cursor.absorb(pages)?, of);
-                if criteria.is_ranked && self.needs_order_values(&mut found, of) {
+                let mut found = criteria.buckets(cursor.absorb(pages)?, of, deadline)?;
+                if criteria.is_ranked && self.needs_order_values(&mut found, of, deadline)? {
                     return Ok(Some(SelectionPhase::ComputeOrder(cursor, found)));
                 }
                 (cursor, found)
             }
             SelectionPhase::ComputeOrder(cursor, mut found) => {
-                self.absorb_subs(&mut found, of, replies)?;
+                self.absorb_subs(&mut found, of, replies, deadline)?;
                 if !found.iter().all(Bucket::is_complete) {
                     return Ok(Some(SelectionPhase::ComputeOrder(cursor, found)));
                 }
@@ -403,10 +415,21 @@ impl RoundRequestPlanner<'_> {
 
     /// Opens the sub-aggregations that the order depends on, and returns whether any of them is
     /// still unknown.
-    fn needs_order_values(&self, buckets: &mut [Bucket], of: &Aggregation) -> bool {
+    fn needs_order_values(
+        &self,
+        buckets: &mut [Bucket],
+        of: &Aggregation,
+        deadline: &Deadline,
+    ) -> Result<bool> {
         let paths = order::paths(of);
-        buckets.iter_mut().for_each(|it| self.open_along(&paths, &of.subs, &mut it.subs));
-        !buckets.iter().all(Bucket::is_complete)
+        if !paths.is_empty() {
+            let states = count_all(&of.subs);
+            for bucket in &mut *buckets {
+                deadline.spend(states)?;
+                self.open_along(&paths, &of.subs, &mut bucket.subs);
+            }
+        }
+        Ok(!buckets.iter().all(Bucket::is_complete))
     }
 
     fn keep_best(
@@ -438,6 +461,7 @@ impl RoundRequestPlanner<'_> {
         &mut self,
         selection: &mut BucketSelection,
         of: &Aggregation,
+        deadline: &Deadline,
     ) -> Result<AggregationReduceState> {
         let mut buckets = mem::take(&mut selection.best);
         let values = BucketSelectionCriteria::of(of).values;
@@ -455,7 +479,11 @@ impl RoundRequestPlanner<'_> {
             // With the keys in order, the next request is the same whatever the counts are, so the
             // leaves can answer from their caches.
             buckets.sort_unstable_by(|a, b| a.ordered_key.cmp(&b.ordered_key));
-            buckets.iter_mut().try_for_each(|bucket| self.open_subs(bucket, of))?;
+            for bucket in &mut buckets {
+                let before = self.budget.results();
+                self.open_subs(bucket, of)?;
+                deadline.spend(of.subs.len() + self.budget.results() - before)?;
+            }
         }
         let others =
             buckets.iter().map(|bucket| bucket.count).fold(selection.total, u64::saturating_sub);

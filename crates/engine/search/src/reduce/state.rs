@@ -143,6 +143,10 @@ pub(super) struct ResponseSizeBudget {
 }
 
 impl ResponseSizeBudget {
+    pub fn results(&self) -> usize {
+        self.results
+    }
+
     pub fn add_buckets(&mut self, count: usize) -> Result<()> {
         self.buckets += count;
         self.check()

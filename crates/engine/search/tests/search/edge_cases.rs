@@ -438,6 +438,28 @@ fn many_long_keywords_are_charged_as_they_are_read() {
     }
 }
 
+/// The leaf sends only keys and counts, and the root gives each group all its sub-aggregations.
+#[test]
+fn the_states_of_many_sub_aggregations_are_charged_as_they_are_made() {
+    let tags = Value::Texts((0..4000).map(|tag| Some(format!("t{tag}"))).collect());
+    let distinct = |at| (format!("c{at}"), json!({"cardinality": {"field": "tags"}}));
+    let subs = Json::from_iter((0..200).map(distinct));
+    let below_filter = json!({"f": {"filter": {"match_all": {}}, "aggs": subs}});
+    let cases = [
+        (&subs, json!({"_count": "desc"})),
+        (&subs, json!({"_key": "asc"})),
+        (&below_filter, json!({"_key": "asc"})),
+        (&below_filter, json!({"f>c0": "asc"})),
+    ];
+    for layout in both_layouts(&[row_with(1, "tags", tags)]) {
+        for (subs, order) in &cases {
+            let terms = json!({"field": "tags", "size": 4000, "order": order});
+            let body = json!({"size": 0, "aggs": {"a": {"terms": terms, "aggs": subs}}});
+            assert_is_stopped_in_time(&layout, &body);
+        }
+    }
+}
+
 /// Checks that a search which outgrows a budget is stopped before it has taken much more.
 fn assert_is_stopped_in_time(layout: &TestIndex, body: &Json) {
     const MAX_BYTES: isize = 8 << 20;

@@ -171,7 +171,7 @@ impl TestIndex {
                     .extend(leaf.into_saved_matches().map(|saved_matches| (at, saved_matches)));
             }
             asked.push(root.pending_leaves().to_vec());
-            match root.absorb(responses)? {
+            match root.absorb(responses, far_off())? {
                 RoundOutcome::NextRound(next) => round = next,
                 RoundOutcome::Done(answer) => {
                     return Ok(SearchOutcome {
