@@ -280,7 +280,23 @@ impl RoundRequest {
     }
 }
 
+/// About how much memory the root needs to merge and order a group, beyond the reply that has it.
+pub(crate) const MERGE_BYTES_PER_GROUP: usize = 128;
+
 impl RoundResponse {
+    /// About how much more memory the root needs to merge its groups, which it does a list at a time.
+    pub fn merge_bytes(&self) -> usize {
+        let groups = self.replies.iter().map(|reply| match reply {
+            AggregationReply::TopGroups(top) => top.groups.len(),
+            AggregationReply::Page(page) => page.groups.len(),
+            AggregationReply::Count(_)
+            | AggregationReply::Metric(_)
+            | AggregationReply::Numbers(_)
+            | AggregationReply::TooManyGroups => 0,
+        });
+        groups.max().unwrap_or(0) * MERGE_BYTES_PER_GROUP
+    }
+
     /// Whether the leaf that sent this is certain to be asked again for its hits.
     pub fn awaits_statistics(&self) -> bool {
         !self.statistics.is_empty()

@@ -49,7 +49,19 @@ pub enum RoundOutcome {
 impl<'a> RootSearch<'a> {
     /// Begins a search, and returns the request for its first round, which goes to every leaf.
     pub fn new(request: &'a Request, mapping: &'a Mapping, leaves: usize) -> (Self, RoundRequest) {
-        let aggregation_reducer = AggregationReducer::new(&request.aggregations, mapping, leaves);
+        Self::with_merge_bytes(request, mapping, leaves, usize::MAX)
+    }
+
+    /// Like [`new`](Self::new), with rounds so small that the [`RoundResponse::merge_bytes`] of
+    /// each add up to about `merge_bytes` at most.
+    pub fn with_merge_bytes(
+        request: &'a Request,
+        mapping: &'a Mapping,
+        leaves: usize,
+        merge_bytes: usize,
+    ) -> (Self, RoundRequest) {
+        let aggregation_reducer =
+            AggregationReducer::new(&request.aggregations, mapping, leaves, merge_bytes);
         let hit_reducer = HitReducer::new(request, leaves);
         let round = RoundRequest {
             task: hit_reducer.task(),

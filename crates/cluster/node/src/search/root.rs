@@ -12,7 +12,7 @@ use std::time::Duration;
 use snapdex_protocol::map::ClusterMap;
 use snapdex_runtime::memory::{AllocationMeter, Reservation};
 use snapdex_schema::{Error, ErrorKind, Result};
-use snapdex_search::{RootSearch, RoundOutcome, RoundRequest, YieldCheck};
+use snapdex_search::{RootSearch, RoundOutcome, RoundRequest, RoundResponse, YieldCheck};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -79,8 +79,14 @@ async fn run_on(
             _ => Err(unexpected_response().into()),
         };
     }
-    let (mut root_search, mut round) =
-        RootSearch::new(&plan.request.parsed, plan.request.mapping(), leaves.len());
+    // A round is kept well within the budget, so that a search of many groups is not refused.
+    let merge_bytes = plan.leaves.local.scheduler.memory().max_request_bytes() / 2;
+    let (mut root_search, mut round) = RootSearch::with_merge_bytes(
+        &plan.request.parsed,
+        plan.request.mapping(),
+        leaves.len(),
+        merge_bytes,
+    );
     let mut is_first = true;
     loop {
         let has_many_requests =
@@ -132,9 +138,11 @@ async fn run_round(
     }
     partials.append(&mut added);
     let budget = plan.leaves.local.scheduler.memory();
+    let merge_bytes = partials.iter().map(RoundResponse::merge_bytes).sum();
     let charge = ReductionCharge {
+        merge_bytes,
         allocations: AllocationMeter::start(),
-        memory: RefCell::new(budget.empty_reservation()),
+        memory: RefCell::new(budget.reserve(merge_bytes).map_err(out_of_memory)?),
     };
     Ok(match root_search.absorb(partials, charge)? {
         RoundOutcome::NextRound(next) => Continue(next),
@@ -149,6 +157,8 @@ async fn run_round(
 /// Charges for what reducing a round allocates, while it does so. What the search keeps afterwards
 /// is charged to its request.
 struct ReductionCharge {
+    /// Merging lists of groups cannot be stopped, so this much is reserved beforehand.
+    merge_bytes: usize,
     allocations: AllocationMeter,
     memory: RefCell<Reservation>,
 }
@@ -156,7 +166,7 @@ struct ReductionCharge {
 impl YieldCheck for ReductionCharge {
     fn check(&self) -> Result<()> {
         let held_bytes = self.allocations.net_bytes().try_into().unwrap_or(0);
-        self.memory.borrow_mut().resize(held_bytes).map_err(out_of_memory)
+        self.memory.borrow_mut().resize(self.merge_bytes.max(held_bytes)).map_err(out_of_memory)
     }
 }
 

@@ -50,6 +50,11 @@ impl MemoryBudget {
         MemoryBudget(Arc::new(BudgetCounters { limit_bytes, reserved_bytes: AtomicUsize::new(0) }))
     }
 
+    /// The most that one request may hold, when it is alone.
+    pub fn max_request_bytes(&self) -> usize {
+        self.0.limit_bytes / 2
+    }
+
     /// What all requests hold now.
     pub fn reserved_bytes(&self) -> usize {
         self.0.reserved_bytes.load(Relaxed)

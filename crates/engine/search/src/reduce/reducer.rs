@@ -22,12 +22,12 @@ use super::top_by_metric::beats_omitted_groups;
 use crate::aggregation_shape::BucketingKind;
 use crate::deadline::Deadline;
 use crate::messages::{
-    AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, TopGroups,
-    add_up_groups, are_plain_numbers, inline_metrics, malformed,
+    AggregationReply, AggregationRequest, AggregationRequests, GroupColumns, MERGE_BYTES_PER_GROUP,
+    TopGroups, add_up_groups, are_plain_numbers, inline_metrics, malformed,
 };
 use crate::ordered_key::OrderedKey;
 
-/// About how many groups all leaves together may send in one round.
+/// About how many groups all leaves together may send in one round, if the root has the memory.
 const GROUPS_PER_ROUND: usize = 1 << 20;
 /// When sub-aggregations must be computed to order the groups, each counts as this many groups.
 const GROUPS_PER_ORDERING_SUB: usize = 8;
@@ -47,6 +47,7 @@ pub(crate) struct AggregationReducer<'a> {
     aggregations: &'a [Aggregation],
     states: Vec<AggregationReduceState>,
     context: RoundRequestPlanner<'a>,
+    groups_per_round: usize,
 }
 
 struct RoundRequestPlanner<'a> {
@@ -69,6 +70,7 @@ impl<'a> AggregationReducer<'a> {
         aggregations: &'a [Aggregation],
         mapping: &'a Mapping,
         leaves: usize,
+        merge_bytes: usize,
     ) -> Result<Self> {
         let mut context = RoundRequestPlanner {
             mapping,
@@ -76,13 +78,15 @@ impl<'a> AggregationReducer<'a> {
             budget: ResponseSizeBudget::default(),
             empty_buckets: EmptyBucketFiller::default(),
         };
-        Ok(AggregationReducer { aggregations, states: context.open_all(aggregations)?, context })
+        let states = context.open_all(aggregations)?;
+        let groups_per_round = GROUPS_PER_ROUND.min(merge_bytes / MERGE_BYTES_PER_GROUP);
+        Ok(AggregationReducer { aggregations, states, context, groups_per_round })
     }
 
     pub fn requests(&self) -> AggregationRequests {
         let mut builder = RequestListBuilder::default();
         self.context.request_all(&self.states, self.aggregations, &mut builder);
-        let group_limit = GROUPS_PER_ROUND / (builder.portions * self.context.leaves).max(1);
+        let group_limit = self.groups_per_round / (builder.portions * self.context.leaves).max(1);
         AggregationRequests { list: builder.list, group_limit: group_limit.max(MIN_GROUP_LIMIT) }
     }
 
@@ -589,7 +593,8 @@ mod tests {
             let request = Request::parse(&body.unwrap(), &mapping, 0).unwrap();
             for leaves in [1, 3] {
                 let reducer =
-                    AggregationReducer::new(&request.aggregations, &mapping, leaves).unwrap();
+                    AggregationReducer::new(&request.aggregations, &mapping, leaves, usize::MAX)
+                        .unwrap();
                 let states = reducer.requests().group_limit * leaves * subs.len();
                 assert!(states <= SUBS_PER_GROUP * GROUPS_PER_ROUND, "{states} for {order}");
             }

@@ -9,12 +9,12 @@ use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 use snapdex_larkspur::Random;
 use snapdex_schema::{Key, KeyType, Result, Row, Value};
-use snapdex_search::{CacheLimits, SearchCaches, YieldCheck};
+use snapdex_search::{CacheLimits, LeafSearch, RootSearch, RoundOutcome, SearchCaches, YieldCheck};
 
 use crate::cache::changed;
 use crate::request_generator::RequestGenerator;
 use crate::row_generator::{RowGenerator, SPRING_MILLIS, mapping, pick, row_with, skewed};
-use crate::test_index::{EAGER, NO_CACHES, TestIndex};
+use crate::test_index::{EAGER, NO_CACHES, TestIndex, far_off};
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 60, max_shrink_iters: 0, ..Default::default() })]
@@ -302,6 +302,37 @@ fn a_filter_in_many_buckets_is_no_more_work_than_in_a_few() {
         work(&mut layout, &json!({"a": {"terms": {"field": "code", "size": size}, "aggs": filter}}))
     });
     assert!(few > 4 && many <= 2 * few, "{few} checks, and then {many}");
+}
+
+#[test]
+fn a_root_with_little_memory_gets_the_same_answer_from_smaller_rounds() -> Result<()> {
+    const MERGE_BYTES: usize = 256 << 10;
+    let rows = Vec::from_iter((0..10_000).map(|id| row_with(id, "count", Value::Int(id % 9000))));
+    let mapping = Arc::new(mapping(KeyType::Int, None));
+    let layout = TestIndex::plain(&mapping, &[&rows[..5000], &rows[5000..]]);
+    for order in ["asc", "desc"] {
+        let terms = json!({"field": "count", "size": 1500, "order": {"_count": order}});
+        let request = layout.request(&json!({"aggs": {"a": {"terms": terms}}}).to_string())?;
+        let (mut root, mut round) =
+            RootSearch::with_merge_bytes(&request, &mapping, 2, MERGE_BYTES);
+        let mut largest_merge = 0;
+        let answer = loop {
+            let reply = |&at: &usize| {
+                let cache = layout.caches.of_index(0, true);
+                LeafSearch::new(&request, &mapping, &layout.leaves[at], cache, far_off())
+                    .reply(&round)
+            };
+            let responses = root.pending_leaves().iter().map(reply).collect::<Result<Vec<_>>>()?;
+            largest_merge = largest_merge.max(responses.iter().map(|it| it.merge_bytes()).sum());
+            match root.absorb(responses, far_off())? {
+                RoundOutcome::NextRound(next) => round = next,
+                RoundOutcome::Done(answer) => break answer,
+            }
+        };
+        assert!((MERGE_BYTES / 2..=MERGE_BYTES).contains(&largest_merge), "{largest_merge}");
+        assert_eq!(layout.print(&answer, &request)?, layout.oracle_answer(&request)?);
+    }
+    Ok(())
 }
 
 #[test]

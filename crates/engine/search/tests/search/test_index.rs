@@ -185,7 +185,7 @@ impl TestIndex {
         panic!("the rounds do not end");
     }
 
-    fn print(&self, answer: &SearchResult, request: &Request) -> Result<String> {
+    pub fn print(&self, answer: &SearchResult, request: &Request) -> Result<String> {
         let metadata =
             ResponseMetadata { index: "things", shards: 1, took: Duration::ZERO, pit_id: None };
         answer.to_json(request, &self.mapping, &metadata, &|_| Ok(()))
@@ -266,6 +266,6 @@ fn over_the_wire<T: Serialize + DeserializeOwned>(message: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
 }
 
-fn far_off() -> Instant {
+pub fn far_off() -> Instant {
     Instant::now() + Duration::from_secs(3600)
 }
