@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Process, wait_for};
 
 use crate::map_histories::{copy, expect_service, restart, restore};
@@ -115,15 +117,7 @@ fn a_node_joins_after_most_stores_have_moved() -> Result<()> {
 fn backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).start()?;
     sample_table::create(&cluster, 0)?;
-    let mut backups: Vec<_> = cluster.stores().into_iter().cloned().collect();
-    for backup in &mut backups {
-        cluster.wait_for_green()?;
-        let dir = cluster.dir().join(format!("backup-{}", backup.name));
-        move_store(&mut cluster, &backup.name, |name| name.starts_with("store"))?;
-        restart(&cluster, &[&backup.name], |_| copy(&backup.dir, &dir))?;
-        backup.set_flag("--dir", &dir.to_string_lossy())?;
-        backup.set_flag("--sql", "127.0.0.1:0")?;
-    }
+    let backups = back_up_and_move_stores(&mut cluster)?;
     expect_service(&cluster, 1)?;
 
     let expect_refusal = |backup: &Process, run: &str| {
@@ -141,6 +135,71 @@ fn backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere() -> R
     backups.iter().try_for_each(|backup| expect_refusal(backup, "second"))?;
     backups.iter().try_for_each(|backup| cluster.restart(&backup.name))?;
     expect_service(&cluster, 2)
+}
+
+/// No node is up to tell the backups that the stores run elsewhere, so both databases run.
+#[test]
+fn a_node_uses_no_store_while_backups_run_beside_the_live_ones() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let backups = back_up_and_move_stores(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for("the node to save the moves", || {
+        let saved = fs::read(cluster.process("node-1")?.dir.join("store-addresses"))?;
+        for store in cluster.stores() {
+            let address = format!("127.0.0.1:{}", store.peer_port()?);
+            ensure!(String::from_utf8_lossy(&saved).contains(&address));
+        }
+        Ok(())
+    })?;
+
+    cluster.kill("node-1")?;
+    let mut running = Vec::new();
+    for backup in &backups {
+        let name = format!("backup-{}", backup.name);
+        cluster.spawn(&name, Command::new(&backup.command[0]).args(&backup.command[1..]))?;
+        running.push(name);
+    }
+    wait_for("the backups to have a leader", || {
+        let log = |name| fs::read_to_string(cluster.dir().join(format!("logs/{name}.log")));
+        ensure!(running.iter().flat_map(log).any(|log| log.contains("leading, as")));
+        Ok(())
+    })?;
+    cluster.restart("node-1")?;
+    let expect_refusal = || {
+        wait_for("the node to name the twins", || {
+            let status = cluster.http(0).get("/_status")?.ok()?;
+            ensure!(status["problems"].to_string().contains("store-1 runs both at"), "{status}");
+            ensure!(status["health"] == "red", "{status}");
+            Ok(())
+        })
+    };
+    expect_refusal()?;
+    ensure!(sample_table::expect_prices(&cluster.http(0), 1).is_err(), "the node has answered");
+    // A live store that restarts does not give way to its backup.
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    expect_refusal()?;
+
+    for backup in &backups {
+        kill(Pid::from_raw(backup.pid()?), Signal::SIGKILL)?;
+    }
+    expect_service(&cluster, 2)
+}
+
+/// Moves the stores one at a time, and tells no node. It returns how to start their backups at the
+/// old addresses.
+fn back_up_and_move_stores(cluster: &mut Cluster) -> Result<Vec<Process>> {
+    let mut backups: Vec<_> = cluster.stores().into_iter().cloned().collect();
+    for backup in &mut backups {
+        cluster.wait_for_green()?;
+        let dir = cluster.dir().join(format!("backup-{}", backup.name));
+        move_store(cluster, &backup.name, |name| name.starts_with("store"))?;
+        restart(cluster, &[&backup.name], |_| copy(&backup.dir, &dir))?;
+        backup.set_flag("--dir", &dir.to_string_lossy())?;
+        backup.set_flag("--sql", "127.0.0.1:0")?;
+        backup.dir = dir;
+    }
+    Ok(backups)
 }
 
 #[test]

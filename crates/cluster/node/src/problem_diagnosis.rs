@@ -40,6 +40,12 @@ pub fn diagnose(
             is_down(status, member)
         }
     };
+    if let Some(message) = network.twin_stores() {
+        // The stores would be listed as down or cut off, with advice that does not help.
+        let members = status.stores.iter().map(|store| store.name.clone()).collect();
+        let kind = ProblemKind::Down;
+        return vec![ClusterProblem { kind, members, health: Health::Red, message }];
+    }
     let mut problems: Vec<_> = down.into_iter().map(absence).collect();
     problems.extend(broken_links(&running, reports));
     problems.extend(slow_members(status, &status.stores, reports));

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::store_addresses::StoreAddresses;
+use crate::transport::twins::Identify;
 use crate::{
     CachedMap, Cluster, ClusterId, ClusterIdentity, Member, MemberId, Message, Network, Router,
     essential, requests, state_file,
@@ -51,7 +52,8 @@ pub struct GetMapId;
 #[derive(Serialize, Deserialize)]
 pub struct GetMapCopy;
 
-/// Asks any member which address this store has last announced.
+/// Asks any member which address this store has last announced. A node that knows of twins does not
+/// say, since the live store might then give way to a backup.
 #[derive(Serialize, Deserialize)]
 pub struct LocateStore(pub MemberId);
 
@@ -123,6 +125,8 @@ pub struct NodeDiscovery {
     store_addresses: StoreAddresses,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
+    /// It runs from the start too, because nothing reaches a store until its twin is seen to be gone.
+    _twins_task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl NodeDiscovery {
@@ -131,12 +135,17 @@ impl NodeDiscovery {
         let (map, saved): (CachedMap, CachedMap) = Default::default();
         let known = Arc::new(NodeDiscovery::known_map(dir));
         update_peers(&network, &ClusterMap::default(), &known);
+        let store_addresses = StoreAddresses::open(dir, &network.cluster().stores);
+        let twins = network.twins.clone();
+        store_addresses.moves().iter().for_each(|store| twins.note(store));
+        let looking = async move { twins.keep_looking().await };
+        let _twins_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(looking))));
         map.offer_hint(known.clone());
         saved.offer_hint(known);
         let keeping = network.cluster().identity.clone().keep(network.clone(), map.clone());
         let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
         NodeDiscovery {
-            store_addresses: StoreAddresses::open(dir, &network.cluster().stores),
+            store_addresses,
             network,
             map,
             saved,
@@ -144,6 +153,7 @@ impl NodeDiscovery {
             moved_nodes: Arc::default(),
             announced_stores: Arc::default(),
             _identity_task,
+            _twins_task,
         }
     }
 
@@ -165,8 +175,15 @@ impl NodeDiscovery {
             })
             .request_with(&self.map, async |map, GetMapId| map.get().id())
             .request_with(&self.map, async |map, GetMapCopy| map.get())
-            .request_with(&self.announced_stores, async |stores, LocateStore(store)| {
-                stores.lock().get(&store).map(|store| store.member.address.clone())
+            .allow_by_address::<Identify>()
+            .request_with(&self.network, async |network, Identify| {
+                network.cluster().identity.whereabouts()
+            })
+            .request_with(self, async |discovery, LocateStore(store)| {
+                let stores = discovery.announced_stores.lock();
+                let store =
+                    stores.get(&store).filter(|_| discovery.network.twin_stores().is_none());
+                store.map(|store| store.member.address.clone())
             })
             .message(move |announcement| listener.hear(announcement))
     }
@@ -201,9 +218,12 @@ impl NodeDiscovery {
     }
 
     fn learn_stores(&self, stores: &[Member]) {
-        let known = &self.network.cluster().stores;
-        let stores = stores.iter().filter(|store| known.iter().any(|it| it.name == store.name));
-        stores.for_each(|store| self.network.learn(store));
+        for configured in &self.network.cluster().stores {
+            for store in stores.iter().filter(|store| store.name == configured.name) {
+                self.store_addresses.note_move(configured, &store.address);
+                self.network.learn(store);
+            }
+        }
     }
 
     fn moved_stores(&self) -> Vec<Member> {
@@ -254,9 +274,12 @@ impl NodeDiscovery {
         learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
         moved_nodes.iter().for_each(|node| self.network.learn(node));
         self.learn_stores(&moved_stores);
-        if store.is_some() {
-            let store =
-                AnnouncedStore { member: member.clone(), has_moved: has_moved || is_moved_store };
+        if let Some(configured) = store {
+            let has_moved = has_moved || is_moved_store;
+            if has_moved {
+                self.store_addresses.note_move(configured, &member.address);
+            }
+            let store = AnnouncedStore { member: member.clone(), has_moved };
             self.announced_stores.lock().insert(member.id(), store);
         }
         let mut moved = self.moved_nodes.lock();

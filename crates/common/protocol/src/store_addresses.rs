@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+use crate::transport::twins::remember;
 use crate::{Member, state_file};
 
 const FILE: &str = "store-addresses";
@@ -37,6 +38,9 @@ struct Announcements {
     first: Option<String>,
     /// What it first announced under each earlier configuration.
     former: BTreeSet<String>,
+    /// The latest addresses that it has moved to under this configuration. After a restart they are
+    /// only searched for twins.
+    later: Vec<String>,
 }
 
 impl StoreAddresses {
@@ -51,6 +55,7 @@ impl StoreAddresses {
             {
                 known.configured.clone_from(&store.address);
                 known.former.extend(known.first.take());
+                known.later.clear();
             }
         }
         StoreAddresses { path, stores: Arc::new(watch::Sender::new(saved)) }
@@ -69,6 +74,27 @@ impl StoreAddresses {
             known.first = Some(announced.into());
         });
         false
+    }
+
+    /// Notes that the store `configured` has moved to `address`.
+    pub fn note_move(&self, configured: &Member, address: &str) {
+        self.stores.send_if_modified(|stores| {
+            let known = stores.entry(configured.name.clone()).or_default();
+            known.configured.clone_from(&configured.address);
+            remember(&mut known.later, address)
+        });
+    }
+
+    /// The stores, at each address that they are known to have moved to.
+    pub fn moves(&self) -> Vec<Member> {
+        let stores = self.stores.borrow();
+        let moves = stores.iter().flat_map(|(name, known)| {
+            known
+                .later
+                .iter()
+                .map(|address| Member { name: name.clone(), address: address.clone() })
+        });
+        moves.collect()
     }
 
     /// It never returns.

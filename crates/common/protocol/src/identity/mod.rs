@@ -185,6 +185,11 @@ impl ClusterIdentity {
         self.0.as_ref()?.evidence(network, map, Instant::now()).likely_id()
     }
 
+    /// Which member this is, and the address that it takes for its own.
+    pub(crate) fn whereabouts(&self) -> Option<(MemberId, String)> {
+        self.0.as_ref().map(|member| (member.me, member.location.address.clone()))
+    }
+
     /// Whether this member's folder has ever been used at another address.
     pub(crate) fn has_changed_address(&self) -> bool {
         self.0.as_ref().is_some_and(|member| member.has_changed_address())

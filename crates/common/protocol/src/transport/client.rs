@@ -23,6 +23,7 @@ use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
+use super::twins::Twins;
 use super::{Channel, Message, Request, handshake};
 use crate::identity::Sighting;
 use crate::{Cluster, Member, MemberId, essential};
@@ -66,6 +67,7 @@ pub struct Network {
     epoch: Instant,
     /// Each peer's connections, indexed by channel.
     peers: Arc<RwLock<HashMap<MemberId, [Peer; 2]>>>,
+    pub(crate) twins: Arc<Twins>,
 }
 
 /// One member, as something to call.
@@ -77,6 +79,7 @@ struct Connection {
     /// The first is in use, or is the next to be tried.
     addresses: Mutex<VecDeque<String>>,
     cluster: Arc<Cluster>,
+    twins: Arc<Twins>,
     channel: Channel,
     runtime: Handle,
     epoch: Instant,
@@ -100,8 +103,10 @@ impl Network {
 
     /// As [`Network::new`], but the connections of [`Channel::Search`] run on `search_runtime`.
     pub fn with_search_runtime(cluster: &Cluster, search_runtime: Handle) -> Self {
+        let cluster = Arc::new(cluster.clone());
         let network = Network {
-            cluster: Arc::new(cluster.clone()),
+            cluster: cluster.clone(),
+            twins: Arc::new(Twins::new(cluster.clone())),
             channel: Channel::Control,
             control_runtime: Handle::current(),
             search_runtime,
@@ -124,6 +129,7 @@ impl Network {
 
     /// Adds a peer, or another address at which to look for one.
     pub fn learn(&self, member: &Member) {
+        self.twins.note(member);
         let known = self.peers.read().get(&member.id()).cloned();
         for Peer(connection) in known.or_else(|| self.add(member)).into_iter().flatten() {
             let mut addresses = connection.addresses.lock();
@@ -193,6 +199,7 @@ impl Network {
                 name: member.name.clone(),
                 addresses: Mutex::new([member.address.clone()].into()),
                 cluster: self.cluster.clone(),
+                twins: self.twins.clone(),
                 channel,
                 runtime: runtime.clone(),
                 epoch: self.epoch,
@@ -290,6 +297,11 @@ impl Network {
         matches!(ids, (Sighting::Member(theirs), Some(ours)) if theirs != ours)
     }
 
+    /// What to tell an operator, while this node uses no store because one runs at two addresses.
+    pub fn twin_stores(&self) -> Option<String> {
+        self.twins.problem()
+    }
+
     /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
     /// which is in use more steadily. It is a hint for choosing among peers.
     pub fn is_down(&self, id: MemberId) -> bool {
@@ -357,6 +369,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let outbox = peer.0.outbox.clone();
     let epoch = peer.0.epoch;
     let identity = peer.0.cluster.identity.clone();
+    let (name, twins) = (peer.0.name.clone(), peer.0.twins.clone());
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;
@@ -373,6 +386,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                         () = identity.clone().changed_from(introduction.ours.id) => {
                             io::Error::other("this member has taken another cluster id")
                         }
+                        error = twins.found(&name) => error,
                     }
                 }
                 Err(error) => error,
@@ -400,6 +414,7 @@ impl Connection {
         }
         let (stream, introduction) = greeted?;
         introduction.check()?;
+        self.twins.check(&self.name).await?;
         self.is_refusal_logged.store(false, Relaxed);
         if self.down.swap(false, Relaxed) {
             tracing::info!(channel = ?self.channel, "reached {}", self.name);

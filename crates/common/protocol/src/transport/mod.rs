@@ -14,6 +14,7 @@ mod keepalive;
 mod outbox;
 mod replies;
 mod server;
+pub(crate) mod twins;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""The stores move one at a time. Their backups are started at the old addresses while no node is up to say that the stores run elsewhere."""
+"""The stores move one at a time. Their backups are started at the old addresses while the node is down, and the live stores are paused when it comes back."""
 import copy
+import signal
 import subprocess
 import time
 
@@ -37,6 +38,8 @@ def check(c):
     for backup in backups:
         c.start(backup)
     wait_for("the backups to have a leader", lambda: any("leading, as" in c.log(backup) for backup in backups))
+    for store in c.stores:
+        c.signal(store, signal.SIGSTOP)
     c.start(node)
     wait_for("the node to serve", lambda: c.http("GET", "/_status"))
     end = time.monotonic() + 60
@@ -44,7 +47,6 @@ def check(c):
         status, reply = c.http("GET", "/t/_count", timeout=60)
         assert status != 200 or reply["count"] == 1, f"the node answers from the backups: {reply}"
         time.sleep(.1)
-    assert status == 200, f"the two databases keep taking the index from each other: {reply}"
 
 
 run(check, "--nodes", "1")
