@@ -14,6 +14,9 @@ A shard that had had one voter forked in the same way. Its leader then took comm
 **Fix.** An only voter first waits for a confirmed map, or collects the copies of most stores, and so learns that its group has gone on without it. If the two histories exist already, the store's map wins after 15 s: an only voter gives way although it has confirmed its own map,
 and any other node gives way whether or not the voters that disagree with it have a leader.
 
+At first it waited even if the stores could reach it, so a cut in the other direction stopped commits that used to go on. It now waits 10 s then.
+`a_node_without_the_feed_stops_taking_changes_until_it_has_the_feed_again` showed that.
+
 **Test.** `such_a_disk_costs_no_index_although_no_other_node_is_up`, `an_only_voter_of_another_history_gives_way_to_one_node_and_the_store` and `a_node_gives_way_to_an_only_voter_that_the_store_follows`, in `tests/suite/map_histories.rs`.
 
 **Cost.** A node that is the only voter of some shard opens its replicas only once the map has a leader or most stores are up. A cluster's only node needs those stores, and fetches their copies once a second. If its disk is put back to before the cluster grew, it waits for the later nodes, as any other member would.

@@ -226,6 +226,11 @@ impl NodeDiscovery {
         }
     }
 
+    /// Whether most of the stores have announced themselves since this process started.
+    pub fn has_heard_most_stores(&self) -> bool {
+        2 * self.announced_stores.lock().len() > self.network.cluster().stores.len()
+    }
+
     fn moved_stores(&self) -> Vec<Member> {
         let stores = self.announced_stores.lock();
         let moved = stores.values().filter(|store| store.has_moved).map(|store| &store.member);

@@ -41,6 +41,9 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An election among voters that are all up takes a second or two. Polls are counted, and not time,
 /// so that a pause of this process is no evidence.
 const LEADERLESS_POLLS: u32 = 15;
+/// An only voter that hears the stores but cannot ask them for this many polls takes its links with
+/// them to be cut in one direction.
+const ONE_WAY_POLLS: u32 = 10;
 
 impl MapVoter {
     /// Refounds the map's group whenever it is stuck, if this node is its first voter. It never
@@ -74,6 +77,9 @@ impl MapVoter {
     /// If this node's map has it as the only voter of a group for which `is_starting` holds, waits
     /// until that map has been brought up to date and saved. The group may have gained voters since
     /// this disk was written, and an election now would begin a second history.
+    ///
+    /// It does not wait for long for stores that it hears but cannot reach, since they can still commit
+    /// through it. A second history costs an index at worst.
     pub async fn check_map_if_alone(&self, is_starting: fn(ReplicaGroup) -> bool) {
         let NodeDiscovery { map: copy, saved, .. } = &self.discovery;
         let is_alone = |map: &ClusterMap| {
@@ -87,8 +93,16 @@ impl MapVoter {
                 sleep(RETRY_PAUSE).await;
             }
         };
+        let only_hearing_stores = async {
+            let mut polls = 0;
+            while polls < ONE_WAY_POLLS {
+                sleep(POLL_INTERVAL).await;
+                polls += u32::from(self.discovery.has_heard_most_stores());
+            }
+        };
         tokio::select! {
             () = asking_stores => {}
+            () = only_hearing_stores => {}
             _ = copy.wait_for(|map, is_confirmed| is_confirmed || !is_alone(map)) => {}
         }
         saved.wait_for(|map, _| map.id() == copy.get().id()).await;
