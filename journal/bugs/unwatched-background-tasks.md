@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** They run under `essential`, which ends the process by SIGTERM if its task panics. PostgreSQL then starts the relay again, and any other member is treated as if it had been killed.
 
-**Test.** `essential_task::tests::a_panic_ends_the_process` tests the mechanism. No test plants a panic in each of those tasks.
+**Test.** `a_panic_ends_the_process` tests the mechanism. No test plants a panic in each of those tasks.
 
 **Cost.** None.

@@ -70,36 +70,3 @@ pub fn renew_if_restored(dir: &Path, log: &Path) -> io::Result<()> {
     // An earlier start may have been killed before it synced the removal.
     File::open(dir)?.sync_all()
 }
-
-#[cfg(test)]
-mod tests {
-    use std::process::Command;
-
-    use super::*;
-
-    #[test]
-    fn a_copy_of_a_folder_in_use_changes_its_id_when_it_is_written_over_it() {
-        let parent = tempfile::tempdir().unwrap();
-        let dir = parent.path().join("log");
-        let backup = parent.path().join("backup");
-        let copy = |from: &Path, to: &Path| {
-            assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-        };
-        let modified = |dir: &Path| dir.join(FILE).metadata().unwrap().mtime();
-        fs::create_dir(&dir).unwrap();
-        let birthmark = Birthmark::open(&dir).unwrap();
-        if birthmark.file.is_none() {
-            return;
-        }
-        copy(&dir, &backup);
-        birthmark.note_write();
-        assert_ne!(modified(&dir), modified(&backup), "rsync would leave the file in place");
-        assert_eq!(Birthmark::open(&dir).unwrap().id, birthmark.id);
-
-        // Birth times are coarse, so the clock has to move on.
-        let now = || birth_time(&tempfile::tempdir().unwrap().path().metadata().unwrap());
-        while now() == Some(birthmark.id) {}
-        copy(&backup.join("."), &dir);
-        assert_ne!(Birthmark::open(&dir).unwrap().id, birthmark.id);
-    }
-}

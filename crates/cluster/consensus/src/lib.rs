@@ -33,6 +33,7 @@ mod types;
 pub use checkpoint_transfer::{CheckpointExportRequest, FetchedCheckpoint};
 pub use consensus::Consensus;
 pub use events::{CheckpointImport, Event};
+pub use folder_id::Birthmark;
 pub use group::{Events, Group};
 pub use log_store::LogFailure;
 pub use member::{CheckpointOrigin, Lineage};
