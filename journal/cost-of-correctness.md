@@ -19,22 +19,25 @@ Each [bug's page](bugs/README.md) has its own cost. This page has the total.
 - A commit takes about 0.8 ms longer. The stores now [save the commit index](bugs/a-copy-overwrites-the-last-commit.md) before they acknowledge, and frames are signed. The peak rate of commits was not measured.
 - The heap grew because segments moved into it from the page cache. An index that does not fit `--segment-memory` costs [five to eleven times the CPU](verified-reads.md#what-it-costs).
 
-Since then frames are encrypted, and nodes save a bookmark twice a second. The same command was run again with `e1ed9017`, on a less steady machine. These figures are from each run's last hold with writes.
+Since then frames are encrypted, and nodes save a bookmark twice a second. The same command was run again with `83680a9c`. These figures are from each run's last hold with writes.
 
-| | `160fd60` | `e1ed9017` |
+| | `160fd60` | `83680a9c` |
 |---|---|---|
-| searches per second, all nodes together | 29,852 (24,308 to 38,107) | 27,346 (24,698 to 27,486) |
-| commit p50, ms | 5.3 (4.6 to 7.7) | 7.0 (6.9 to 7.7) |
-| commit p99, ms | 11.7 (10.3 to 15.9) | 13.7 (13.6 to 25.4) |
-| a node's heap per version at the end, bytes | 80 (71 to 81) | 173 (169 to 178) |
+| searches per second, all nodes together | 33,598 (33,330 to 35,470) | 35,011 (30,739 to 37,569) |
+| commit p50, ms | 4.8 (4.6 to 4.9) | 6.0 (5.9 to 6.4) |
+| commit p99, ms | 10.3 (9.9 to 10.5) | 11.6 (11.3 to 12.2) |
+| a node's heap per version at the end, bytes | 80 (73 to 83) | 175 (168 to 176) |
 
-So searches were 8% slower and a commit took 1.6 ms longer, but the ranges overlap.
+So a commit takes 1.2 ms longer, and searches show no steady change. With `e1ed9017`, on a less steady machine, searches had been 8% slower and a commit 1.6 ms longer.
 
 ## Availability
 
 - Stores that may have lost commits wait for `snapdex accept-loss`, where they used to go on in silence.
 - The first commit after the stores have started waits for half of the nodes, for up to 5 s.
 - Five stores [can wait](bugs/stores-wait-for-a-third.md) when a partition moves.
+- After the only store, or all of them at once, has moved, the nodes [must be given the new addresses](bugs/moved-store-is-not-found.md).
+- A node that is its cluster's only one [waits for the stores](bugs/only-voter-forked-the-map.md) before it starts its replicas.
+- A node answers no search while a store [runs twice](bugs/backups-at-old-addresses-took-the-nodes.md).
 - Work that passes one of the new limits on memory is refused.
 
 ## Formats

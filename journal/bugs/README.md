@@ -17,10 +17,11 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
 - [One wrong bit in the newest file of moved entries dropped them in silence](moved-entries-dropped-in-silence.md)
 - [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
+- [A node that survived SIGTERM saved no more bookmarks, and one that ended could spoil an emptied folder](sigterm-left-a-node-without-bookmarks.md)
 
 ## Wrong answers
 
-- [A stale folder took the nodes from a store that had moved, or that had succeeded it](stale-folder-took-a-moved-stores-nodes.md)
+- [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)
@@ -39,6 +40,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A replica that read the feed of an older copy of the database skipped commits for good](replica-followed-another-feed.md)
 - [When a table held a key twice, deleting one row could remove the other from the index](side-record-of-a-repeated-key.md)
 - [A prepared transaction's changes were verified, and then read again unchecked](spool-was-read-again-unchecked.md)
+- [A stale folder took the nodes from a store that had moved, or that had succeeded it](stale-folder-took-a-moved-stores-nodes.md)
 - [A `DEFAULT` on the stand-in stored another value than the declared one](stand-in-default-changed-value.md)
 - [Odd spellings and extreme values silently differed from PostgreSQL](stand-in-edges-differed.md)
 - [Seventeen expressions on the stand-in silently gave other values than PostgreSQL](stand-in-expressions-differed.md)
@@ -73,28 +75,33 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A large transaction filled PostgreSQL's data disk](postgres-spool-fills-the-disk.md)
 - [A terminated backend panicked as it exited](postgres-terminated-backend-panics.md)
 - [A response was printed without a limit, and one that was too large to send was retried until the timeout](responses-were-printed-without-a-limit.md)
+- [Many groups or sub-aggregations made the root of a search take gigabytes](root-states-for-sub-aggregations.md)
 - [A cast to `jsonb` or to an array took gigabytes of a store's memory](stand-in-cast-memory.md)
 - [A commit that did not fit in memory killed all three stores, and again at every start](stand-in-commit-too-large.md)
 - [SQL connections used up a store's files, and it took its disk to have failed](stand-in-connections-used-up-files.md)
 - [`COPY` built gigabytes of rows that nothing counted](stand-in-copy-memory.md)
 - [Printing a deep syntax tree overflowed the leading store's stack](stand-in-deep-tree-printed.md)
 - [Nested statements overflowed the leading store's stack](stand-in-nested-statements.md)
+- [A transaction's own DDL was copied and replayed at every use](stand-in-own-definitions-were-copied.md)
 - [The parameter types of prepared commands filled a store's memory](stand-in-parameter-types.md)
 - [`snapdex.scan` took gigabytes of a store's memory](stand-in-scan-memory.md)
 - [A long script took gigabytes of a store's memory](stand-in-script-memory.md)
 - [Splitting a long text into tokens took gigabytes that were not charged](stand-in-tokenizer-memory.md)
 - [A transaction's tokens, row locks and DDL filled a store's memory](stand-in-transaction-memory.md)
 - [Short statements made a store hold gigabytes that nothing had charged](stand-in-uncharged-copies.md)
+- [Keys, arguments and cancelled sorts took memory that nothing had charged](stand-in-uncharged-keys-and-arguments.md)
 - [One transaction's tokens were copied by every replica of every index](tokens-filled-the-horizon.md)
 - [An index with 64 or more replicas made every node exit, at every start](too-many-copies.md)
 
 ## Hangs
 
-- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md)
+- [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md) **(partly fixed)**
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
+- [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
+- [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) **(open)**
+- [Rebuilds that follow each other hold up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md) **(open)**
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
-- [On the stand-in, a large commit delayed other bulk commits](stand-in-bulk-commits-wait.md)
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
@@ -122,15 +129,14 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
 - [A node could not join after half of the stores had moved](node-could-not-join-after-stores-moved.md)
 - [After a restore, a map of the abandoned history replaced the live one, and the nodes deleted their indexes](old-map-outranks-the-live-one.md)
-- [`snapdex.scan` could not be stopped while it printed](scan-printed-without-limits.md)
 - [One client could use up every other client's pins](one-client-uses-up-pins.md)
+- [A node with a disk from when it was alone stopped a cluster of two for good](only-voter-forked-the-map.md)
 - [A million truncations stopped `TRUNCATE` for everybody](postgres-a-million-truncations.md)
 - [A client that read nothing could keep a new relay from starting](postgres-client-keeps-its-fence.md)
 - [A clock that was once ahead kept a new server from building any index](postgres-clock-was-ahead.md)
 - [`COMMIT PREPARED` needed a privilege, or waited for itself](postgres-commit-prepared-needs-a-view.md)
 - [After a switchover, the old primary's slot kept all WAL](postgres-demoted-primary-keeps-wal.md)
 - [The slot of a dropped database kept all WAL](postgres-dropped-database-keeps-wal.md)
-- [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md)
 - [A healthy relay lost its slot, and every index with it](postgres-healthy-relay-loses-its-slot.md)
 - [Any role could stop searches by holding the lock on `snapdex.indexes`](postgres-held-lock-on-the-catalogue.md)
 - [One role could use up the replicas, and so stop `TRUNCATE` for everybody](postgres-one-role-uses-up-replicas.md)
@@ -146,17 +152,25 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [After a restore, every replica of a shard could end with a checkpoint that no log continues](replicas-copied-an-older-checkpoint.md)
 - [A survivor that restarted while a dead node was being replaced stopped commits for good](restart-during-a-replacement.md)
 - [A restored database could build no index until every node's folder was emptied](restored-database-fenced-by-its-nodes.md)
+- [`snapdex.scan` could not be stopped while it printed](scan-printed-without-limits.md)
 - [Searches ran on after their caller had gone](searches-outlived-their-callers.md)
 - [A store that crashed while it set its files aside restarted for ever](set-aside-cut-short.md)
+- [A shard whose replicas had all forgotten its move was never given up](shard-forgot-its-move.md)
 - [An index build beside a large commit stopped all other commits](stand-in-build-beside-large-commit.md)
+- [On the stand-in, a large commit delayed other bulk commits](stand-in-bulk-commits-wait.md)
+- [A commit of a few costly rows stopped all other commits for seconds](stand-in-costly-rows-stop-commits.md)
 - [DDL in a large commit, or `CREATE INDEX`, stopped all other commits](stand-in-ddl-stopped-commits.md)
+- [One CREATE TABLE stopped every commit for good](stand-in-definition-too-large-for-the-log.md)
 - [Dropping a large table stalled all other commits](stand-in-drop-stalled-commits.md)
 - [A long JSON path kept a thread of the store for hours](stand-in-json-path.md)
+- [Many waiters or many open snapshots stopped all commits](stand-in-long-queues-stopped-commits.md)
 - [An `INSERT` with many `DEFAULT`s kept its thread for minutes](stand-in-many-defaults.md)
 - [A short valid statement was parsed for ever, and a few stopped all SQL](stand-in-parsed-for-ever.md)
 - [The stand-in had no limit on a transaction's rolled-back ranges](stand-in-rolled-back-ranges.md)
+- [One row could keep a thread for a minute, whatever its statement's timeout](stand-in-rows-ignored-timeouts.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
 - [Comparisons of long values kept a thread of the store, and could not be cancelled](stand-in-uncounted-comparisons.md)
+- [A replica that was stuck at the very commit at which the others failed kept its index from being rebuilt](stuck-replica-at-the-failed-commit.md)
 - [After a restore, a replica that was stuck behind two failed ones kept its index from being rebuilt](stuck-replica-seemed-sound.md)
 - [One folder from an abandoned history stopped a shard of two copies for good](tied-histories-stopped-a-group-of-two.md)
 - [A shard of an unfinished rebuild could stop other sessions' commits](unfinished-rebuild-stops-commits.md)
@@ -166,28 +180,36 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 ## Other broken promises
 
-- [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md) **(partly fixed)**
-- [Health is green while a new relay cannot answer searches](postgres-health-misses-a-locked-catalogue.md) **(open)**
+- [A folder from when a node was alone can cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md) **(open)**
 - [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
-- [A replica kept a checkpoint of an abandoned history, and skipped committed entries](replica-kept-a-checkpoint-of-an-abandoned-history.md)
-- [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md) **(partly fixed)**
+- [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
+- [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md)
+- [A builder's search was refused with the wrong error](builder-got-the-wrong-error.md)
 - [An index that could never answer again was yellow, and took commits](dead-index-is-yellow.md)
+- [A deposed store reported a dropped index as lost](deposed-store-reported-a-lost-index.md)
 - [A replica that had failed went on leading, was never repaired, and gave its state to its peers](failed-replica-is-never-repaired.md)
 - [A node at rest sometimes kept 30% more memory than a fresh one](huge-pages-kept-memory.md)
 - [A member that was left out acknowledged entries of the new history](left-out-member-acknowledged-a-new-history.md)
 - [A partner that had been left out made a sound replica delete itself](left-out-partner-made-a-sound-replica-give-way.md)
+- [The link gave up healthy indexes on the word of a map that it had rejected](link-believed-an-outnumbered-map.md)
+- [A search of many rounds was charged for frames that had been freed](long-search-was-charged-for-its-frames.md)
+- [A move and a rolled-back disk made a second group](move-made-a-second-group.md)
 - [An `_msearch` outlasted its `timeout`, and `_count` ignored the one in its body](msearch-outlasted-its-timeout.md)
+- [One disk from when a node was alone outvoted the two others](only-voter-outvoted-its-group.md)
 - [An `ALTER TABLE` that was rolled back stopped every writer of its table](postgres-abandoned-build.md)
 - [A build after a search in the same transaction was refused as too old](postgres-build-after-a-search.md)
 - [`COPY` needed `EXECUTE` on `snapdex.capture`](postgres-copy-needs-execute.md)
 - [A first build failed in a migration's transaction](postgres-first-build-in-a-migration.md)
 - [Another extension's internal trigger was taken for ours](postgres-foreign-internal-trigger.md)
+- [Health was green while a new relay could not answer searches](postgres-health-misses-a-locked-catalogue.md)
 - [An index that committed with the extension could be stale at once](postgres-index-made-with-the-extension.md)
+- [The relay took the last entries of a crowded lock table once a second](postgres-lock-reserve-took-the-last-entries.md)
 - [One role could use up every other role's tokens](postgres-one-role-uses-up-tokens.md)
 - [`pg_upgrade` failed beside the relay](postgres-pg-upgrade.md)
 - [A build was falsely refused after a failed first build and a `TRUNCATE`](postgres-reload-after-a-failed-build.md)
 - [A token under READ COMMITTED held back all cleanup](postgres-token-holds-all-cleanup.md)
+- [A replica kept a checkpoint of an abandoned history, and skipped committed entries](replica-kept-a-checkpoint-of-an-abandoned-history.md)
 - [`snapdex.scan` refused a small page of a `composite` over several long arrays](scan-refused-a-small-page-of-a-composite.md)
 - [A search that panicked on one replica was not tried on another](search-that-panics-is-not-retried.md)
 - [Small faults and suspicions that had no reproduction](small-things.md)
@@ -197,20 +219,25 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [The `snapdex.*` functions ignored `lock_timeout` on the stand-in](stand-in-lock-timeout.md)
 - [A very wide `VALUES` made the stand-in send a malformed message](stand-in-wide-values.md)
 - [A table called `_pins` or `_nodes` could not be verified](table-named-like-an-endpoint.md)
+- [During a move, the wrong members decided between histories](target-members-outvoted-the-voters.md)
+- [A tie between two maps was decided by the nodes' ids](tie-of-maps-ignored-the-database.md)
 - [Two drains were both accepted although they left too few nodes](two-drains-accepted.md)
 - [A member that had just restarted reported a perfect disk, so the leader handed over to it](unmeasured-disk-looked-perfect.md)
 - [`snapdex verify` could not reach a table in another schema](verify-compared-the-wrong-table.md)
 - [`snapdex verify` could not check wide rows](verify-failed-on-wide-rows.md)
 - [`snapdex verify` called an index equal to its table without having compared a value](verify-passed-without-values.md)
-- [A search of many rounds was charged for frames that had been freed](long-search-was-charged-for-its-frames.md)
+- [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md)
 
 ## Faults of tests
 
+- [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
+- [One test's child process held the lock of another test's log](test-child-held-a-lock.md)
 - [A property test could draw a search that took many minutes](test-drew-a-search-of-minutes.md)
 - [The tests of the promise checker falsified a run that differed every time](test-falsified-a-run-that-varied.md)
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
 - [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
+- [A test could restart PostgreSQL before its shared memory was free](test-restarted-postgres-too-soon.md)
 - [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)
 - [Runs of the promise checker left to chance some things that they must have](test-runs-left-things-to-chance.md)
 - [A seed of the simulation no longer replayed exactly](test-simulation-sent-a-real-path.md)

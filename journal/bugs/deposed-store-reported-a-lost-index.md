@@ -1,6 +1,6 @@
 # A deposed store reported a dropped index as lost
 
-Harm: minor
+Harm: broken promise
 State: fixed
 
 **How it showed.** Seed 12 of `simulate --faults restore,kill,blackout,isolation`. A store was cut off from the others, whose new leader dropped the index. The old one then logged that the index was lost.

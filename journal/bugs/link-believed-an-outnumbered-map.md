@@ -1,6 +1,6 @@
 # The link gave up healthy indexes on the word of a map that it had rejected
 
-Harm: a needless rebuild
+Harm: broken promise
 State: fixed
 
 **How it showed.** One node of three came back with a folder from an earlier load, in which it had been alone. A second was restarting, and the third was up. Every index was given up, as one that "the cluster map does not have".

@@ -1,7 +1,7 @@
 # A member that is out of date does not find stores that have moved
 
 Harm: hang
-State: fixed
+State: partly fixed
 
 **How it showed.** Two of three stores moved, one after the other, and each was given only its own new address. The second stayed a non-voter, and health stayed yellow. Likewise, a founding node that was emptied after two such moves never rejoined.
 
@@ -14,5 +14,6 @@ A node without an id asks the stores that it reaches for that list, [if enough m
 and would lead it back there. So a member with no right address for any other store still has to be given one, as when [the whole database has moved](moved-store-is-not-found.md). So does an emptied node that has one right address and no other member to confirm it.
 
 **Test.** In `tests/suite/addresses.rs`: `two_stores_that_were_each_given_only_their_own_new_address_meet` and `an_emptied_founding_node_finds_stores_that_have_moved`. A unit test in `identity/choice.rs`.
+What remains is shown by `an_emptied_node_misses_stores_that_have_all_moved` in `tests/known-issues`, which is expected to fail.
 
 **Cost.** One more field in an announcement and in a cluster's description.

@@ -1,6 +1,6 @@
 # A folder from when a node was alone can cost a cluster of two its index
 
-Harm: a needless rebuild
+Harm: broken promise
 State: open
 
 **How it showed.** A cluster of one node was restored from a backup, and grown to two. The first node then came back with a folder from before the restore. Commits waited for about 15 s,

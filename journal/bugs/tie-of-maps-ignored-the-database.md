@@ -1,6 +1,6 @@
 # A tie between two maps was decided by the nodes' ids
 
-Harm: a needless rebuild
+Harm: broken promise
 State: fixed
 
 **How it showed.** Both nodes of a cluster restarted, one of them with a folder from before a restore. Half of the time the abandoned map won, and the other node deleted its healthy replicas.
