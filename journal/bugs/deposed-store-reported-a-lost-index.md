@@ -10,6 +10,9 @@ Nothing else came of it, since it could commit nothing. But an operator would be
 
 **Fix.** It confirms that it leads after the map has answered.
 
+At first it took a fresh snapshot for that, which PostgreSQL's relay cannot give while its catalogue is locked. A lost index then kept its table from being written, as the scenario
+`an_index_lost_behind_a_lock` showed. A relay has no rival, so it now confirms at once.
+
 **Test.** `a_deposed_leader_does_not_take_a_dropped_index_for_a_lost_one`.
 
 **Cost.** One round among the stores, whenever the nodes do not know a generation.

@@ -41,6 +41,11 @@ impl Database for Relay {
         Ok(self.grant(|main_thread| main_thread.fresh()).await?)
     }
 
+    /// A relay has no rival. It must not wait for a snapshot, which a lock on the catalogue can hold up.
+    async fn confirm_leadership(&self) -> Result<(), DatabaseError> {
+        Ok(())
+    }
+
     async fn resolve(
         &self,
         token: &str,

@@ -38,6 +38,11 @@ pub trait Database: Send + Sync + 'static {
     /// A snapshot with every commit that has been acknowledged or seen. The feed has reached it.
     async fn fresh(&self) -> Result<SearchSnapshot, DatabaseError>;
 
+    /// Succeeds only if no other process had taken over when it was called.
+    async fn confirm_leadership(&self) -> Result<(), DatabaseError> {
+        self.fresh().await.map(drop)
+    }
+
     /// The snapshot behind an open token. A pin is kept for at least `keep_alive` longer.
     async fn resolve(
         &self,

@@ -345,7 +345,8 @@ impl SharedLinkState {
             let change = ChangeMap::Drop(Vec::new());
             if let Ok(Ok(map)) = timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await
                 && !self.nodes.map.get().conflicts_with(&map)
-                && let Ok(Ok(_)) = timeout(MAINTENANCE_INTERVAL, self.database.fresh()).await
+                && let Ok(Ok(())) =
+                    timeout(MAINTENANCE_INTERVAL, self.database.confirm_leadership()).await
             {
                 let generations = indexes.iter().map(Index::generation);
                 let missing = generations.filter(|it| !map.routings.contains_key(it));
