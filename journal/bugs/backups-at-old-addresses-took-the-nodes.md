@@ -33,5 +33,6 @@ The first remaining case is shown by `tests/known-issues/histories/backups_at_ol
 
 **Cost.** A store of several starts one round trip later. That is 0.1 s if most nodes are down, and 3 s if most are paused or cut off. There are two new requests, and `store-addresses` has a new format, so an older one is ignored once.
 A node that knows several addresses for a store opens a connection to each twice a second. If one of them is silent, each new connection to a store is used up to 2 s later.
+While both databases run, the backups may go on committing to indexed tables through a node, and the live stores' commits then wait.
 One stray store that runs twice stops searches, although it could form no database. Giving the node the stores' present addresses ends the probing.
 An emptied store that returns to an address which it had left is found only by members that are given that address, or hear of it from one that noticed the move.
