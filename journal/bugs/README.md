@@ -22,6 +22,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 ## Wrong answers
 
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
+- [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(open)**
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)
