@@ -36,9 +36,14 @@ struct Arguments {
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Go on after a seed has failed
+    // This finds every failing seed in one sweep; its cost has not been measured. It is off because
+    // the first failure is usually enough. Turn it on for long sweeps. See journal/simulation.md.
     #[arg(long)]
     keep_going: bool,
     /// Run each seed twice, and fail it if its event logs differ
+    // This finds whatever stops a seed from replaying. It is off because it doubles the runs;
+    // nothing else about it has been measured. Turn it on after adding a source of time or
+    // randomness. See journal/simulation.md.
     #[arg(long)]
     twice: bool,
     /// Run this seed, in this process and folder

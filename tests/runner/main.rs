@@ -55,6 +55,9 @@ fn scripts(folder: &Path) -> io::Result<Vec<PathBuf>> {
 
 fn databases(name: &Path, text: &str) -> Vec<Database> {
     let stand_in = (!name.starts_with("postgres")).then_some(Database::StandIn);
+    // SNAPDEX_EVERY_SETTING adds the other two of PostgreSQL's four set-ups. It is off because that
+    // doubles the runs on PostgreSQL, and what it finds has not been measured. Set it after a
+    // change to how the relay reads the WAL. See journal/testing-beside-postgres.md.
     let set_ups = match std::env::var_os("SNAPDEX_EVERY_SETTING") {
         _ if text.contains("\n# Not on PostgreSQL: ") => 0,
         None => 2,

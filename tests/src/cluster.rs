@@ -116,6 +116,8 @@ impl Options {
     /// Starts the cluster, and returns when it is green.
     pub fn start(self) -> Result<Cluster> {
         let mut dir = TempDir::with_prefix_in("snapdex-test-", &self.parent)?;
+        // SNAPDEX_KEEP keeps the logs and folders for study. It is off because they pile up, by an
+        // amount that has not been measured. Set it to debug a test. It has no journal entry.
         dir.disable_cleanup(std::env::var_os("SNAPDEX_KEEP").is_some());
         let running =
             Mutex::new(SpawnedProcesses { group: ProcessGroup::new()?, children: HashMap::new() });

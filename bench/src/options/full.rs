@@ -64,6 +64,10 @@ pub struct LoadStepSpec {
     pub searches: Option<f64>,
     pub writes: f64,
     pub length: Duration,
+    /// Whether a checkout's statements are sent together. At 25,000 transactions per second, that
+    /// took a transaction's p99 from 92 to 51 ms. It is off so that figures can be compared with
+    /// earlier ones, whose clients waited for each reply. End a step in `/pipelined` to measure an
+    /// application that does not. See journal/leading-store.md.
     pub is_pipelined: bool,
 }
 

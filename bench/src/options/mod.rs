@@ -25,6 +25,8 @@ pub struct Options {
     #[arg(long, default_value = "snapdex")]
     pub(crate) system: SystemName,
     /// Give Snapdex PostgreSQL with the extension as its database, in slice, writes or hostile
+    // This gains no speed. It is off because the extension must be installed first. Turn it on to
+    // measure the extension and its relay. See journal/postgres-commit-cost.md.
     #[arg(long, conflicts_with_all = ["system", "store_dir"])]
     pub(crate) postgres: bool,
     /// How many listings to load. For dead it is 33000000 unless given, for text and wide 2000000, for cliffs 3000000, for hostile 1000000, and for report 200000
@@ -33,9 +35,15 @@ pub struct Options {
     #[arg(value_parser = value_parser!(u64).range(20_000..=1 << 40))]
     pub(crate) rows: u64,
     /// Turn off the system's result caches
+    // This shows what the engine itself costs: about 0.9 ms of CPU per search in `slice`, against
+    // 0.5 (docs/performance.md). It is off because users have the caches on. Turn it on to compare
+    // engines, or changes to ours. See journal/cached-counts.md.
     #[arg(long)]
     pub(crate) no_result_cache: bool,
     /// Keep no _source in the index
+    // This saves disk: 57 bytes a row against 88, in separate runs (docs/performance.md). It is off
+    // because hits then have no values, and `verify` can check only keys. Turn it on to measure the
+    // smallest index. See journal/what-a-replica-costs.md.
     #[arg(long)]
     pub(crate) no_source: bool,
     /// A further setting for the index. It may be given several times

@@ -14,6 +14,9 @@ pub struct VariedOptions {
     #[arg(long)]
     pub print: bool,
     /// Record a profile of the node under each kind with perf, into --dir
+    // This shows where a kind's time goes. It is off because it needs perf and disturbs the
+    // figures, by an amount that has not been measured. Turn it on to find out why a kind is slow.
+    // See journal/varied.md.
     #[arg(long)]
     pub profile: bool,
     /// Compare this run with the other system's, whose output is in this file

@@ -31,6 +31,9 @@ struct Arguments {
     dir: PathBuf,
     #[arg(long, value_name = "HOST:PORT")]
     sql: String,
+    // As in `snapdex store`: clients need no password, which saves time that has not been measured.
+    // It is off because any local user could then change the tables. Turn it on only for a
+    // benchmark on a machine of your own. See journal/bugs/clients-needed-no-credentials.md.
     #[arg(long)]
     open_on_loopback: bool,
     #[arg(long, value_name = "HOST:PORT")]

@@ -24,6 +24,10 @@ use crate::terminal::{count, say, spinner, warn};
 #[derive(Args)]
 pub struct CleanupArguments {
     /// Turn automatic cleanup off, until --on. Dead versions then accumulate
+    // This saves the work of removing dead versions. The saving has not been measured by itself:
+    // all seals and merges took 18 µs per updated version. It is off because dead versions then
+    // fill the disk and the memory. Turn it on briefly, to study dead versions or to put that work
+    // off. See journal/cleanup-policy.md.
     #[arg(long, conflicts_with = "on")]
     off: bool,
     /// Turn automatic cleanup on

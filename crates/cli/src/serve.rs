@@ -41,6 +41,10 @@ pub struct NodeArguments {
     #[arg(requires = "address", conflicts_with_all = ["config", "nodes", "stores"])]
     join: Vec<String>,
     /// This node's failure domain, such as a rack. A shard's replicas are kept in different zones
+    // With zones, losing a whole zone costs a shard only one replica: with three, a cluster that
+    // lost five nodes of one was green 5.7 s later. That was not measured without zones. There is
+    // none by default because only the operator knows which nodes fail together. Set it when nodes
+    // share racks or sites. See journal/placement.md.
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
     /// The number of cores to use [default: all that the process may run on]
@@ -93,6 +97,9 @@ pub struct StoreArguments {
     session_memory: Option<u32>,
     /// Run a PostgreSQL with the extension instead, as `snapdex dev --postgres` does. It is only for
     /// trying things out
+    // This sets up a PostgreSQL with no work by hand, and is not meant to gain speed. It is off
+    // because that is one server with no standby. Leave it to `dev --postgres` to turn on. See
+    // journal/testing-beside-postgres.md.
     #[arg(long, conflicts_with_all = ["max_tables", "max_changes", "open_on_loopback"])]
     postgres: bool,
     #[command(flatten)]
@@ -128,6 +135,10 @@ struct MemberArguments {
     secret: SecretFileArgument,
     /// Serve searches and SQL without a key or a password, to every user of this machine. It is
     /// refused unless --http or --sql is a loopback address
+    // This spares clients their credentials, and a SQL login two round trips; the time has not been
+    // measured. It is off because every user of the machine could then read and change the tables.
+    // Turn it on only for a trial on a machine of your own, as `dev` does. See
+    // journal/bugs/clients-needed-no-credentials.md.
     #[arg(long)]
     open_on_loopback: bool,
 }

@@ -4,6 +4,10 @@
 //! Some safeguards matter only after twenty steps, which is too deep for a quick search. Their tests start
 //! with a fixed sequence of actions, and the checker explores the rest. The same bounds must pass with the
 //! safeguard enabled.
+//!
+//! The ignored tests explore larger bounds. They are off because most take minutes and gigabytes. Run them with
+//! `--ignored` after any change to who may vote. journal/model-check.md has the states and times of those that
+//! were measured.
 
 use super::ProtocolSafeguard::*;
 use super::group::Action::{self, *};

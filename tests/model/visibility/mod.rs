@@ -181,6 +181,9 @@ fn every_guard_is_needed() {
     }
 }
 
+// This explores 15 to 61 million states per bound, against 4 million. It is off because each takes
+// 73 to 338 s of CPU. Run it with `--ignored` after a change to visibility or cleanup. See
+// journal/model-check.md.
 #[test]
 #[ignore = "takes minutes"]
 fn so_it_is_in_longer_histories() {

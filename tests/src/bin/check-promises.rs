@@ -31,9 +31,15 @@ struct Arguments {
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// Inject restores, reloads and folders of other histories instead.
+    // This finds what the other faults cannot: at 160fd60, three seeds of three failed
+    // (docs/promises.md). It is off because it replaces those faults. Turn it on after a change to
+    // how members recognise a history. See journal/bugs/log-from-another-history.md.
     #[arg(long, conflicts_with = "faults")]
     histories: bool,
     /// With PostgreSQL as the database, in place of the stand-in.
+    // This checks the extension and its relay; how much more it finds has not been measured. It is
+    // off because it needs PostgreSQL. Turn it on after a change to either, or to the link. See
+    // journal/testing-beside-postgres.md.
     #[arg(long)]
     postgres: bool,
     /// Where the record, the timeline and the logs of a run that fails are kept.

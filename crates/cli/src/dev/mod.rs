@@ -55,6 +55,8 @@ pub struct Arguments {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::STORES))]
     stores: Option<u16>,
     /// Spread the nodes over this many zones [default: none, or as before]
+    // Zones gain nothing on one machine, so there are none by default. Set this to try the loss of
+    // a zone. See journal/placement.md.
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(process_plan::NODES))]
     zones: Option<u16>,
     /// Use loopback ports from P to P+499 [default: 9200, or as before]
@@ -64,10 +66,16 @@ pub struct Arguments {
     #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(..=1 << 40))]
     demo: Option<u64>,
     /// Turn cleanup off, as `snapdex cleanup --off` does, before loading anything
+    // Off by default. The comment on `CleanupArguments::off` has the gain and the reasons, and
+    // journal/cleanup-policy.md the figures.
     #[arg(long)]
     no_cleanup: bool,
     /// Use a real PostgreSQL as the one store. postgres/install installs it and the extension
     /// [default: the stand-in database, or as before]
+    // This runs the real extension, and gains no speed. It is off because PostgreSQL and the
+    // extension must be installed first. Turn it on to try Snapdex with PostgreSQL's own SQL. See
+    // journal/testing-beside-postgres.md, and journal/postgres-commit-cost.md for what a commit
+    // costs.
     #[arg(long)]
     postgres: bool,
 }

@@ -100,6 +100,10 @@ impl Settings {
         let mut values = SettingValues {
             texts: texts.collect(),
             zone: TimeZone::UTC,
+            // These timeouts free the locks and snapshots of a stuck client; that gain has not been
+            // measured. They are off, like read-only mode, because PostgreSQL has them off. Set
+            // them in sessions that must not wait or hold locks for long. They have no journal
+            // entry as switches.
             statement_timeout: None,
             lock_timeout: None,
             idle_timeout: None,

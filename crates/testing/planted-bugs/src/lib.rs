@@ -52,6 +52,9 @@ const NAMES: [(Bug, &str); 10] = [
 /// Whether this build has the bugs at all.
 pub const ARE_BUILT_IN: bool = cfg!(debug_assertions);
 
+// A planted bug shows that a check can fail: the simulation caught each of the seven that were
+// measured within 2 to 91 seeds. All are off because they break the promises. Plant one only to
+// test a check. See journal/simulation.md.
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
 thread_local!(static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) });
 
