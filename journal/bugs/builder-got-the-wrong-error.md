@@ -14,5 +14,6 @@ State: fixed
 `snapdex.scan` also gives 22023 at a snapshot with a row that no index can hold.
 
 **Test.** The scenarios `indexes/searched_by_the_statement_that_builds_it` and `postgres/searching/in_a_rule_that_builds_the_index`, and the tests in `rewinds`.
+With this fix, those tests gave their searches 100 s in place of the default 10 s, for slow machines. They inject no fault, and assert answers and errors, not speed.
 
 **Cost.** An index's entry in a snapshot has one more field in the protocol.

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use snapdex_consensus::Birthmark;
 
@@ -19,7 +20,8 @@ fn a_copy_of_a_folder_in_use_changes_its_id_when_it_is_written_over_it() {
     let about = |dir: &Path| dir.join("birthmark").metadata().unwrap();
     fs::create_dir(&dir).unwrap();
     let birthmark = Birthmark::open(&dir).unwrap();
-    let Ok(born) = about(&dir).created() else { return };
+    // Some file systems have no birth times, and some give zero for every file.
+    let Some(born) = about(&dir).created().ok().filter(|&born| born != UNIX_EPOCH) else { return };
     copy(&dir, &backup);
     birthmark.note_write();
     assert_ne!(about(&dir).mtime(), about(&backup).mtime(), "rsync would leave the file in place");
