@@ -102,8 +102,8 @@ impl Settings {
             zone: TimeZone::UTC,
             // These timeouts free the locks and snapshots of a stuck client; that gain has not been
             // measured. They are off, like read-only mode, because PostgreSQL has them off. Set
-            // them in sessions that must not wait or hold locks for long. They have no journal
-            // entry as switches.
+            // them in sessions that must not wait or hold locks for long. See
+            // journal/sql-against-postgres.md.
             statement_timeout: None,
             lock_timeout: None,
             idle_timeout: None,
