@@ -38,6 +38,7 @@ So a commit takes 1.2 ms longer, and searches show no steady change. With `e1ed9
 - After the only store, or all of them at once, has moved, the nodes [must be given the new addresses](bugs/moved-store-is-not-found.md).
 - A node that is its cluster's only one [waits for the stores](bugs/only-voter-forked-the-map.md) before it starts its replicas.
 - A node answers no search while a store [runs twice](bugs/backups-at-old-addresses-took-the-nodes.md).
+- A restore at addresses that the stores have left [waits for an operator](bugs/backups-at-old-addresses-took-the-nodes.md). A node uses a new connection to a store up to 1 s later while most other nodes are silent.
 - Work that passes one of the new limits on memory is refused.
 
 ## Formats

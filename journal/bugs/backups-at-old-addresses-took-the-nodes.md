@@ -18,21 +18,32 @@ Backups that start while the nodes are down hear nothing of the live stores, so 
 Before it uses a new connection to any store, and twice a second afterwards, it asks who is at each. While one store answers as two processes, the node calls no store, and says why in its log and its status, which is red.
 Nor does it tell a starting store where its name runs, so a live store that restarts does not give way to its backup. The node goes on once the operator has stopped either set.
 
-The node does not choose, because each rule that we considered picks the wrong side in some history. "The later address wins" fails if a store moved back while the node was down.
-"Never go back to an address" stalls a restore at the addresses that the node was given.
+That left a node which could not reach the live stores, or had not heard of the moves, answering from the backups. To such a node they looked like a restore.
+
+**Second fix.** A restore at addresses that the stores have left now [waits for an operator](../../docs/operations.md#moving-the-database). A store that moves records which addresses it has left, and
+[every member saves that record](../../docs/histories.md#the-clusters-id). The two ends of a new connection merge their records before it is used, if either is a store, and a node first asks the other nodes.
+So a node that knows of the moves, or reaches one that does, takes no snapshot from the backups. They cannot commit through it or change its map either, so the index and the live stores' commits are untouched. They end, and write `superseded`.
+
+The record counts how often a store has left each address and come back, so a store may move back, and a restore at the present addresses needs no step.
+A single counter of moves was rejected, since backups that had moved more often would have unseated the live stores.
 
 These cases remain:
 
-- A node cannot reach the live stores, and can reach the backups. That looks just like a restore after the live stores were lost, so it answers from the backups until the live stores answer again.
-- A node has not heard of the moves, because it was down or has been emptied. It may answer from the backups until an announcement reaches it and it has looked again, which should take about a second.
-  Only a new id for every move would keep the two databases apart, and then no store could move without every member being told.
-- The backups start while the live stores are down. To a node that has their addresses, that is a restore. The live stores then refuse to start and say why, and their folders are unchanged.
+- No member that the node reaches knows of the moves: the live stores are silent, and so is every node that has saved them. (A node that has just been given new addresses for all the stores is silent until it has reached those.) Every disk and message that the node can see is then just as it would be had the stores been stopped
+  at the time of the backups and never moved, and started again now. That is an ordinary restart, which must be served. Waiting for a majority of the nodes would not help, since stores may move while the nodes are down.
+  The node stops using the backups when it first hears from a member that knows. Until then they may commit through it, and an index that has followed them is rebuilt.
+- A move was not recorded, because an earlier release made it, or because the store did not meet a majority of unmoved stores before it next restarted. Backups that are started elsewhere look the same, and must not unseat the live stores. Only the first fix applies then.
+- Stores at the old addresses take a new id and have no record themselves, as when they are empty and create an index, or when all the nodes have moved too. A node that is still configured with those addresses takes that for an operator's choice.
 
-**Test.** `addresses::backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere`, `addresses::a_node_uses_no_store_while_backups_run_beside_the_live_ones`, and the unit test of `store_addresses.rs`.
-The first remaining case is shown by `tests/known-issues/histories/backups_at_old_addresses_start_while_the_live_stores_are_silent.py`, which is expected to fail.
+**Test.** In `tests/suite/addresses.rs`: `backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere`, `a_node_uses_no_store_while_backups_run_beside_the_live_ones`, `a_node_does_not_answer_from_backups_while_the_live_stores_are_silent`,
+the two for a node that was down or emptied, and those for both kinds of restore and for moving back. The unit tests of `store_addresses.rs` and `identity/moves.rs`.
+The first remaining case is shown by `tests/known-issues/histories/backups_at_old_addresses_meet_nobody_who_knows_of_the_moves.py`, which is expected to fail.
 
 **Cost.** A store of several starts one round trip later. That is 0.1 s if most nodes are down, and 3 s if most are paused or cut off. There are two new requests, and `store-addresses` has a new format, so an older one is ignored once.
 A node that knows several addresses for a store opens a connection to each twice a second. If one of them is silent, each new connection to a store is used up to 2 s later.
-While both databases run, the backups may go on committing to indexed tables through a node, and the live stores' commits then wait.
-One stray store that runs twice stops searches, although it could form no database. Giving the node the stores' present addresses ends the probing.
+While both databases run after a move that was not recorded, the backups may go on committing to indexed tables through a node, and the live stores' commits then wait.
+One stray store that runs twice then stops searches, although it could form no database. Giving the node the stores' present addresses ends the probing.
 An emptied store that returns to an address which it had left is found only by members that are given that address, or hear of it from one that noticed the move.
+
+The second fix raises the peer protocol's version, and adds a request and the file `store-moves`. With several stores, each new connection to or from one costs a second handshake. A node uses it up to 0.1 s later
+while another node is down, and up to 1 s later while most are silent. A copy of one store that is started at a new address, and given the live ones as its peers, counts as that store's move, so its original ends, with its folder intact.

@@ -13,6 +13,7 @@ use crate::sample_table;
 
 /// What is added to a port to get one that no process uses.
 const MOVED_PORTS: u16 = 20;
+const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 
 #[test]
 fn nodes_that_move_together_find_each_other() -> Result<()> {
@@ -137,7 +138,210 @@ fn backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere() -> R
     expect_service(&cluster, 2)
 }
 
-/// No node is up to tell the backups that the stores run elsewhere, so both databases run.
+/// The backups come back while the node is down. It then cannot reach the live stores.
+#[test]
+fn a_node_does_not_answer_from_backups_while_the_live_stores_are_silent() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let backups = back_up_stores_before_any_moves(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_moves(&cluster, "node-1")?;
+    cluster.kill("node-1")?;
+    run_backups(&cluster, &backups)?;
+
+    STORES.iter().try_for_each(|store| cluster.pause(store))?;
+    cluster.restart("node-1")?;
+    expect_backups_to_end_unused(&cluster, &backups, 0)?;
+    STORES.iter().try_for_each(|store| cluster.resume(store))?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_node_that_was_down_during_the_moves_does_not_answer_from_backups() -> Result<()> {
+    start_uninformed_node_beside_backups(|_| Ok(()))
+}
+
+#[test]
+fn a_node_that_was_emptied_after_the_moves_does_not_answer_from_backups() -> Result<()> {
+    start_uninformed_node_beside_backups(|cluster| cluster.wipe("node-3"))
+}
+
+/// Only the other nodes know of the moves, and they have been given the new addresses.
+fn start_uninformed_node_beside_backups(prepare: fn(&Cluster) -> Result<()>) -> Result<()> {
+    let mut cluster = Cluster::start()?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    let uninformed = cluster.dir().join("uninformed");
+    restart(&cluster, &["node-3"], |name| copy(&cluster.process(name)?.dir, &uninformed))?;
+    let mut backups = back_up_stores_before_any_moves(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    let informed = ["node-1", "node-2"];
+    informed.iter().try_for_each(|node| wait_for_saved_moves(&cluster, node))?;
+    let addresses = cluster.process("store-1")?.flag("--stores")?.to_string();
+    for node in cluster.processes_mut().iter_mut().filter(|it| informed.contains(&&*it.name)) {
+        node.set_flag("--stores", &addresses)?;
+    }
+    for node in informed {
+        let file = cluster.process(node)?.dir.join("cluster-id");
+        let before = fs::read(&file)?;
+        restart(&cluster, &[node], |_| Ok(()))?;
+        wait_for("the node to save its id with the new addresses", || {
+            ensure!(fs::read(&file)? != before);
+            Ok(())
+        })?;
+        cluster.wait_for_green()?;
+    }
+    ["node-1", "node-2", "node-3"].iter().try_for_each(|node| cluster.kill(node))?;
+    restore(&cluster, "node-3", &uninformed)?;
+    prepare(&cluster)?;
+
+    // The backups cannot reach the other nodes, so only node-3 meets them.
+    for backup in &mut backups {
+        let mut nodes = backup.flag("--nodes")?.to_string();
+        for node in informed {
+            let port = cluster.process(node)?.peer_port()?;
+            nodes = nodes.replace(&format!(":{port}"), &format!(":{}", port + MOVED_PORTS));
+        }
+        backup.set_flag("--nodes", &nodes)?;
+    }
+    run_backups(&cluster, &backups)?;
+    STORES.iter().try_for_each(|store| cluster.pause(store))?;
+    for (number, node) in informed.iter().enumerate() {
+        cluster.restart(node)?;
+        wait_for("a node to serve", || cluster.http(number).get("/_status"))?;
+    }
+    cluster.restart("node-3")?;
+    expect_backups_to_end_unused(&cluster, &backups, 2)?;
+    STORES.iter().try_for_each(|store| cluster.resume(store))?;
+    expect_service(&cluster, 2)
+}
+
+/// The live stores are lost, and the operator wants the backups to take over where they were made.
+#[test]
+fn backups_take_over_at_the_old_addresses_once_an_operator_allows_it() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let backups = back_up_stores_before_any_moves(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_moves(&cluster, "node-1")?;
+    STORES.iter().try_for_each(|store| cluster.kill(store))?;
+    start_backups(&cluster, &backups)?;
+    expect_backups_to_end_unused(&cluster, &backups, 0)?;
+
+    for backup in &backups {
+        fs::remove_file(backup.dir.join("superseded"))?;
+        restore(&cluster, &backup.name, &backup.dir)?;
+        let addresses = backup.flag("--stores")?;
+        let store = cluster.processes_mut().iter_mut().find(|it| it.name == backup.name);
+        store.context("there is such a store")?.set_flag("--stores", addresses)?;
+    }
+    STORES.iter().try_for_each(|store| cluster.restart(store))?;
+    expect_service(&cluster, 1)?;
+    expect_listed_at(&cluster, &backups)
+}
+
+#[test]
+fn backups_are_restored_at_the_present_addresses_with_no_further_step() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    back_up_and_move_stores(&mut cluster)?;
+    cluster.wait_for_green()?;
+    let backup = |name: &str| cluster.dir().join(format!("later-{name}"));
+    restart(&cluster, &STORES, |name| copy(&cluster.process(name)?.dir, &backup(name)))?;
+    expect_service(&cluster, 1)?;
+    restart(&cluster, &STORES, |name| restore(&cluster, name, &backup(name)))?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_store_moves_back_to_an_address_that_it_has_left() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    let first = cluster.process("store-3")?.flag("--stores")?.to_string();
+    move_store(&mut cluster, "store-3", |name| name == "store-3")?;
+    restart(&cluster, &["store-3"], |_| Ok(()))?;
+    expect_service(&cluster, 1)?;
+    let store = cluster.processes_mut().iter_mut().find(|process| process.name == "store-3");
+    store.context("there is such a store")?.set_flag("--stores", &first)?;
+    restart(&cluster, &["store-3"], |_| Ok(()))?;
+    cluster.wait_for_green()?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn the_status_lists_stores_at_the_addresses_that_they_have_moved_to() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    back_up_and_move_stores(&mut cluster)?;
+    let moved: Vec<_> = cluster.stores().into_iter().cloned().collect();
+    expect_listed_at(&cluster, &moved)?;
+
+    wait_for_saved_moves(&cluster, "node-1")?;
+    cluster.kill("store-1")?;
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    expect_listed_at(&cluster, &moved)
+}
+
+fn expect_listed_at(cluster: &Cluster, stores: &[Process]) -> Result<()> {
+    wait_for("the status to have the stores' addresses", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        for (number, store) in stores.iter().enumerate() {
+            let address = format!("127.0.0.1:{}", store.peer_port()?);
+            ensure!(status["stores"][number]["address"] == address, "{status}");
+        }
+        Ok(())
+    })
+}
+
+/// Waits until `node` has saved that every store has left its first address.
+fn wait_for_saved_moves(cluster: &Cluster, node: &str) -> Result<()> {
+    wait_for("the node to save the moves", || {
+        let saved = fs::read(cluster.process(node)?.dir.join("store-moves"))?;
+        for store in cluster.stores() {
+            // The address is followed by how often the store has left it or come back.
+            let left = format!("127.0.0.1:{}\u{1}", store.peer_port()? - MOVED_PORTS);
+            ensure!(String::from_utf8_lossy(&saved).contains(&left));
+        }
+        Ok(())
+    })
+}
+
+fn start_backups(cluster: &Cluster, backups: &[Process]) -> Result<()> {
+    backups.iter().try_for_each(|backup| {
+        let name = format!("backup-{}", backup.name);
+        cluster.spawn(&name, Command::new(&backup.command[0]).args(&backup.command[1..]))
+    })
+}
+
+/// Starts the backups, which no node must be up to stop, and waits until they are a database.
+fn run_backups(cluster: &Cluster, backups: &[Process]) -> Result<()> {
+    start_backups(cluster, backups)?;
+    wait_for("the backups to have a leader", || {
+        let logs = backups.iter().flat_map(|it| cluster.log(&format!("backup-{}", it.name)));
+        ensure!(logs.collect::<String>().contains("leading, as"));
+        Ok(())
+    })
+}
+
+/// Searches at the node with this number until all the backups have ended. The live stores must be
+/// silent, so that any answer is from the backups.
+fn expect_backups_to_end_unused(cluster: &Cluster, backups: &[Process], node: usize) -> Result<()> {
+    let mut answer = None;
+    wait_for("the backups to end", || {
+        let reply = cluster.http(node).get("/shop/_search?size=1&timeout=200ms");
+        answer = reply.and_then(|reply| reply.ok()).ok();
+        for backup in backups.iter().filter(|_| answer.is_none()) {
+            let log = cluster.log(&format!("backup-{}", backup.name))?;
+            ensure!(log.contains("this folder may be out of date"), "{log}");
+            File::open(&backup.dir)?.try_lock()?;
+        }
+        Ok(())
+    })?;
+    ensure!(answer.is_none(), "the node has answered from the backups: {answer:?}");
+    Ok(())
+}
+
+/// No member has a record of the moves, as when an earlier release made them, so both databases run.
 #[test]
 fn a_node_uses_no_store_while_backups_run_beside_the_live_ones() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).start()?;
@@ -154,17 +358,13 @@ fn a_node_uses_no_store_while_backups_run_beside_the_live_ones() -> Result<()> {
     })?;
 
     cluster.kill("node-1")?;
-    let mut running = Vec::new();
-    for backup in &backups {
-        let name = format!("backup-{}", backup.name);
-        cluster.spawn(&name, Command::new(&backup.command[0]).args(&backup.command[1..]))?;
-        running.push(name);
-    }
-    wait_for("the backups to have a leader", || {
-        let log = |name| fs::read_to_string(cluster.dir().join(format!("logs/{name}.log")));
-        ensure!(running.iter().flat_map(log).any(|log| log.contains("leading, as")));
-        Ok(())
+    restart(&cluster, &STORES, |name| {
+        Ok(fs::remove_file(cluster.process(name)?.dir.join("store-moves"))?)
     })?;
+    for process in backups.iter().chain(cluster.nodes()) {
+        fs::remove_file(process.dir.join("store-moves"))?;
+    }
+    run_backups(&cluster, &backups)?;
     cluster.restart("node-1")?;
     let expect_refusal = || {
         wait_for("the node to name the twins", || {
@@ -192,14 +392,35 @@ fn back_up_and_move_stores(cluster: &mut Cluster) -> Result<Vec<Process>> {
     let mut backups: Vec<_> = cluster.stores().into_iter().cloned().collect();
     for backup in &mut backups {
         cluster.wait_for_green()?;
-        let dir = cluster.dir().join(format!("backup-{}", backup.name));
         move_store(cluster, &backup.name, |name| name.starts_with("store"))?;
-        restart(cluster, &[&backup.name], |_| copy(&backup.dir, &dir))?;
-        backup.set_flag("--dir", &dir.to_string_lossy())?;
-        backup.set_flag("--sql", "127.0.0.1:0")?;
-        backup.dir = dir;
+        restart_with_backup(cluster, backup)?;
     }
     Ok(backups)
+}
+
+/// The same, but no backup knows that another's store has moved, so they do not stop each other.
+fn back_up_stores_before_any_moves(cluster: &mut Cluster) -> Result<Vec<Process>> {
+    let mut backups: Vec<_> = cluster.stores().into_iter().cloned().collect();
+    for backup in &mut backups {
+        cluster.wait_for_green()?;
+        restart_with_backup(cluster, backup)?;
+    }
+    for store in STORES {
+        cluster.wait_for_green()?;
+        move_store(cluster, store, |name| name.starts_with("store"))?;
+        restart(cluster, &[store], |_| Ok(()))?;
+    }
+    Ok(backups)
+}
+
+/// Copies a store's folder while it restarts, and has `backup` use the copy.
+fn restart_with_backup(cluster: &Cluster, backup: &mut Process) -> Result<()> {
+    let dir = cluster.dir().join(format!("backup-{}", backup.name));
+    restart(cluster, &[&backup.name], |_| copy(&backup.dir, &dir))?;
+    backup.set_flag("--dir", &dir.to_string_lossy())?;
+    backup.set_flag("--sql", "127.0.0.1:0")?;
+    backup.dir = dir;
+    Ok(())
 }
 
 #[test]

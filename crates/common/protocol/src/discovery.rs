@@ -21,6 +21,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::identity::moves::{ExchangeMoves, StoreMoves};
 use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::store_addresses::StoreAddresses;
 use crate::transport::twins::Identify;
@@ -96,6 +97,7 @@ struct AddressAnnouncement {
     /// As in [`ClusterDescription`]. The addresses that the sender was configured with are left out,
     /// since they may be tunnels that are meant for it alone.
     moved_stores: Vec<Member>,
+    moves: Option<ExchangeMoves>,
 }
 
 impl Message for AddressAnnouncement {
@@ -255,6 +257,7 @@ impl NodeDiscovery {
                 has_moved,
                 moved_nodes,
                 moved_stores,
+                moves: cluster.identity.moves().map(StoreMoves::offer),
             };
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
@@ -270,7 +273,11 @@ impl NodeDiscovery {
     }
 
     fn hear(&self, announcement: AddressAnnouncement) {
-        let AddressAnnouncement { member, has_moved, moved_nodes, moved_stores } = announcement;
+        let AddressAnnouncement { member, has_moved, moved_nodes, moved_stores, moves } =
+            announcement;
+        if let Some((ours, theirs)) = self.network.cluster().identity.moves().zip(moves) {
+            ours.hear(&theirs);
+        }
         // A member with an empty folder cannot know that it has moved.
         let store = self.network.cluster().stores.iter().find(|store| store.name == member.name);
         let is_moved_store =
@@ -301,6 +308,19 @@ impl NodeDiscovery {
         let roster = self.map.get().nodes();
         let nodes = if roster.is_empty() { self.network.nodes() } else { roster };
         Cluster { nodes, ..self.network.cluster().clone() }
+    }
+
+    /// The stores, at the addresses where they are now, as far as this member knows.
+    pub fn present_stores(&self) -> Vec<Member> {
+        let Cluster { identity, stores, .. } = self.network.cluster();
+        let mut stores = stores.clone();
+        for store in &mut stores {
+            self.network.update_address(store);
+            if let Some(later) = identity.moves().and_then(|moves| moves.later_address(store)) {
+                store.address = later;
+            }
+        }
+        stores
     }
 
     fn describe_cluster(&self, node: Option<&NodeInfo>) -> ClusterDescription {

@@ -88,6 +88,7 @@ pub async fn run(config: Config) -> Result<()> {
     let peer_listener = bind(listen.as_ref().unwrap_or(&member.address)).await?;
     let sql_listener = SqlListener::bind(&sql, &cluster.secret, is_open_on_loopback).await?;
     let folder = DataFolder::claim(&dir, &cluster, &name)?;
+    superseded::refuse_if_marked(folder.path(), member)?;
     let identity = ClusterIdentity::open(folder.path(), &cluster, member, &[]);
     let cluster = Cluster { identity, ..cluster.clone() };
     let disk = DiskMonitor::new(&folder, &cluster, member.id(), &peer_listener)?;
@@ -151,6 +152,7 @@ async fn serve(
     parts.spawn(store.lead_when_elected());
     tokio::select! {
         error = applying => Err(error),
+        error = superseded::wait(folder.path(), cluster, member) => Err(error),
         () = group.found_foreign() => {
             tracing::error!(
                 "this store's files are of another history than the other stores', such as one \

@@ -13,6 +13,7 @@
 //! talks to. What becomes of its data is for the rules on maps and on Raft logs to say.
 
 mod choice;
+pub(crate) mod moves;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,9 +24,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::choice::{Choice, Evidence};
+use self::moves::StoreMoves;
 use crate::secret::random_bytes;
 use crate::{CachedMap, Cluster, Member, MemberId, Network, state_file};
 
@@ -98,6 +100,7 @@ struct MemberIdentity {
     saved: Option<SavedIdentity>,
     location: Location,
     id: watch::Sender<Option<ClusterId>>,
+    moves: StoreMoves,
     claims_nodes: AtomicBool,
     /// The last database of another cluster that has called this member by its name.
     caller: Mutex<Option<Affiliation>>,
@@ -150,6 +153,9 @@ impl ClusterIdentity {
         let saved = saved.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
         let has_moved = saved.as_ref().is_some_and(|it| location.has_moved_from(&it.location));
         let id = saved.as_ref().filter(|_| !has_moved).map(|saved| saved.id);
+        let last_used_at = saved.as_ref().map(|saved| saved.location.address.as_str());
+        let moves = StoreMoves::open(dir, cluster, me, last_used_at);
+        let id = id.filter(|&id| moves.enter(id));
         ClusterIdentity(Some(Arc::new(MemberIdentity {
             me: me.id(),
             is_store,
@@ -157,6 +163,7 @@ impl ClusterIdentity {
             saved,
             location,
             id: watch::Sender::new(id),
+            moves,
             claims_nodes: AtomicBool::new(has_moved),
             caller: Mutex::default(),
             called_at: Mutex::default(),
@@ -166,6 +173,11 @@ impl ClusterIdentity {
     /// The id, once this member has one.
     pub fn id(&self) -> Option<ClusterId> {
         *self.0.as_ref()?.id.borrow()
+    }
+
+    /// What this member knows of the stores' moves.
+    pub fn moves(&self) -> Option<&StoreMoves> {
+        self.0.as_ref().map(|member| &member.moves)
     }
 
     /// Says that this database has indexes. Nodes that hold those of another then come over to it,
@@ -239,7 +251,7 @@ impl ClusterIdentity {
                 Choice::Take(id) => Some(id),
                 Choice::Keep | Choice::Wait(_) => None,
             };
-            if chosen.is_some() {
+            if chosen.is_some_and(|id| member.moves.enter(id)) {
                 if member.id.send_replace(chosen).is_some() {
                     tracing::warn!("the database has another cluster id, which this member takes");
                 }
@@ -252,6 +264,13 @@ impl ClusterIdentity {
                 Choice::Wait(reason) => Some(reason.to_string()),
                 _ => None,
             };
+            let mut has_failed = false;
+            if member.moves.has_unsaved()
+                && let Err(error) = block_in_place(|| member.moves.save())
+            {
+                problem = Some(error.to_string());
+                has_failed = true;
+            }
             if let Some(state) = state.as_ref().filter(|_| state != saved) {
                 match block_in_place(|| state_file::write(&member.path, state)) {
                     Ok(()) => saved = Some(state.clone()),
@@ -268,7 +287,12 @@ impl ClusterIdentity {
                 tracing::warn!("{advice}");
                 next_advice = Instant::now() + WARNING_INTERVAL;
             }
-            sleep(if state.is_some() { CHECK_INTERVAL } else { SEARCH_INTERVAL }).await;
+            let pause = if state.is_some() { CHECK_INTERVAL } else { SEARCH_INTERVAL };
+            if has_failed {
+                sleep(pause).await;
+            } else {
+                let _ = timeout(pause, member.moves.unsaved()).await;
+            }
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,8 +24,8 @@ use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
 use super::twins::Twins;
-use super::{Channel, Message, Request, handshake};
-use crate::identity::Sighting;
+use super::{Channel, Message, Request, handshake, move_check};
+use crate::identity::{Role, Sighting};
 use crate::{Cluster, Member, MemberId, essential};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,10 +65,12 @@ pub struct Network {
     control_runtime: Handle,
     search_runtime: Handle,
     epoch: Instant,
-    /// Each peer's connections, indexed by channel.
-    peers: Arc<RwLock<HashMap<MemberId, [Peer; 2]>>>,
+    peers: Arc<Peers>,
     pub(crate) twins: Arc<Twins>,
 }
+
+/// Each peer's connections, indexed by channel.
+type Peers = RwLock<HashMap<MemberId, [Peer; 2]>>;
 
 /// One member, as something to call.
 #[derive(Clone)]
@@ -79,6 +81,7 @@ struct Connection {
     /// The first is in use, or is the next to be tried.
     addresses: Mutex<VecDeque<String>>,
     cluster: Arc<Cluster>,
+    peers: Weak<Peers>,
     twins: Arc<Twins>,
     channel: Channel,
     runtime: Handle,
@@ -199,6 +202,7 @@ impl Network {
                 name: member.name.clone(),
                 addresses: Mutex::new([member.address.clone()].into()),
                 cluster: self.cluster.clone(),
+                peers: Arc::downgrade(&self.peers),
                 twins: self.twins.clone(),
                 channel,
                 runtime: runtime.clone(),
@@ -374,7 +378,13 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
         loop {
             let connected = weak.upgrade()?.connect().await;
             let error = match connected {
-                Ok((stream, introduction)) => {
+                Ok((stream, introduction, callee)) => {
+                    let departure = async {
+                        match identity.moves().zip(callee.as_ref()) {
+                            Some((moves, callee)) => moves.departure_of(callee).await,
+                            None => std::future::pending().await,
+                        }
+                    };
                     let receive = |frame| match weak.upgrade() {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
@@ -387,6 +397,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                             io::Error::other("this member has taken another cluster id")
                         }
                         error = twins.found(&name) => error,
+                        () = departure => move_check::superseded(),
                     }
                 }
                 Err(error) => error,
@@ -402,8 +413,9 @@ impl Connection {
         self.addresses.lock()[0].clone()
     }
 
-    async fn connect(&self) -> io::Result<(TcpStream, Introduction)> {
-        let greeted = self.greet().await;
+    async fn connect(&self) -> io::Result<(TcpStream, Introduction, Option<Member>)> {
+        let address = self.address();
+        let greeted = self.greet(&address).await;
         if let Ok((_, them)) = &greeted {
             self.unanswered.store(0, Relaxed);
             *self.sighting.lock() = them.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member);
@@ -414,16 +426,46 @@ impl Connection {
         }
         let (stream, introduction) = greeted?;
         introduction.check()?;
-        self.twins.check(&self.name).await?;
+        let (callee, twins) =
+            tokio::join!(self.check_moves(&introduction, &address), self.twins.check(&self.name));
+        let callee = callee?;
+        twins?;
         self.is_refusal_logged.store(false, Relaxed);
         if self.down.swap(false, Relaxed) {
             tracing::info!(channel = ?self.channel, "reached {}", self.name);
         }
-        Ok((stream, introduction))
+        Ok((stream, introduction, callee))
     }
 
-    async fn greet(&self) -> io::Result<(TcpStream, Introduction)> {
-        let connecting = TcpStream::connect(self.address());
+    /// Fails if either side is a superseded store. If either is one of several stores, it returns the
+    /// callee, at the address that it takes for its own.
+    async fn check_moves(
+        &self,
+        Introduction { ours, theirs, .. }: &Introduction,
+        address: &str,
+    ) -> io::Result<Option<Member>> {
+        let Cluster { identity, stores, .. } = &*self.cluster;
+        let has_store = ours.role.max(theirs.role) >= Role::Store;
+        let is_needed = stores.len() > 1 && has_store && theirs.role != Role::Client;
+        let Some(moves) = identity.moves().filter(|_| is_needed) else { return Ok(None) };
+        if ours.role == Role::Node {
+            move_check::ask_nodes(moves, &self.other_nodes()).await;
+        }
+        move_check::exchange(&self.cluster, moves, &self.name, address).await.map(Some)
+    }
+
+    fn other_nodes(&self) -> Vec<Peer> {
+        let Some(peers) = self.peers.upgrade() else { return Vec::new() };
+        let me = self.cluster.identity.whereabouts().map(|(id, _)| id);
+        let is_other_node =
+            |id| Some(id) != me && self.cluster.stores.iter().all(|store| store.id() != id);
+        let peers = peers.read();
+        let nodes = peers.iter().filter(|(id, _)| is_other_node(**id));
+        nodes.map(|(_, both)| both[Channel::Control as usize].clone()).collect()
+    }
+
+    async fn greet(&self, address: &str) -> io::Result<(TcpStream, Introduction)> {
+        let connecting = TcpStream::connect(address);
         let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
         // Connecting to a free local port can pick that same port as the source (a TCP
         // self-connection), which would keep its owner from binding it.

@@ -35,7 +35,7 @@ use crate::secret::random_bytes;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 11;
+const VERSION: u16 = 12;
 /// The magic and the version, which begin the greeting of every release.
 const PREAMBLE_BYTES: usize = 10;
 const NONCE_BYTES: usize = 32;

@@ -1,6 +1,8 @@
 #!/usr/bin/python3
-"""The stores move one at a time. Their backups are started at the old addresses while the node is down, and the live stores are paused when it comes back."""
+"""The stores move one at a time. Their backups are started at the old addresses, the live stores are paused, and the only node comes back with a folder from before the moves.
+No running process has any trace of the moves."""
 import copy
+import shutil
 import signal
 import subprocess
 import time
@@ -20,7 +22,11 @@ def check(c):
     execute(c, "CREATE TABLE t (id bigint PRIMARY KEY)")
     execute(c, """SELECT snapdex.create_index('t', '{"settings": {"number_of_replicas": 0}, "mappings": {"properties": {"id": {"type": "long"}}}}')""")
     backups = copy.deepcopy(c.stores)
-    for number, (store, backup) in enumerate(zip(c.stores, backups)):
+    c.wait_green()
+    c.kill(node)
+    subprocess.run(["cp", "-a", node["dir"], node["dir"] + "-old"], check=True)
+    c.start(node)
+    for store, backup in zip(c.stores, backups):
         c.wait_green()
         c.kill(store)
         backup["name"] += "-backup"
@@ -28,6 +34,10 @@ def check(c):
         subprocess.run(["cp", "-a", store["dir"], backup["dir"]], check=True)
         own = {store["dir"]: backup["dir"], store["sql"]: "127.0.0.1:0"}
         backup["command"] = [own.get(word, word) for word in backup["command"]]
+        c.start(store)
+    for number, store in enumerate(c.stores):
+        c.wait_green()
+        c.kill(store)
         for other in c.stores:
             other["command"] = [word.replace(f":{9650 + number}", f":{9690 + number}") for word in other["command"]]
         c.start(store)
@@ -35,6 +45,8 @@ def check(c):
     execute(c, "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING")
 
     c.kill(node)
+    shutil.rmtree(node["dir"])
+    shutil.move(node["dir"] + "-old", node["dir"])
     for backup in backups:
         c.start(backup)
     wait_for("the backups to have a leader", lambda: any("leading, as" in c.log(backup) for backup in backups))

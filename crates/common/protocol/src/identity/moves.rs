@@ -1,0 +1,400 @@
+//! Records which addresses the stores have left, so that nothing they left behind there is used.
+//!
+//! Stores that move one at a time keep the cluster's id, and so do their old folders and backups. At
+//! the old addresses nothing shows those that they are out of date. So a store that *arrives* at an
+//! address, in a folder that is empty or was last used elsewhere, records that it has left all its
+//! others. Every member saves that record, and merges it with those of its peers.
+//!
+//! Backups can arrive somewhere too, and must not unseat the live stores. So an arrival is recorded
+//! only once a majority of the stores, not counting any that arrive, has been heard from.
+//!
+//! A caller exchanges records with its callee before it uses a new connection, if either is a store.
+//! A store that finds its own address left is *superseded*: nothing more passes to it or from it, and
+//! it ends. Only an operator can let it arrive there again.
+//!
+//! Two arrivals that know nothing of each other supersede neither. That is left to `transport/twins.rs`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::{Cluster, ClusterId, Member, requests, state_file};
+
+const FILE: &str = "store-moves";
+/// How long a store that returns to an address waits for a majority, once it has heard from any store.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Where the stores of one cluster have been.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct MoveRecord {
+    cluster: Option<ClusterId>,
+    /// For a store's name and an address that it has taken for its own, how often it has left it or
+    /// come back. So the number is odd while it is away, and the higher of two is the later.
+    addresses: BTreeMap<(String, String), u64>,
+}
+
+/// Shows a member's record to another, which replies with its own after it has merged the two.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExchangeMoves {
+    /// The sender, at the address that it takes for its own.
+    pub member: Member,
+    record: MoveRecord,
+    is_settled: bool,
+}
+
+requests! {
+    ExchangeMoves = 57 => Option<ExchangeMoves>;
+}
+
+/// What one member knows of the stores' moves.
+#[derive(Debug)]
+pub struct StoreMoves {
+    path: PathBuf,
+    me: Member,
+    /// The stores' names, if this member is one of several. An only store takes a new id when it moves.
+    stores: BTreeSet<String>,
+    state: watch::Sender<State>,
+    /// What the file holds.
+    saved: Mutex<SavedMoves>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct SavedMoves {
+    record: MoveRecord,
+    /// Whether an operator has to allow the next start, which then counts as an arrival.
+    is_return_allowed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct State {
+    known: SavedMoves,
+    standing: Standing,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Standing {
+    Arriving(Arrival),
+    Settled,
+    Superseded,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Arrival {
+    /// The other stores that it has heard from, by name, and whether each was settled.
+    heard: BTreeMap<String, (Member, bool)>,
+    first_heard_at: Option<Instant>,
+}
+
+fn is_away(changes: u64) -> bool {
+    changes % 2 == 1
+}
+
+fn key(store: &Member) -> (String, String) {
+    (store.name.clone(), store.address.clone())
+}
+
+impl MoveRecord {
+    fn has_left(&self, store: &Member) -> bool {
+        self.addresses.get(&key(store)).copied().is_some_and(is_away)
+    }
+
+    fn merge(&mut self, other: &MoveRecord) {
+        for (place, &theirs) in &other.addresses {
+            let ours = self.addresses.entry(place.clone()).or_default();
+            *ours = theirs.max(*ours);
+        }
+    }
+
+    fn arrive(&mut self, store: &Member) {
+        for ((name, address), changes) in &mut self.addresses {
+            if *name == store.name && is_away(*changes) == (*address == store.address) {
+                *changes = changes.saturating_add(1);
+            }
+        }
+    }
+}
+
+impl StoreMoves {
+    /// Starts from the file in `dir`, a folder that was `last_used_at` an address unless it is empty.
+    pub(super) fn open(
+        dir: &Path,
+        cluster: &Cluster,
+        me: &Member,
+        last_used_at: Option<&str>,
+    ) -> StoreMoves {
+        let path = dir.join(FILE);
+        let read = state_file::read(&path).inspect_err(|error| tracing::warn!("{error}"));
+        let known: SavedMoves = read.ok().flatten().unwrap_or_default();
+        let mut stores: BTreeSet<_> = cluster.stores.iter().map(|it| it.name.clone()).collect();
+        if stores.len() == 1 || !stores.contains(&me.name) {
+            stores.clear();
+        }
+        let standing = match known.is_return_allowed || last_used_at != Some(&me.address) {
+            true => Standing::Arriving(Arrival::default()),
+            false => Standing::Settled,
+        };
+        let saved = Mutex::new(known.clone());
+        let state = watch::Sender::new(State { known, standing });
+        StoreMoves { path, me: me.clone(), stores, state, saved }
+    }
+
+    /// Prepares for this member to have the id `cluster`, and says whether it may.
+    ///
+    /// A store takes no new id at an address that it knows it has left. Nodes that were never given
+    /// another address would take that for an operator's choice, and follow it.
+    pub(super) fn enter(&self, cluster: ClusterId) -> bool {
+        self.update(|State { known, standing }| {
+            if known.record.cluster == Some(cluster) {
+                return;
+            }
+            if known.record.has_left(&self.me) && !known.is_return_allowed {
+                *standing = Standing::Superseded;
+            } else {
+                known.record = MoveRecord { cluster: Some(cluster), addresses: BTreeMap::new() };
+            }
+        });
+        !self.is_superseded()
+    }
+
+    /// What to show a peer.
+    pub(crate) fn offer(&self) -> ExchangeMoves {
+        let state = self.state.borrow();
+        ExchangeMoves {
+            member: self.me.clone(),
+            record: state.known.record.clone(),
+            is_settled: state.standing == Standing::Settled,
+        }
+    }
+
+    /// Merges a peer's record.
+    pub(crate) fn hear(&self, ExchangeMoves { member, record, is_settled }: &ExchangeMoves) {
+        self.update(|State { known, standing }| {
+            if known.record.cluster != record.cluster {
+                return;
+            }
+            known.record.merge(record);
+            if let Standing::Arriving(arrival) = standing
+                && self.stores.contains(&member.name)
+                && member.name != self.me.name
+            {
+                arrival.heard.insert(member.name.clone(), (member.clone(), *is_settled));
+                arrival.first_heard_at.get_or_insert_with(Instant::now);
+            }
+        });
+    }
+
+    /// Changes the state, and draws the consequences for this store's own address.
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        self.state.send_if_modified(|state| {
+            let before = state.clone();
+            change(state);
+            let State { known, standing } = state;
+            if !self.stores.is_empty() {
+                known.record.addresses.entry(key(&self.me)).or_default();
+                if let Standing::Arriving(arrival) = standing {
+                    if let Some(outcome) = self.go_on_arriving(arrival, known) {
+                        *standing = outcome;
+                        known.is_return_allowed = false;
+                    }
+                } else if known.record.has_left(&self.me) {
+                    *standing = Standing::Superseded;
+                }
+            }
+            *state != before
+        });
+    }
+
+    /// Records this store's arrival if it may, and says how that has ended, if it has.
+    fn go_on_arriving(&self, arrival: &Arrival, known: &mut SavedMoves) -> Option<Standing> {
+        let majority = self.stores.len() / 2 + 1;
+        let is_witness =
+            |(store, is_settled): &&(Member, bool)| *is_settled && !known.record.has_left(store);
+        // Of two stores, the other has every commit.
+        let has_witnesses = arrival.heard.values().filter(is_witness).count()
+            >= majority.min(self.stores.len() - 1);
+        let mut arrived = known.record.clone();
+        arrived.arrive(&self.me);
+        if has_witnesses || known.is_return_allowed || arrived == known.record {
+            known.record = arrived;
+            return (arrival.heard.len() + 1 >= majority).then_some(Standing::Settled);
+        }
+        let has_waited = arrival.first_heard_at.is_some_and(|at| at.elapsed() >= RETURN_TIMEOUT);
+        (has_waited && known.record.has_left(&self.me)).then_some(Standing::Superseded)
+    }
+
+    /// Where `store` has gone, if it has left the address that it is listed with.
+    pub fn later_address(&self, store: &Member) -> Option<String> {
+        let state = self.state.borrow();
+        let record = &state.known.record;
+        let mut present = record.addresses.iter().filter(|(_, changes)| !is_away(**changes));
+        let ((_, address), _) = present.find(|((name, _), _)| *name == store.name)?;
+        record.has_left(store).then(|| address.clone())
+    }
+
+    /// Whether this member may talk to `peer`, since neither is known to have left its address.
+    pub(crate) fn admits(&self, peer: &Member) -> bool {
+        let record = &self.state.borrow().known.record;
+        !record.has_left(peer) && !record.has_left(&self.me)
+    }
+
+    /// Waits until it may not.
+    pub(crate) async fn departure_of(&self, peer: &Member) {
+        let mut changes = self.state.subscribe();
+        while self.admits(peer) {
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// Whether this is a store that has found that it has left its address.
+    fn is_superseded(&self) -> bool {
+        self.state.borrow().standing == Standing::Superseded
+    }
+
+    /// Waits until that is so.
+    pub async fn superseded(&self) {
+        let _ = self.state.subscribe().wait_for(|it| it.standing == Standing::Superseded).await;
+    }
+
+    /// Has this store arrive at its address when it next starts. The caller must have seen to it that
+    /// only an operator can let it start.
+    pub fn allow_return(&self) -> io::Result<()> {
+        self.update(|state| {
+            state.standing = Standing::Superseded;
+            state.known.is_return_allowed = true;
+        });
+        self.save()
+    }
+
+    /// Waits until there is something to save.
+    pub(super) async fn unsaved(&self) {
+        let saved = self.saved.lock().clone();
+        let _ = self.state.subscribe().wait_for(|state| state.known != saved).await;
+    }
+
+    pub(super) fn has_unsaved(&self) -> bool {
+        let saved = self.saved.lock();
+        self.state.borrow().known != *saved
+    }
+
+    pub(super) fn save(&self) -> io::Result<()> {
+        let mut saved = self.saved.lock();
+        let known = self.state.borrow().known.clone();
+        if !known.record.addresses.is_empty() || !saved.record.addresses.is_empty() {
+            state_file::write(&self.path, &known)?;
+        }
+        *saved = known;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::{ClusterIdentity, Secret};
+
+    const ID: ClusterId = ClusterId([1; 16]);
+
+    fn member(name: &str, address: &str) -> Member {
+        Member { name: name.into(), address: address.into() }
+    }
+
+    fn open(dir: &TempDir, me: Member, last_used_at: Option<&str>) -> StoreMoves {
+        let cluster = Cluster {
+            name: "test".into(),
+            secret: Secret::create(&TempDir::new().unwrap().path().join("secret")).unwrap(),
+            identity: ClusterIdentity::default(),
+            nodes: Vec::new(),
+            stores: ["store", "peer", "third"].map(|name| member(name, name)).into(),
+        };
+        StoreMoves::open(dir.path(), &cluster, &me, last_used_at)
+    }
+
+    /// Starts a store that has no record yet, and has it exchange records with `peers`.
+    fn start(address: &str, last_used_at: Option<&str>, peers: &[StoreMoves]) -> StoreMoves {
+        let store = open(&TempDir::new().unwrap(), member("store", address), last_used_at);
+        assert!(store.enter(ID));
+        exchange(&store, peers);
+        store
+    }
+
+    fn peers() -> [StoreMoves; 2] {
+        ["peer", "third"].map(|name| {
+            let peer = open(&TempDir::new().unwrap(), member(name, name), Some(name));
+            assert!(peer.enter(ID));
+            peer
+        })
+    }
+
+    fn exchange(store: &StoreMoves, peers: &[StoreMoves]) {
+        for peer in peers.iter().chain(peers) {
+            peer.hear(&store.offer());
+            store.hear(&peer.offer());
+        }
+    }
+
+    #[test]
+    fn only_a_folder_at_an_address_that_has_been_left_is_superseded() {
+        let peers = peers();
+        let first = start("old", None, &peers);
+        assert!(!start("new", None, &peers).is_superseded());
+        assert!(!peers[0].admits(&first.me));
+        assert_eq!(peers[0].later_address(&first.me).as_deref(), Some("new"));
+        exchange(&first, &peers);
+        assert!(first.is_superseded());
+        assert!(start("old", Some("old"), &peers).is_superseded());
+        assert!(!start("new", Some("new"), &peers).is_superseded());
+
+        // The store moves back, and so a restore there is an ordinary one again.
+        assert!(!start("old", Some("new"), &peers).is_superseded());
+        assert!(!start("old", Some("old"), &peers).is_superseded());
+        assert!(start("new", Some("new"), &peers).is_superseded());
+    }
+
+    #[test]
+    fn two_arrivals_that_know_nothing_of_each_other_supersede_neither() {
+        let [left, right] = ["left", "right"].map(|address| start(address, None, &peers()));
+        left.hear(&right.offer());
+        right.hear(&left.offer());
+        assert!(left.admits(&right.me) && right.admits(&left.me));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_meets_no_settled_majority_neither_unseats_another_nor_returns() {
+        let peers = peers();
+        start("old", None, &peers);
+        let live = start("new", None, &peers);
+        let [elsewhere, returned] =
+            ["elsewhere", "old"].map(|address| start(address, Some("new"), &peers[..1]));
+        assert!(peers[0].admits(&live.me) && peers[0].admits(&elsewhere.me));
+        assert!(!peers[0].admits(&returned.me));
+
+        tokio::time::sleep(RETURN_TIMEOUT).await;
+        [&elsewhere, &returned].iter().for_each(|store| exchange(store, &peers[..1]));
+        assert!(!elsewhere.is_superseded() && returned.is_superseded());
+    }
+
+    #[test]
+    fn a_store_takes_a_new_id_at_an_address_that_it_has_left_only_once_that_is_allowed() {
+        let dir = TempDir::new().unwrap();
+        let peers = peers();
+        for (address, last_used_at) in [("old", None), ("new", Some("old"))] {
+            let store = open(&dir, member("store", address), last_used_at);
+            assert!(store.enter(ID));
+            exchange(&store, &peers);
+            store.save().unwrap();
+        }
+        let other = ClusterId([2; 16]);
+        let store = open(&dir, member("store", "old"), Some("new"));
+        assert!(!store.enter(other));
+        store.allow_return().unwrap();
+        assert!(open(&dir, member("store", "old"), Some("new")).enter(other));
+    }
+}
