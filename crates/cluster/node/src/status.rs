@@ -104,7 +104,7 @@ async fn gather_groups(discovery: &NodeDiscovery, me: MemberId) -> ClusterStatus
         health: shards.chain(health).min().unwrap_or(Health::Red),
         problems: locked_out.chain(broken).collect(),
         position,
-        stores: cluster.stores.iter().map(store).collect(),
+        stores: discovery.present_stores().iter().map(store).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         indexes,
         moves: map
