@@ -12,6 +12,7 @@
 mod change_capture;
 mod horizons;
 mod losses;
+mod overtaken_writers;
 mod pins;
 mod proposal_queue;
 
@@ -38,6 +39,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::change_capture::{ChangeCapture, ChangeCaptureOwner, ChangeCaptureRegistry};
 pub use self::horizons::describe;
 use self::horizons::{HorizonHolders, HorizonManager};
+use self::overtaken_writers::OvertakenWriters;
 use self::pins::PinManager;
 use self::proposal_queue::ProposalQueue;
 pub use self::proposal_queue::{ApplyNotifier, LeadershipLost};
@@ -50,6 +52,7 @@ pub struct Leader {
     pub link: Link,
     pub queue: ProposalQueue,
     pub captures: ChangeCaptureRegistry,
+    pub overtaken_writers: OvertakenWriters,
     /// The tokens of open transactions.
     pub exports: Mutex<HashMap<Token, ExportedSnapshot>>,
     replica: StoreReplica,
@@ -108,6 +111,7 @@ impl Leader {
             link: Link::start(incarnation, for_nodes, network, indexes),
             queue: ProposalQueue::new(),
             captures: ChangeCaptureRegistry::default(),
+            overtaken_writers: OvertakenWriters::default(),
             exports: Mutex::default(),
             deadlines: pins::restart_clocks(&replica.state),
             replica,

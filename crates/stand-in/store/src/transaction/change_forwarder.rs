@@ -2,8 +2,8 @@
 //!
 //! The transaction keeps a list of its changes to each table. The forwarder keeps a cursor into
 //! that list for each generation. The cursor of a new generation starts at zero, so that generation
-//! also gets the transaction's earlier changes. This is why an index build never waits for a
-//! writer.
+//! also gets the transaction's earlier changes. This is why an index build need not wait for open
+//! transactions to end.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use snapdex_mvcc::{Command, Generation, OwnChanges};
 use snapdex_rows::{
     CommandId, Result, Row, RowChange, RowChangeKind, Savepoint, TableId, Transaction,
 };
+use tokio::sync::watch;
 
 use crate::leader::{ChangeCapture, Leader};
 
@@ -27,6 +28,22 @@ pub struct ChangeForwarder {
     link: link::Transaction,
     /// How many of its table's changes each generation has been sent.
     cursors: BTreeMap<Generation, (TableId, usize)>,
+}
+
+/// One effort to catch up, which a commit may have to repeat. Once a build has overtaken it, the
+/// table's later builds wait until it is dropped. So it must not be kept during a wait for a lock or
+/// for a client.
+pub struct CatchUp {
+    /// How many captures had started when it began.
+    starts: u64,
+    /// Reports to the builds that wait. It is `None` until a build overtakes this writer.
+    progress: Option<watch::Sender<()>>,
+}
+
+impl CatchUp {
+    pub fn begin(leader: &Leader) -> CatchUp {
+        CatchUp { starts: leader.captures.starts(), progress: None }
+    }
 }
 
 impl ChangeForwarder {
@@ -46,9 +63,28 @@ impl ChangeForwarder {
 
     /// Sends all unsent changes to every generation.
     pub async fn catch_up(&mut self, leader: &Leader, transaction: &Transaction) -> Result<()> {
+        self.continue_catch_up(leader, transaction, &mut CatchUp::begin(leader)).await
+    }
+
+    /// Like [`Self::catch_up`], as part of an effort that may have begun earlier.
+    pub async fn continue_catch_up(
+        &mut self,
+        leader: &Leader,
+        transaction: &Transaction,
+        catch_up: &mut CatchUp,
+    ) -> Result<()> {
         while let Some(capture) =
             leader.captures.find(|capture| self.has_unsent(transaction, capture))
         {
+            let is_overtaken =
+                self.sent(&capture) == 0 && leader.captures.starts() != catch_up.starts;
+            if is_overtaken {
+                let progress = catch_up.progress.get_or_insert_default();
+                leader.overtaken_writers.register(capture.table, progress.subscribe());
+            }
+            if let Some(progress) = &catch_up.progress {
+                progress.send_replace(());
+            }
             for change in transaction.changes(capture.table, self.sent(&capture), CHUNK) {
                 self.send(&capture, change).await?;
                 self.cursors.entry(capture.generation()).or_insert((capture.table, 0)).1 += 1;

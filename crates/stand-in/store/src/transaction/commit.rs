@@ -28,7 +28,7 @@ use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
-use super::change_forwarder::ChangeForwarder;
+use super::change_forwarder::{CatchUp, ChangeForwarder};
 use crate::index_descriptor::expect_rebuildable;
 use crate::leader::{ApplyNotifier, Leader, LeadershipLost};
 use crate::replica::{LogOperation, Spacing};
@@ -125,11 +125,12 @@ async fn prepare_and_log(
 ) -> Result<()> {
     let writer = forwarder.writer();
     let spacing = spacing_before(transaction);
+    let mut catch_up = CatchUp::begin(leader);
     let (applied, queued_at) = loop {
         // Read before sending the changes: `queue` rejects the commit if a capture starts after
         // this.
         let starts = leader.captures.starts();
-        forwarder.catch_up(leader, transaction).await?;
+        forwarder.continue_catch_up(leader, transaction, &mut catch_up).await?;
 
         // The link's thread queues the commit as soon as the shards have answered. If this session
         // were woken to do that, it would wait behind every statement that needs a thread.
@@ -146,6 +147,7 @@ async fn prepare_and_log(
 
         let CommitHandoff { unqueued, queued } = std::mem::take(&mut *handoff.lock());
         if let Some((_batch_guard, queued_at)) = queued {
+            drop(catch_up);
             break (if let Ok(outcome) = early { outcome } else { applied.await }, queued_at);
         }
         // The commit was not queued, and the link's thread can no longer queue it. A shard is slow

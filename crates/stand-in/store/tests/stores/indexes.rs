@@ -97,3 +97,34 @@ async fn builds_that_race_with_commits_lose_none() {
     };
     tokio::join!(build, futures::future::join_all((1..=8).map(write)));
 }
+
+#[tokio::test]
+async fn rebuilds_that_follow_each_other_starve_no_large_writer() {
+    const ROWS: usize = 300_000;
+    const COUNT: &str = r#"SELECT snapdex.search('t', '{"size": 0, "track_total_hits": true}')"#;
+    let (rig, builder) = TestCluster::with_rows().await;
+    let writer = rig.connect().await;
+    writer
+        .run(&format!("BEGIN; INSERT INTO t SELECT i, i FROM generate_series(3, {ROWS}) i"))
+        .await;
+    builder.run(INDEX).await;
+
+    // Each of these must first send all the changes, which takes much longer than a rebuild does.
+    for statement in ["DELETE FROM t WHERE id = 1", "COMMIT"] {
+        builder.run("SELECT snapdex.rebuild_index('t')").await;
+        let has_ended = Cell::new(false);
+        let write = async {
+            writer.run(statement).await;
+            has_ended.set(true);
+        };
+        let rebuild = async {
+            while !has_ended.get() {
+                builder.run("SELECT snapdex.rebuild_index('t')").await;
+            }
+        };
+        let both = futures::future::join(write, rebuild);
+        tokio::time::timeout(TIMEOUT, both).await.expect(statement);
+    }
+    let response: serde_json::Value = builder.run(COUNT).await.parse().unwrap();
+    assert_eq!(response["hits"]["total"]["value"], ROWS - 1);
+}

@@ -155,8 +155,6 @@ async fn large_commits_are_whole_among_small_ones_builds_and_a_change_of_leader(
 async fn bulk_commits_are_whole_beside_much_larger_ones_builds_and_a_change_of_leader() {
     /// The first and last keys of each writer's rows. Only the first leaves spare positions.
     const RANGES: [(i64, i64); 3] = [(10_001, 22_000), (1001, 1300), (2001, 2600)];
-    /// Each rebuild has the largest commit send its changes again. On a slow machine it would never end.
-    const REBUILDS_PER_COMMIT: i64 = 10;
     let (mut rig, setup) = TestCluster::with_rows().await;
     for (first, last) in RANGES {
         setup
@@ -197,12 +195,8 @@ async fn bulk_commits_are_whole_beside_much_larger_ones_builds_and_a_change_of_l
         }
     };
     let checks = async {
-        let mut rebuilds = 0;
         while acknowledged.iter().any(|count| count.get() < 6) {
-            if rebuilds < REBUILDS_PER_COMMIT * (acknowledged[0].get() + 1) {
-                reader.run("SELECT snapdex.rebuild_index('t')").await;
-                rebuilds += 1;
-            }
+            reader.run("SELECT snapdex.rebuild_index('t')").await;
             let least = acknowledged.clone();
             let seen = updates_seen(&reader).await;
             assert!(seen.iter().zip(least).all(|(seen, least)| *seen >= least.get()));
