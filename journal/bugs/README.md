@@ -182,7 +182,8 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 ## Other broken promises
 
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
-- [A folder from when a node was alone can cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md) **(open)**
+- [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
+- [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
 - [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
 - [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)

@@ -113,6 +113,48 @@ fn the_store_decides_between_the_maps_of_two_nodes() -> Result<()> {
 }
 
 #[test]
+fn shards_that_have_read_an_abandoned_feed_lose_a_tie() -> Result<()> {
+    expect_live_shards_to_win_tie(|cluster| {
+        expect_service(cluster, 666)?;
+        // The replicas save how far they have read.
+        ensure!(cluster.command(&["cleanup"])?.status.success());
+        Ok(())
+    })
+}
+
+/// Nothing makes these replicas fail. They only wait for changes that will never come.
+#[test]
+fn shards_that_only_lack_the_live_commits_lose_a_tie() -> Result<()> {
+    expect_live_shards_to_win_tie(Cluster::wait_for_green)
+}
+
+/// Restarts two nodes, one of them with a folder from a history in which `abandoned_work` was done.
+/// The other has the lower id, so it would be the first to give way.
+fn expect_live_shards_to_win_tie(abandoned_work: fn(&Cluster) -> Result<()>) -> Result<()> {
+    let cluster = Cluster::options().nodes(2).stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    let all = ["store-1", "node-1", "node-2"];
+    let last = NODES[..2].iter().copied().max_by_key(|name| MemberId::of(name)).expect("two nodes");
+    restart(&cluster, &all, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    abandoned_work(&cluster)?;
+    let abandoned = cluster.dir().join("abandoned");
+    restart(&cluster, &all, |name| {
+        if name == last {
+            copy(&cluster.process(name)?.dir, &abandoned)?;
+        }
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    expect_service(&cluster, 1)?;
+
+    restart(&cluster, &NODES[..2], |name| match name == last {
+        true => restore(&cluster, name, &abandoned),
+        false => Ok(()),
+    })?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
 fn a_disk_from_when_a_node_was_the_only_voter_catches_up() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
     let alone = back_up(&cluster, "node-1")?;
@@ -155,6 +197,39 @@ fn an_only_voter_of_another_history_gives_way_to_one_node_and_the_store() -> Res
 
     restart(&cluster, &["node-1"], |name| restore(&cluster, name, &alone))?;
     expect_service(&cluster, 1)
+}
+
+/// The second node starts again too, so it has no confirmed map that would settle the matter at once.
+#[test]
+fn an_only_voter_from_before_a_restore_costs_two_nodes_no_index() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?.forbidding_rebuilds();
+    sample_table::create(&cluster, 1)?;
+    let first = ["store-1", "node-1"];
+    restart(&cluster, &first, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    // A build is a change of the map, which the restore undoes.
+    wait_for("a commit", || cluster.sql()?.run("CREATE TABLE other (id bigint PRIMARY KEY)"))?;
+    cluster
+        .sql()?
+        .run(r#"SELECT snapdex.create_index('other', '{"mappings": {"properties": {}}}')"#)?;
+    let alone = cluster.dir().join("alone");
+    restart(&cluster, &first, |name| {
+        if name == "node-1" {
+            copy(&cluster.process(name)?.dir, &alone)?;
+        }
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    grow(&mut cluster, 2)?;
+    expect_service(&cluster, 1)?;
+
+    cluster.kill("node-1")?;
+    restart(&cluster, &["node-2"], |_| Ok(()))?;
+    wait_for("the second node to serve", || cluster.http(1).get("/_status"))?;
+    // The link has a batch ready for whoever leads first.
+    let mut sql = cluster.sql()?;
+    sql.run("BEGIN; INSERT INTO shop SELECT n, '', n FROM generate_series(1001, 1100) n")?;
+    restore(&cluster, "node-1", &alone)?;
+    cluster.restart("node-1")?;
+    expect_service(&cluster, 2)
 }
 
 #[test]

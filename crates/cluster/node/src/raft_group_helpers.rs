@@ -14,6 +14,17 @@ use tokio::time::sleep;
 const CHECKS_PER_TURN: usize = 10;
 const TIE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// What a member has learnt of its own history from the database. It decides when the member gives
+/// way in a tie.
+pub enum Standing {
+    /// Its state does not match the database's, so it gives way at once.
+    Failed,
+    /// Nothing is known.
+    Unproven,
+    /// Its log has been found to hold all that the database relies on, so it is among the last.
+    Attested,
+}
+
 /// Commits an entry, and returns its index and term. Entries here are idempotent, so an unknown
 /// outcome is treated like `NotLeader`. The entry is queued by this call, before the future is
 /// polled.
@@ -70,13 +81,15 @@ pub async fn follow_target_members(
 /// Usually a majority says so. But a group of two has none for either side, and a larger one may be
 /// tied too. The map and the shards can be recomputed, so they do not wait for an operator as the
 /// stores do: if all the members are up, they give way in turn until the rest agree. Those that
-/// have just started go first. If the wrong history is left, its indexes are lost and rebuilt.
+/// have just started go first, unless their `standing` says otherwise. If the wrong history is left,
+/// its indexes are lost and rebuilt.
 pub async fn wait_to_give_way(
     group: &Group,
     replica_group: ReplicaGroup,
     me: MemberId,
     maps: &CachedMap,
     network: &Network,
+    standing: impl Fn() -> Standing,
 ) {
     let is_tied = |status: &Status| status.obstacle == Some(RejoinObstacle::RivalHistories);
     let loses_tie = async {
@@ -86,8 +99,12 @@ pub async fn wait_to_give_way(
             let mut members = maps.get().target_members(replica_group);
             members.sort();
             let rank = members.partition_point(|&member| member < me);
-            let turn = 1 + rank + if status.voting { members.len() } else { 0 };
-            if checks >= turn * CHECKS_PER_TURN {
+            let turn = match standing() {
+                Standing::Failed => 0,
+                Standing::Unproven if !status.voting => 1 + rank,
+                Standing::Unproven | Standing::Attested => 1 + rank + members.len(),
+            };
+            if checks > 0 && checks >= turn * CHECKS_PER_TURN {
                 return;
             }
             sleep(TIE_CHECK_INTERVAL).await;

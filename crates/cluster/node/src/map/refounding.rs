@@ -33,7 +33,7 @@ use snapdex_protocol::{Member, MemberId};
 use tokio::time::sleep;
 
 use super::MapVoter;
-use crate::raft_group_helpers;
+use crate::raft_group_helpers::{self, Standing};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -44,6 +44,9 @@ const LEADERLESS_POLLS: u32 = 15;
 /// An only voter that hears the stores but cannot ask them for this many polls takes its links with
 /// them to be cut in one direction.
 const ONE_WAY_POLLS: u32 = 10;
+/// An only voter waits for this many polls while a store has a map of another history. That leaves it
+/// time to give way.
+const RIVAL_POLLS: u32 = 2 * LEADERLESS_POLLS;
 
 impl MapVoter {
     /// Refounds the map's group whenever it is stuck, if this node is its first voter. It never
@@ -63,7 +66,7 @@ impl MapVoter {
                 && voters.iter().min() == Some(&self.me)
                 && !is_led
                 && self.are_all_up_and_leaderless(&voters).await
-                && self.take_latest_copy(&voters).await
+                && self.take_latest_copy(&voters).await.is_some()
                 && copy.get().id() == map.id();
             polls = if is_stuck { polls + 1 } else { 0 };
             if polls >= LEADERLESS_POLLS
@@ -78,8 +81,12 @@ impl MapVoter {
     /// until that map has been brought up to date and saved. The group may have gained voters since
     /// this disk was written, and an election now would begin a second history.
     ///
-    /// It does not wait for long for stores that it hears but cannot reach, since they can still commit
-    /// through it. A second history costs an index at worst.
+    /// A store's map of another history cannot simply be taken. If that map has other voters, this
+    /// waits until the node or the store has given way. Otherwise the link would find the node leading
+    /// shards that lack its changes, and give up an index that other nodes have.
+    ///
+    /// It does not wait for ever for that, nor for stores that it hears but cannot reach, since they
+    /// can still commit through it. A second history costs an index at worst.
     pub async fn check_map_if_alone(&self, is_starting: fn(ReplicaGroup) -> bool) {
         let NodeDiscovery { map: copy, saved, .. } = &self.discovery;
         let is_alone = |map: &ClusterMap| {
@@ -88,21 +95,37 @@ impl MapVoter {
         if !is_alone(&saved.get()) {
             return;
         }
-        let asking_stores = async {
-            while !self.take_latest_copy(&[]).await {
-                sleep(RETRY_PAUSE).await;
+        let ask_stores = async || {
+            loop {
+                match self.take_latest_copy(&[]).await {
+                    Some(shown) => return shown,
+                    None => sleep(RETRY_PAUSE).await,
+                }
             }
         };
-        let only_hearing_stores = async {
+        let only_hear_stores = async || {
             let mut polls = 0;
             while polls < ONE_WAY_POLLS {
                 sleep(POLL_INTERVAL).await;
                 polls += u32::from(self.discovery.has_heard_most_stores());
             }
         };
+        let is_rival =
+            |map: &Arc<ClusterMap>| map.conflicts_with(&copy.get()) && !self.is_only_voter(map);
+        let waiting_for_agreement = async {
+            for _ in 0..RIVAL_POLLS {
+                let shown = tokio::select! {
+                    shown = ask_stores() => shown,
+                    () = only_hear_stores() => return,
+                };
+                if !shown.iter().any(is_rival) {
+                    return;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
         tokio::select! {
-            () = asking_stores => {}
-            () = only_hearing_stores => {}
+            () = waiting_for_agreement => {}
             _ = copy.wait_for(|map, is_confirmed| is_confirmed || !is_alone(map)) => {}
         }
         saved.wait_for(|map, _| map.id() == copy.get().id()).await;
@@ -149,8 +172,15 @@ impl MapVoter {
     pub(super) async fn wait_to_give_up_log(&self, group: &Group) {
         let NodeDiscovery { saved, network, .. } = &self.discovery;
         loop {
-            raft_group_helpers::wait_to_give_way(group, ReplicaGroup::Map, self.me, saved, network)
-                .await;
+            raft_group_helpers::wait_to_give_way(
+                group,
+                ReplicaGroup::Map,
+                self.me,
+                saved,
+                network,
+                || Standing::Unproven,
+            )
+            .await;
             let obstacle = || group.status().borrow().obstacle;
             if obstacle() == Some(RejoinObstacle::Foreign)
                 || (self.should_lose_tie().await == Some(true)
@@ -183,8 +213,8 @@ impl MapVoter {
         map.map_voters == [self.me]
     }
 
-    /// Returns whether every voter and most of the stores have shown their copies.
-    async fn take_latest_copy(&self, voters: &[MemberId]) -> bool {
+    /// Returns the copies that were shown, if every voter and most of the stores have shown theirs.
+    async fn take_latest_copy(&self, voters: &[MemberId]) -> Option<Vec<Arc<ClusterMap>>> {
         let NodeDiscovery { map: copy, network, .. } = &self.discovery;
         let stores = &network.cluster().stores;
         let members = [&self.members(voters)[..], stores].concat();
@@ -192,8 +222,9 @@ impl MapVoter {
         let shown = members.iter().filter_map(|member| copies.get(&member.id()));
         shown.for_each(|map| _ = copy.offer_hint(map.clone()));
         let heard_stores = stores.iter().filter(|store| copies.contains_key(&store.id()));
-        2 * heard_stores.count() > stores.len()
-            && voters.iter().all(|voter| copies.contains_key(voter))
+        let are_enough = 2 * heard_stores.count() > stores.len()
+            && voters.iter().all(|voter| copies.contains_key(voter));
+        are_enough.then(|| copies.into_values().collect())
     }
 
     fn members(&self, voters: &[MemberId]) -> Vec<Member> {

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use super::feed::EmptyFeedRange;
 use super::input_batching::ReplicaWaker;
 use super::published_state::{CleanupPhase, PublishedReplicaState};
 use crate::database::DatabaseClient;
-use crate::raft_group_helpers;
+use crate::raft_group_helpers::{self, Standing};
 use crate::witness::{Testimony, Voiding};
 
 /// How often a batch that waits for the replica checks whether it may be acknowledged early now.
@@ -43,6 +43,7 @@ pub struct ReplicaHandle {
     early_ack: watch::Sender<EarlyAck>,
     forecasts: mpsc::Sender<ForecastRequest>,
     voiding: Voiding,
+    has_attested: AtomicBool,
     /// The last position that a search waited for until it timed out.
     missed: AtomicU64,
     pub(super) cleanup_wanted: watch::Sender<Option<Position>>,
@@ -66,6 +67,7 @@ impl ReplicaHandle {
             early_ack: watch::Sender::default(),
             forecasts,
             voiding: Voiding::default(),
+            has_attested: AtomicBool::new(false),
             missed: AtomicU64::new(0),
             cleanup_wanted: watch::Sender::default(),
         }
@@ -91,6 +93,17 @@ impl ReplicaHandle {
 
     pub(super) fn long_step_runner(&self) -> LongStepRunner {
         long_step_runner(self.early_ack.clone())
+    }
+
+    /// What the database has shown about this replica since it was opened.
+    pub(super) fn standing(&self) -> Standing {
+        if self.published.borrow().state.failure().is_some() {
+            Standing::Failed
+        } else if self.has_attested.load(Relaxed) {
+            Standing::Attested
+        } else {
+            Standing::Unproven
+        }
     }
 
     /// Passes on the link's notice that an entry is committed.
@@ -127,6 +140,7 @@ impl ReplicaHandle {
             }
             let is_enough = (!is_serving || forecast.is_caught_up())
                 && relied_on.mark.is_none_or(|(of, mark)| forecast.has_reached(of, mark));
+            self.has_attested.fetch_or(is_enough, Relaxed);
             is_enough.then(|| map.member_nodes(ReplicaGroup::Shard(self.shard)))
         };
         self.group.attest(challenge, applied, judge).await;
