@@ -1,6 +1,11 @@
 //! A disk that is full or failing stops acknowledgements, and nothing else.
 
+use std::fs;
+use std::process::Command;
+
 use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use snapdex_tests::{Cluster, DiskBehavior, FaultShim, wait_for};
 
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
@@ -36,6 +41,33 @@ fn nodes_that_cannot_write_acknowledge_nothing_and_come_back_by_themselves() -> 
     (0..3).try_for_each(|node| expect_prices(&cluster.http(node), 2))?;
     assert_eq!(pids()?, pids_before);
     Ok(())
+}
+
+#[test]
+fn a_node_ends_on_sigterm_although_it_restarts_itself_meanwhile() -> Result<()> {
+    let machines = FaultShim::new()?;
+    let cluster = machines.host(Cluster::options().nodes(1).stores(1)).start()?;
+    let node = cluster.process("node-1")?;
+    let mut sql = sample_table::create(&cluster, 0)?;
+    wait_for("a bookmark", || Ok(node.dir.join("feed-cursor").metadata()?))?;
+    // Opening a pipe blocks, so the node's last save takes until it is given up.
+    wait_for("a pipe", || {
+        ensure!(Command::new("mkfifo").arg(node.dir.join("feed-cursor.new")).status()?.success());
+        Ok(())
+    })?;
+    machines.set_disk("node-1", DiskBehavior::SyncFails)?;
+    sql.run(&format!("BEGIN; {UPDATE}"))?;
+    wait_for_disk(&cluster, "node-1", "failed")?;
+
+    let pid = node.pid()?;
+    kill(Pid::from_raw(pid), Signal::SIGTERM)?;
+    machines.set_disk("node-1", DiskBehavior::Sound)?;
+    // Its folder is no evidence, since a restart unlocks that too.
+    wait_for("the node to end", || {
+        let status = fs::read_to_string(format!("/proc/{pid}/status"));
+        ensure!(status.ok().is_none_or(|status| status.contains("zombie")), "it is still running");
+        Ok(())
+    })
 }
 
 #[test]
