@@ -15,4 +15,4 @@ It needs no lock and no client for that, so there is no deadlock. The wait also 
 **Test.** `rebuilds_that_follow_each_other_starve_no_large_writer` in the store's tests, and `a_build_waits_for_its_tables_writers_until_they_end_or_stall`. The test above again rebuilds without a limit.
 
 **Cost.** A build that closely follows another can wait for as long as a large transaction takes to send its changes once. It still waits for no transaction that is idle, or is waiting for a lock.
-A long statement still sends its earlier changes again after each rebuild, so constant rebuilds slow it down.
+A long statement still sends its earlier changes again after each rebuild, so constant rebuilds slow it down: on one core the test that first showed this takes five minutes.
