@@ -48,7 +48,7 @@
 | On PostgreSQL, DDL inside a rewrite was taken for the end of the rewrite, and the old values stayed indexed. | outside review | A table counts as rewritten when its storage has changed. | `postgres/tables/rewritten_by_a_function_that_runs_ddl` |
 | On PostgreSQL, a search in a parallel worker missed its transaction's changes. | outside review | It is refused. | `postgres/searching/in_a_parallel_worker` |
 | On PostgreSQL, the index went on serving a column that `DISCARD TEMP` had dropped. So it did after any change while the event triggers were off. | outside review | The table's identity is checked wherever a search is granted. | `postgres/tables/a_column_dropped_by_discard`, `changed_without_event_triggers` |
-| On PostgreSQL, a rule's action saw two versions of a row after a concurrent update, and its search saw one. | outside review | That search is refused with 40001. | `postgres/searching/in_a_rule_after_a_concurrent_update` |
+| On PostgreSQL, a rule's action saw two versions of a row after a concurrent update, and its search saw one. | outside review | That search is refused with 57014. | `postgres/searching/in_a_rule_after_a_concurrent_update` |
 | On PostgreSQL, a snapshot was refused as too old by an index that was built at an equal snapshot, if a horizon had come between the two. | outside review | A snapshot's position is that of its last commit. | `postgres/tables/truncate_beside_an_equal_snapshot` |
 | On PostgreSQL, a trigger's condition that ran before the capture could delete the new row, and the shard then failed. | review | Such a trigger is refused. | `postgres/refusals/a_condition_before_the_capture` |
 | On PostgreSQL, a `VACUUM FULL` that was waiting for `snapdex.indexes` stopped the relay, and so all searches and indexed commits. | outside review | Readers do not keep that lock, and the relay does not queue for it. | `postgres/failures/vacuum_full_waits_for_a_lock` |

@@ -140,7 +140,7 @@ just finishing. Hiding newer indexes from the importer's planner does neither, a
 
 **A row that is seen twice.** A rule's later action can see both the version of its snapshot and its own update of a newer one. Having the replica end the newest version instead
 would be wrong when the concurrent update changed no mapped column and so was never sent. Being exact would mean sending every such update that waited for a lock, which is
-just what a hot counter does. So that search is refused with 40001. It is the one case here that is refused although SQL has an answer.
+just what a hot counter does. So that search is refused with 57014. It is the one case here that is refused although SQL has an answer.
 
 **The false "snapshot too old".** A snapshot was placed just before the first commit that it left out, or at the head. Horizons take up positions, so two equal snapshots could
 be placed apart, and the earlier seemed not to cover a base at the later. Our first idea was to place registered snapshots again, but pins had the same fault.

@@ -205,11 +205,10 @@ fn view(
 ) -> StatementSnapshot {
     let is_asked = |changed| table.is_none_or(|table| table == changed);
     if session.transaction.concurrent_overwrites.seen_by(snapshot).any(is_asked) {
-        refuse!(
-            SERIALIZATION_FAILURE,
+        raise(ErrorKind::Unavailable.because(
             "could not search, because this statement has changed a row that a concurrent \
-             transaction had just changed; try again, or search in a statement of its own"
-        );
+             transaction had just changed; try again, or search in a statement of its own",
+        ));
     }
     if session.transaction.index_changes.replaced().next().is_some() {
         refuse!(
