@@ -18,11 +18,13 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use crate::error::refuse;
 use crate::pg::shared_memory::{self, RelaySharedCounters};
 use crate::pg::transaction::{self, waiting};
+use crate::pg::worker;
 use crate::settings;
 use crate::wire::{self, Call, MAX_FRAME_BYTES, Request};
 
 const MAX_SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WAKE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Requests are buffered up to this size, unless a call needs them to be sent sooner.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -82,6 +84,7 @@ impl Connection {
     pub fn open() -> Result<Connection> {
         let shared = shared();
         let deadline = Instant::now() + settings::timeout();
+        let mut woken = Instant::now();
         expect_relay();
         loop {
             if let Some(incarnation) = shared.incarnation()
@@ -92,6 +95,10 @@ impl Connection {
             if Instant::now() >= deadline {
                 return Err(ErrorKind::Unavailable
                     .because("the Snapdex relay is not running; PostgreSQL's log says why"));
+            }
+            if woken.elapsed() >= WAKE_INTERVAL {
+                worker::wake_postmaster();
+                woken = Instant::now();
             }
             transaction::pause(RETRY_DELAY);
         }

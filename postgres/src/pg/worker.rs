@@ -22,6 +22,7 @@ const CONNECTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 unsafe extern "C-unwind" {
     fn die(signal: c_int);
     fn SignalHandlerForConfigReload(signal: c_int);
+    fn kill(pid: c_int, signal: c_int) -> c_int;
 }
 
 /// Registers the relay, which PostgreSQL starts once the server takes writes, and again whenever it
@@ -33,6 +34,18 @@ pub fn register_relay() {
         return;
     }
     builder("snapdex relay", "snapdex_relay").set_restart_time(Some(RESTART_DELAY)).load();
+}
+
+/// Makes the postmaster look for workers to restart. If it learns of a worker's exit just before it
+/// goes to sleep, it has already chosen for how long, and that can be a minute.
+pub fn wake_postmaster() {
+    // SAFETY: the postmaster's pid is set in its children, and it ignores this signal if no reason
+    // comes with it.
+    unsafe {
+        if pg_sys::IsUnderPostmaster {
+            kill(pg_sys::PostmasterPid, pg_sys::SIGUSR1 as _);
+        }
+    }
 }
 
 /// Registers a worker that drops the relay's slot, if this server starts as a standby. No relay

@@ -2,7 +2,9 @@
 //! the catalogue.
 
 use std::fs;
+use std::net::TcpStream;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -302,6 +304,54 @@ fn it_releases_the_wal_while_a_lock_keeps_it_from_connecting() -> Result<()> {
     sql.run(LONG_TIMEOUT)?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
     Ok(())
+}
+
+/// The postmaster blocks signals while it takes a connection, and chooses how long to sleep before it
+/// handles them. So it does not wake to restart a relay that exited meanwhile.
+#[test]
+fn it_starts_although_the_postmaster_was_busy_when_the_last_one_exited() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    restart_with(&cluster, "autovacuum = off")?;
+    let mut sql = cluster.sql()?;
+    sql.run(LONG_TIMEOUT)?;
+    sql.checked_search("items", "{}")?;
+    let port: u16 = sql.value("SHOW port")?.parse()?;
+    let relay = cluster.relay_pid()?;
+    let postmaster = Pid::from_raw(cluster.process("store-1")?.pid()?);
+
+    // Stop it while it is taking a connection, which then stays open and silent.
+    let mut connection = None;
+    for delay_us in (0..1000).step_by(5) {
+        connection = Some(TcpStream::connect(("127.0.0.1", port))?);
+        thread::sleep(Duration::from_micros(delay_us));
+        kill(postmaster, Signal::SIGSTOP)?;
+        let status = wait_for_state(postmaster.as_raw(), "T")?;
+        if !status.contains("SigBlk:\t0000000000000000") {
+            break;
+        }
+        kill(postmaster, Signal::SIGCONT)?;
+    }
+    kill(postmaster, Signal::SIGSTOP)?;
+    wait_for_state(postmaster.as_raw(), "T")?;
+    kill(Pid::from_raw(relay), Signal::SIGTERM)?;
+    wait_for_state(relay, "Z")?;
+    kill(postmaster, Signal::SIGCONT)?;
+
+    // Left alone, it would sleep for a minute.
+    sql.run("SET snapdex.timeout = '45s'")?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    drop(connection);
+    Ok(())
+}
+
+/// Returns a process's status in `/proc`, once it has this state.
+fn wait_for_state(pid: i32, state: &str) -> Result<String> {
+    wait_for("a process's state", || {
+        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        ensure!(status.contains(&format!("State:\t{state}")), "{status}");
+        Ok(status)
+    })
 }
 
 /// Returns a backend that waits for a lock within its commit, the session that has that lock, and the
