@@ -232,6 +232,31 @@ fn data_that_is_restored_into_its_own_database_leaves_one_exact_index() -> Resul
     cluster.verify("items")
 }
 
+#[test]
+fn a_restore_that_first_drops_the_primary_key_works_once_the_index_is_dropped() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let connection = cluster.connection_string();
+    let folder = tempfile::tempdir()?;
+    let dump = folder.path().join("dump");
+    let mut save = Command::new("pg_dump");
+    printed(save.args(["-Fc", "--table=items", &connection, "-f"]).arg(&dump).output()?)?;
+    sql.run("DELETE FROM items WHERE id = 1")?;
+    let restore = || {
+        let mut restore = Command::new("pg_restore");
+        restore.args(["--clean", "--single-transaction", "-d", &connection]).arg(&dump).output()
+    };
+
+    assert!(String::from_utf8(restore()?.stderr)?.contains("call snapdex.drop_index first"));
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+
+    sql.run("SELECT snapdex.drop_index('items')")?;
+    printed(restore()?)?;
+    create_index(&mut sql)?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
 /// A new feed is numbered by the clock, and the nodes accept no lower number than they have seen.
 #[test]
 fn a_new_server_builds_although_the_clock_of_the_last_was_ahead() -> Result<()> {
