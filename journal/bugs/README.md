@@ -22,7 +22,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 ## Wrong answers
 
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
-- [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(open)**
+- [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)
@@ -101,6 +101,8 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
 - [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) **(open)**
+- [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) **(open)**
+- [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md)
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
@@ -185,7 +187,8 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
 - [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
-- [Small faults of the extension that had no reproduction](postgres-small-things.md) **(partly fixed)**
+- [Small faults of the extension that had no reproduction](postgres-small-things.md)
+- [A search in a rule got 40001, which is not among a search's errors](postgres-search-in-a-rule-got-40001.md)
 - [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)
 - [A REPEATABLE READ transaction could not search its own new index](builder-could-not-search-its-index.md)

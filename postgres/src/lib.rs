@@ -25,6 +25,7 @@ mod functions;
 mod pg;
 mod projection;
 mod relay;
+mod run_marker;
 mod settings;
 mod spool;
 mod wal_record;

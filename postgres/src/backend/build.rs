@@ -7,7 +7,8 @@
 //! A writer that missed the start of the capture has ended by B, and so is in the backfill whole.
 //! Any other sends all its changes, and the shards apply them on top unless B includes it. The
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
-//! the build.
+//! the build. Before all this, the table is checked for changes that this server has not made: see
+//! [`RunningTransactions`].
 //!
 //! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
@@ -26,7 +27,9 @@ use super::session::BackendSession;
 use crate::catalogue::{self, FeedId, IndexDescriptor};
 use crate::error::refuse;
 use crate::pg::transaction::{self, Isolation};
-use crate::pg::{BuildProgress, PrimaryKeyCheck, Snapshot, Table, TableIdentity, Tid};
+use crate::pg::{
+    BuildProgress, PrimaryKeyCheck, RunningTransactions, Snapshot, Table, TableIdentity, Tid,
+};
 use crate::projection::Projection;
 use crate::wire::{Call, Change, Request};
 
@@ -47,6 +50,15 @@ pub struct IndexBuild<'a> {
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
         let IndexBuild { table, body, definition, projection, retired, predecessor } = self;
+        let running = RunningTransactions::find(table).unwrap_or_else(|change| {
+            refuse!(
+                DATA_CORRUPTED,
+                "cannot index \"{}\", because its {change}; the table is newer than the WAL, as \
+                 it can be in a plain copy of a running server, so restore a proper backup, or \
+                 check its rows and copy them into a new table",
+                table.name()
+            );
+        });
         let owner = table.id().owner().expect("the table is locked");
         let indexed = catalogue::read(&Snapshot::latest()).into_iter().map(|row| row.table);
         let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
@@ -64,6 +76,7 @@ impl IndexBuild<'_> {
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
         table.id().wait_for_writers();
+        running.wait();
         transaction::next_command();
 
         let snapshot = Snapshot::latest();

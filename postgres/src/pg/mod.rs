@@ -12,6 +12,7 @@
 //! What differs between versions of PostgreSQL is here and nowhere else.
 
 mod client_output;
+mod future_changes;
 mod hooks;
 mod indexes_table;
 mod invalidation;
@@ -37,6 +38,7 @@ use std::ffi::{CStr, CString, c_char};
 use pgrx::pg_sys;
 
 pub use self::client_output::NonBlockingOutput;
+pub use self::future_changes::RunningTransactions;
 pub use self::hooks::{
     FunctionCall, Hooks, TransactionEvent, command_depth, install_hooks, is_altering_or_truncating,
     is_moving_rows, is_nested_in_alteration, is_preloading, reserve_settings, rewritten_table,

@@ -107,9 +107,17 @@ impl TableId {
 
     /// Whether this transaction holds `lock` on it, or a stronger one.
     pub fn is_locked(self, lock: LockMode) -> bool {
+        (lock as u32..=LockMode::Exclusive as u32).any(|mode| self.holds(mode))
+    }
+
+    /// Whether this transaction holds a lock under which it can have written rows.
+    pub(super) fn is_locked_for_writing(self) -> bool {
+        self.holds(LockMode::Write as u32) || self.holds(LockMode::Exclusive as u32)
+    }
+
+    fn holds(self, mode: u32) -> bool {
         // SAFETY: it only looks the tag up.
-        let holds = |mode| unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) };
-        (lock as u32..=LockMode::Exclusive as u32).any(holds)
+        unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) }
     }
 
     /// Locks it until the transaction ends, unless that would mean waiting, or PostgreSQL's lock

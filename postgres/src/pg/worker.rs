@@ -15,6 +15,7 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgMemoryContexts, PgSqlErrorCode, PgTryBuilder};
 
 use super::{ReplicationSlot, TableId, c_string, shared_memory, transaction};
+use crate::run_marker;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 const CONNECTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,6 +47,15 @@ pub fn wake_postmaster() {
             kill(pg_sys::PostmasterPid, pg_sys::SIGUSR1 as _);
         }
     }
+}
+
+/// Has the postmaster remove the marker when it exits. Its children do not inherit the callback.
+pub fn remove_run_marker_at_shutdown() {
+    unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
+        run_marker::remove();
+    }
+    // SAFETY: it only records the callback, which does not call PostgreSQL.
+    unsafe { pg_sys::on_proc_exit(Some(on_exit), pg_sys::Datum::null()) }
 }
 
 /// Registers a worker that drops the relay's slot, if this server starts as a standby. No relay

@@ -15,6 +15,7 @@
 //! be out of date do searches wait, and commits go on even then. A new relay has read nothing, so it
 //! goes on with the captures that the WAL lists.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -40,7 +41,7 @@ use crate::pg::{
 };
 use crate::wal_record::WalRecord;
 use crate::xid::{PgSnapshot, Xid};
-use crate::{catalogue, spool};
+use crate::{catalogue, run_marker, spool};
 
 /// When no job is queued, the WAL is polled at the first interval while it grows, and otherwise at
 /// the second.
@@ -78,7 +79,7 @@ pub struct MainThread {
 
 impl MainThread {
     /// Reads the catalogue if it can, and starts the link if this server may have one.
-    pub fn new(relay: Arc<Relay>, mut log: DurableFeedLog) -> MainThread {
+    pub fn new(relay: Arc<Relay>, mut log: DurableFeedLog) -> io::Result<MainThread> {
         let latest = worker::in_transaction(|| pg::Snapshot::executing().to_pg_snapshot());
         log.wal_state.record_visible(&latest);
         let commit_order = CommitOrder::new(
@@ -107,12 +108,16 @@ impl MainThread {
             rebuilder: None,
         };
         main_thread.drop_unwanted_generations();
+        if run_marker::is_copied()? {
+            main_thread.mark_all_stale();
+        }
+        run_marker::write()?;
         main_thread.round([]);
         main_thread.commit_order.forget(Xid(0), &main_thread.latest);
         if main_thread.log.wal_state.ownership == ClusterOwnership::Adopted {
             main_thread.start_link();
         }
-        main_thread
+        Ok(main_thread)
     }
 
     pub fn run(mut self, jobs: &Receiver<MainThreadJob>) -> ! {
@@ -246,6 +251,18 @@ impl MainThread {
             self.write_record(&WalRecord::Lost(generation));
             self.drop_generations(&[generation]);
         }
+    }
+
+    /// Has every index rebuilt, as if the cluster had lost it. Each build checks its table.
+    fn mark_all_stale(&mut self) {
+        let generations: Vec<_> = self.log.wal_state.capturing.keys().copied().collect();
+        if !generations.is_empty() {
+            pgrx::warning!(
+                "every Snapdex index will be rebuilt, because this is a copy of a server that had \
+                 not been shut down"
+            );
+        }
+        generations.into_iter().for_each(|generation| self.mark_stale(generation));
     }
 
     fn start_link(&self) -> Link {

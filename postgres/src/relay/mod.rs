@@ -232,7 +232,7 @@ fn serve(cluster: &Cluster) -> Result<std::convert::Infallible, Box<dyn Error>> 
         creating: Default::default(),
         jobs,
     });
-    let main_thread = MainThread::new(relay.clone(), log);
+    let main_thread = MainThread::new(relay.clone(), log)?;
     let router = snapdex_link::routes(directory.routes(Router::of(me.id()), None), relay.clone());
     let monitor = FailureDetector::new(me.id(), directory.clone());
     let router =

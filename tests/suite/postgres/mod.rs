@@ -5,6 +5,7 @@ mod client_output;
 mod concurrent_index_build;
 mod dev;
 mod health;
+mod newer_tables;
 mod relay_limits;
 mod relay_start;
 mod standbys_and_copies;

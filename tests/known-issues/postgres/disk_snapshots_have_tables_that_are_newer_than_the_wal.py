@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""A plain copy of a running server has a delete in its table's file, but not in its WAL. The rows vanish when that transaction's id is used again."""
+"""A server starts from disk snapshots, of which the table's is later and has an aborted delete. The rows vanish when that id is used again.
+
+Snapshots keep birth times, and the nodes have seen no commit that the WAL lacks. So the index is not rebuilt, and nothing checks the table.
+"""
 import shutil
 import signal
 import subprocess
@@ -16,11 +19,15 @@ def check(c):
     [server] = c.stores
     data = Path(server["dir"]) / "data"
     copy = data.with_name("copy")
+    # The last horizon must be in the copy's WAL too.
+    c.cli("cleanup")
     db.execute("CHECKPOINT")
     subprocess.run(["cp", "-a", data, copy], check=True)
+    # A hard link keeps the marker's birth time, as a snapshot would.
+    subprocess.run(["ln", "-f", data / "snapdex/running", copy / "snapdex/running"], check=True)
     for _ in range(1000):
         db.execute("SELECT pg_current_xact_id()")
-    db.execute("DELETE FROM t WHERE id <= 30")
+    db.execute("BEGIN; DELETE FROM t WHERE id <= 30; ROLLBACK")
     db.execute("CHECKPOINT")
     shutil.copyfile(data / table, copy / table)
 

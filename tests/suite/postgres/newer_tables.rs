@@ -1,0 +1,247 @@
+//! A plain copy of a running server, in which a table's file is newer than the WAL. Its rows name
+//! transactions that have not begun, and would change when those ids are used again.
+
+use std::fs;
+use std::process::Command;
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use snapdex_tests::{Cluster, Sql, wait_for};
+
+use super::{BODY, assert_fails, create_index, restart_with, wait_until, with_items};
+use crate::command_line::printed;
+
+/// More ids and more WAL than the copy uses by itself during a test.
+const XID_GAP: u64 = 1000;
+const WAL_GAP: &str = "SELECT pg_logical_emit_message(true, '', repeat('a', 1 << 22))";
+
+#[test]
+fn the_automatic_rebuild_refuses_it_until_its_ids_have_been_used() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    create_index(&mut sql)?;
+    let xid = start_copy(&cluster, |sql| {
+        let xid = commit(sql, "DELETE FROM items WHERE id <= 3")?;
+        // The replicas must know of the commit, if there are no birth times to give the copy away.
+        assert!(cluster.command(&["cleanup"])?.status.success());
+        Ok(xid)
+    })?;
+
+    wait_for("the reason in the log", || {
+        let log = cluster.log("store-1")?;
+        ensure!(log.contains(&format!("page 0 names transaction {xid}")));
+        Ok(())
+    })?;
+    assert_eq!(cluster.http(0).get("/items/_count")?.status, 503);
+
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid + 1)?;
+    expect_equal_counts(&cluster, &mut sql)
+}
+
+/// The nodes have no commit that the copy lacks, so only the relay can tell that it is one.
+#[test]
+fn an_index_does_not_outlive_a_copy_that_has_an_aborted_change() -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    // The relay cannot tell on a file system that has no birth times.
+    if !cluster.dir().metadata()?.created().is_ok_and(|born| born > UNIX_EPOCH) {
+        return Ok(());
+    }
+    create_index(&mut sql)?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    let xid = start_copy(&cluster, |sql| {
+        sql.run("BEGIN; DELETE FROM items WHERE id <= 3")?;
+        let xid: u64 = sql.value("SELECT txid_current()")?.parse()?;
+        sql.run("ROLLBACK")?;
+        Ok(xid)
+    })?;
+
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid + 1)?;
+    expect_equal_counts(&cluster, &mut sql)
+}
+
+#[test]
+fn a_copy_of_a_server_that_was_shut_down_keeps_its_index() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    let store = cluster.process("store-1")?;
+    kill(Pid::from_raw(store.pid()?), Signal::SIGINT)?;
+    wait_for("PostgreSQL to stop", || {
+        ensure!(!store.is_alive());
+        Ok(())
+    })?;
+    let [data, original] = ["data", "original"].map(|name| store.dir.join(name));
+    fs::rename(&data, &original)?;
+    printed(Command::new("cp").arg("-a").args([&original, &data]).output()?)?;
+
+    cluster.restart("store-1")?;
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
+#[test]
+fn a_build_refuses_a_version_that_no_snapshot_sees_yet() -> Result<()> {
+    expect_refusal("names transaction", |sql| sql.run("INSERT INTO items VALUES (11)").map(drop))
+}
+
+#[test]
+fn a_build_refuses_a_multixact_that_has_not_been_created() -> Result<()> {
+    expect_refusal("names multixact", |sql| {
+        let delete =
+            "BEGIN; SELECT FROM items FOR KEY SHARE; SAVEPOINT s; DELETE FROM items; COMMIT";
+        sql.run(delete).map(drop)
+    })
+}
+
+#[test]
+fn a_build_refuses_a_page_beyond_the_end_of_the_wal() -> Result<()> {
+    expect_refusal("beyond the end of the WAL", |sql| {
+        sql.run(WAL_GAP)?;
+        sql.run("SELECT FROM items FOR UPDATE").map(drop)
+    })
+}
+
+#[test]
+fn a_build_waits_for_the_transaction_that_has_such_an_id_now() -> Result<()> {
+    let (cluster, mut sql, mut owner) = with_reused_id()?;
+    let build = thread::spawn(move || create_index(&mut sql));
+    let mut sql = cluster.sql()?;
+    wait_until(
+        &mut sql,
+        "SELECT EXISTS (SELECT FROM snapdex.indexes)
+             OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid')",
+    )?;
+    owner.run("COMMIT")?;
+    build.join().expect("the builder panicked")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 7);
+    Ok(())
+}
+
+#[test]
+fn a_builder_that_has_such_an_id_itself_is_refused() -> Result<()> {
+    let (_cluster, _, mut owner) = with_reused_id()?;
+    assert_fails(create_index(&mut owner), "XX001", "names transaction");
+    Ok(())
+}
+
+/// The builder's own changes, subtransactions, multixacts and a prepared transaction are all real.
+#[test]
+fn a_healthy_table_is_not_refused() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run("VACUUM FREEZE items")?;
+    sql.run("BEGIN; SELECT FROM items WHERE id <= 5 FOR KEY SHARE; PREPARE TRANSACTION 'locker'")?;
+    sql.run("UPDATE items SET price = 0 WHERE id = 1")?;
+    sql.run(
+        "BEGIN; SAVEPOINT s; UPDATE items SET price = 0 WHERE id = 2; PREPARE TRANSACTION 'p'",
+    )?;
+    // This one stays open, and has given its lock up.
+    let mut undone = cluster.sql()?;
+    undone.run("BEGIN; SAVEPOINT s; DELETE FROM items WHERE id = 10; ROLLBACK TO s")?;
+    let build = thread::spawn(move || {
+        sql.run(&format!(
+            "BEGIN; SAVEPOINT a; UPDATE items SET price = 0 WHERE id = 3; RELEASE a;
+             SAVEPOINT b; DELETE FROM items WHERE id = 9; ROLLBACK TO b;
+             DELETE FROM items WHERE id = 8; SELECT snapdex.rebuild_index('items', '{BODY}'); COMMIT"
+        ))
+    });
+    let mut sql = cluster.sql()?;
+    wait_until(
+        &mut sql,
+        "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'",
+    )?;
+    sql.run("COMMIT PREPARED 'p'")?;
+    build.join().expect("the builder panicked")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
+}
+
+/// No autovacuum takes an id or changes a page.
+fn with_quiet_items() -> Result<(Cluster, Sql)> {
+    let (cluster, _) = with_items(10)?;
+    restart_with(&cluster, "autovacuum = off")?;
+    cluster.wait_for_green()?;
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    Ok((cluster, sql))
+}
+
+fn expect_equal_counts(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
+    let count = wait_for("a search", || cluster.http(0).get("/items/_count")?.ok())?;
+    assert_eq!(count["count"].to_string(), sql.value("SELECT count(*) FROM items")?);
+    Ok(())
+}
+
+fn expect_refusal(reason: &str, change: fn(&mut Sql) -> Result<()>) -> Result<()> {
+    let (cluster, _) = with_quiet_items()?;
+    start_copy(&cluster, change)?;
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    assert_fails(create_index(&mut sql), "XX001", reason);
+    Ok(())
+}
+
+/// Returns a copy whose table has a delete of three rows, a session, and an open transaction that
+/// has been given that delete's id.
+fn with_reused_id() -> Result<(Cluster, Sql, Sql)> {
+    let (cluster, _) = with_quiet_items()?;
+    let xid = start_copy(&cluster, |sql| commit(sql, "DELETE FROM items WHERE id <= 3"))?;
+    let mut sql = cluster.sql()?;
+    let mut owner = cluster.sql()?;
+    for session in [&mut sql, &mut owner] {
+        session.run("SET snapdex.timeout = '100s'")?;
+    }
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid)?;
+    owner.run("BEGIN")?;
+    assert_eq!(owner.value("SELECT txid_current()")?, xid.to_string());
+    cluster.wait_for_green()?;
+    Ok((cluster, sql, owner))
+}
+
+/// Replaces the server with a copy in which only the file of `items` has `change`.
+fn start_copy<T>(cluster: &Cluster, change: impl FnOnce(&mut Sql) -> Result<T>) -> Result<T> {
+    let data = cluster.process("store-1")?.dir.join("data");
+    let copy = data.with_file_name("copy");
+    let mut sql = cluster.sql()?;
+    sql.run("SET snapdex.timeout = '100s'")?;
+    sql.run("CHECKPOINT")?;
+    cluster.pause("store-1")?;
+    printed(Command::new("cp").arg("-a").args([&data, &copy]).output()?)?;
+    cluster.resume("store-1")?;
+
+    let now: u64 = sql.value("SELECT txid_current()")?.parse()?;
+    use_ids_before(&mut sql, now + XID_GAP)?;
+    let outcome = change(&mut sql)?;
+    sql.run("CHECKPOINT")?;
+    let table = sql.value("SELECT pg_relation_filepath('items')")?;
+    cluster.kill("store-1")?;
+
+    fs::copy(data.join(&table), copy.join(&table))?;
+    fs::remove_dir_all(&data)?;
+    fs::rename(&copy, &data)?;
+    cluster.restart("store-1")?;
+    Ok(outcome)
+}
+
+/// Runs a statement in a transaction of its own, and returns its id.
+fn commit(sql: &mut Sql, statement: &str) -> Result<u64> {
+    sql.run(&format!("BEGIN; {statement}"))?;
+    let xid = sql.value("SELECT txid_current()")?.parse()?;
+    sql.run("COMMIT")?;
+    Ok(xid)
+}
+
+/// Commits empty transactions until the next will get `xid`, or a later id.
+fn use_ids_before(sql: &mut Sql, xid: u64) -> Result<()> {
+    sql.run(&format!("DO $$ BEGIN WHILE txid_current() + 1 < {xid} LOOP COMMIT; END LOOP; END $$"))
+        .map(drop)
+}
