@@ -15,6 +15,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)
 - [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
+- [A store that had once been started on a copy made the loss of the other two look like a restore](moved-store-made-a-loss-a-restore.md)
 - [One wrong bit in the newest file of moved entries dropped them in silence](moved-entries-dropped-in-silence.md)
 - [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
 - [A node that survived SIGTERM saved no more bookmarks, and one that ended could spoil an emptied folder](sigterm-left-a-node-without-bookmarks.md)

@@ -480,7 +480,10 @@ impl Member {
         }
         let first_valid_round = self.rejoin.first_valid_round();
         update(&mut self.rejoin);
-        self.provenance.went_back |= self.rejoin.is_restored();
+        if self.rejoin.is_restored() {
+            self.provenance.went_back = true;
+            self.sessions.note_restore();
+        }
         if self.rejoin.first_valid_round().is_some_and(|now| Some(now) != first_valid_round) {
             self.ask();
         }

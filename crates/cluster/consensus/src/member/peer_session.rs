@@ -47,6 +47,8 @@ pub struct PeerSession {
     is_foreign: bool,
     /// The last challenge before this boot of the peer first asked for an attestation.
     pub asked_after: Option<Challenge>,
+    /// Whether this boot of the peer was running when every folder was found to be a copy.
+    pub shares_restore: bool,
 }
 
 /// What an envelope's nonces show.
@@ -102,6 +104,11 @@ impl PeerSessions {
         self.all.iter_mut().find(is_first).map(|it| it.asked_after = Some(last)).is_some()
     }
 
+    /// Records that the present boots of the peers are part of a restore.
+    pub fn note_restore(&mut self) {
+        self.all.iter_mut().for_each(|session| session.shares_restore = true);
+    }
+
     /// Judges the history that each peer last showed again.
     pub fn compare(&mut self, is_foreign: impl Fn(&History) -> bool) {
         for session in &mut self.all {
@@ -133,6 +140,7 @@ impl PeerSession {
             history: None,
             is_foreign: false,
             asked_after: None,
+            shares_restore: false,
         }
     }
 

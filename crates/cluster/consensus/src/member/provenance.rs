@@ -8,6 +8,8 @@
 //! A backup that is copied over a folder changes its id too (see `folder_id.rs`). But a file system
 //! that is rolled back to a snapshot keeps its folders' ids, and shows nothing.
 
+use snapdex_protocol::MemberId;
+
 use super::Member;
 use super::log::{GroupLog, LogProvenance, StoredHardState, StoredLog};
 use super::rejoin::GuardedLog;
@@ -52,12 +54,16 @@ impl OwnProvenance {
 }
 
 impl Member {
-    pub(super) fn log_condition(&self) -> LogCondition {
+    /// What this member tells `peer` of its log. Once it has recovered it is a copy only to those
+    /// that were restored with it. A peer that has started since may have lost commits that were
+    /// made without this member.
+    pub(super) fn log_condition(&self, peer: MemberId) -> LogCondition {
         let OwnProvenance { at_start, last_at_start, .. } = self.provenance;
         let is_unchanged = self.raft.raft_log.last_index() == last_at_start;
+        let shares_restore = self.sessions.get(peer).is_some_and(|session| session.shares_restore);
         match at_start {
             _ if !self.rejoin.is_recovered() => at_start,
-            LogCondition::Copied if is_unchanged => LogCondition::Restored,
+            LogCondition::Copied if is_unchanged && shares_restore => LogCondition::Restored,
             _ => LogCondition::Whole,
         }
     }

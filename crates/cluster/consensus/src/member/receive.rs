@@ -119,7 +119,7 @@ impl Member {
             is_voter,
             known_membership,
             promise: self.pairing.held_from(to).cloned(),
-            condition: self.log_condition(),
+            condition: self.log_condition(to),
             is_abstaining: self.is_abstaining,
             attestation: self.attestation_for(to),
         };

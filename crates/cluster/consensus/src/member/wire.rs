@@ -154,7 +154,8 @@ pub enum LogCondition {
     Lost,
     /// Its folder is a copy, such as a backup, and it has not recovered since.
     Copied,
-    /// It has recovered on a copy, and its log is still as it was copied.
+    /// It has recovered in a restore of which the boot that asks is part, and its log is still as it
+    /// was copied.
     Restored,
 }
 

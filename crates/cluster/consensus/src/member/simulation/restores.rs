@@ -295,6 +295,41 @@ fn copies_of_every_disk_are_a_restore() {
     all_wait(&mut world, &[B, C], RejoinObstacle::MajorityLost);
 }
 
+/// A and B commit while C is cut off, and then come back with copies from before that.
+fn lose_a_commit_behind_the_third(world: &mut SimulatedGroup, before: &GroupBackup) {
+    let older = [A, B].map(|at| world.disk(at).copied());
+    split(world, &[&[A, B]]);
+    world.commit();
+    [A, B].iter().for_each(|&at| world.restart_with(at, older[at].clone()));
+    world.checker.restore(&before.checker);
+    world.network = Box::new(|_| PacketFate::Arrives);
+    all_wait(world, &[A, B], RejoinObstacle::MajorityLost);
+}
+
+#[test]
+fn a_copy_that_has_caught_up_does_not_make_a_later_loss_a_restore() {
+    let mut world = stores();
+    world.run(1);
+    world.restart_with(C, world.disk(C).copied());
+    world.run_until(|world| world.is_voting(C));
+    let before = world.back_up();
+    lose_a_commit_behind_the_third(&mut world, &before);
+}
+
+#[test]
+fn a_member_that_has_heard_nothing_since_a_restore_does_not_make_a_later_loss_another() {
+    let mut world = stores();
+    world.run(1);
+    let before = world.back_up();
+    world.restore(&before);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => PacketFate::Lost,
+        None => PacketFate::Arrives,
+    });
+    world.run_until(|world| (0..3).all(|at| world.is_voting(at)));
+    lose_a_commit_behind_the_third(&mut world, &before);
+}
+
 #[test]
 fn a_member_says_when_its_checkpoint_is_from_before_its_log_begins() {
     let mut world = settled(3);
