@@ -145,6 +145,95 @@ fn a_rollback_in_place_across_incarnations_stops_commits_until_it_is_accepted() 
 }
 
 #[test]
+fn the_latest_folder_of_one_store_undoes_a_rollback_of_two() -> Result<()> {
+    let cluster = start()?;
+    roll_back_two_and_keep_their_latest(&cluster)?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)?;
+
+    // The others know of the loss only once they have replayed their logs.
+    restart(&cluster, &STORES, |name| match name {
+        "store-1" => move_latest_back(&cluster, name),
+        _ => Ok(()),
+    })?;
+    accept_loss(&cluster)?;
+    ensure!(!cluster.process("store-1")?.dir.join("abandoned").exists());
+    insert(&cluster, 10)?;
+    expect_keys_after_failovers(&cluster, "2,10")
+}
+
+#[test]
+fn a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_back() -> Result<()> {
+    let cluster = start()?;
+    roll_back_two_and_keep_their_latest(&cluster)?;
+    restart(&cluster, &["store-1"], |name| move_latest_back(&cluster, name))?;
+    let dir = &cluster.process("store-1")?.dir;
+    wait_for("the files to be set aside", || Ok(dir.join("abandoned/1").metadata()?))?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)?;
+    ensure!(cluster.http(0).get("/_cluster/health")?.json()?.to_string().contains("abandoned/"));
+
+    restart(&cluster, &["store-1"], |_| {
+        fs::remove_dir_all(dir.join("log"))?;
+        let move_back = |file| fs::rename(dir.join("abandoned/1").join(file), dir.join(file));
+        Ok(["log", "checkpoint"].into_iter().try_for_each(move_back)?)
+    })?;
+    accept_loss(&cluster)?;
+    expect_keys(&cluster, "2")
+}
+
+#[test]
+fn an_operator_chooses_between_a_latest_folder_and_commits_since_the_rollback() -> Result<()> {
+    let cluster = start()?;
+    roll_back_two_and_keep_their_latest(&cluster)?;
+    insert(&cluster, 3)?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)?;
+    restart(&cluster, &["store-1"], |name| move_latest_back(&cluster, name))?;
+    wait_for("the store to say what it may have", || {
+        let health = cluster.http(0).get("/_cluster/health")?.json()?.to_string();
+        ensure!(health.contains("Waiting: store-1. Its folder may have the commits"), "{health}");
+        Ok(())
+    })?;
+    let refusal = String::from_utf8(cluster.command(&["accept-loss"])?.stderr)?;
+    ensure!(refusal.contains("would give up the log of store-1"), "{refusal}");
+    expect_keys(&cluster, "3")?;
+
+    restart(&cluster, &STORES[1..], |name| cluster.wipe(name))?;
+    accept_loss(&cluster)?;
+    expect_keys(&cluster, "2")
+}
+
+/// Loses the key 2, which only two stores had, by rolling them back. The node that has seen it is
+/// left down.
+fn roll_back_two_and_keep_their_latest(cluster: &Cluster) -> Result<()> {
+    restart(cluster, &STORES, |name| take_snapshot(cluster, name))?;
+    expect_keys(cluster, "")?;
+    leave_the_third_behind(cluster)?;
+    stop_node_with_bookmark(cluster)?;
+    restart(cluster, &STORES[..2], |name| {
+        let dir = &cluster.process(name)?.dir;
+        fs::rename(dir, cluster.dir().join(format!("{name}.latest")))?;
+        Ok(fs::rename(cluster.dir().join(format!("{name}.snapshot")), dir)?)
+    })?;
+    cluster.restart("store-3")?;
+
+    // Without its evidence, the node can tell when every store has followed the new leader.
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    let evidence = fs::read(&bookmark)?;
+    fs::remove_file(&bookmark)?;
+    cluster.restart("node-1")?;
+    cluster.wait_for_green()?;
+    cluster.kill("node-1")?;
+    Ok(fs::write(bookmark, evidence)?)
+}
+
+fn move_latest_back(cluster: &Cluster, name: &str) -> Result<()> {
+    cluster.wipe(name)?;
+    Ok(fs::rename(cluster.dir().join(format!("{name}.latest")), &cluster.process(name)?.dir)?)
+}
+
+#[test]
 fn a_node_that_restarts_still_shows_a_rollback_of_a_table_without_an_index() -> Result<()> {
     let cluster = Cluster::options().stores(1).nodes(1).start()?;
     cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
@@ -434,7 +523,9 @@ fn accept_loss(cluster: &Cluster) -> Result<()> {
         let health = cluster.http(0).get("/_cluster/health")?.json()?;
         let problems = health["problems"].as_array().cloned().unwrap_or_default();
         let is_reported = problems.iter().any(|problem| {
-            problem["kind"] == "history" && problem["members"] == serde_json::json!(STORES)
+            problem["kind"] == "history"
+                && problem["members"] == serde_json::json!(STORES)
+                && problem["message"].to_string().contains("snapdex accept-loss")
         });
         ensure!(health["status"] == "red" && is_reported, "{health}");
         Ok(())

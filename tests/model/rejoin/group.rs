@@ -81,6 +81,8 @@ pub enum Action {
     Restore(usize),
     PutBack(usize),
     GiveWay(usize),
+    /// It lacks commits, and gives way to a log that may have them.
+    Yield(usize),
 }
 
 impl Action {
@@ -90,7 +92,7 @@ impl Action {
             Stand(at) | Win(at) | Propose(at) | Commit(at) | Delete(at) => [at; 2],
             Restart(at, _) | RollBack(at, _) | DropPromise(at) => [at; 2],
             RollBackToPromise(at, ..) | Vouch(at) => [at; 2],
-            Restore(at) | PutBack(at) | GiveWay(at) => [at; 2],
+            Restore(at) | PutBack(at) | GiveWay(at) | Yield(at) => [at; 2],
             BreakPromise(at) | Attest(at) | TimeOut(at, _) => [at; 2],
             AskVote(at, peer) | Recount(at, peer) | Replicate(at, peer) => [at, peer],
             AddLearner(at, peer) | Promote(at, peer) | Remove(at, peer) => [at, peer],
@@ -154,6 +156,12 @@ impl Group {
             .iter()
             .filter(|m| matches!(m.part, RaftRole::Leader { .. }) && m.term >= *term);
         !self.has_forked && later.all(|leader| leader.log.starts_with(log))
+    }
+
+    pub fn keeps_latest_log(&self, scope: &ModelBounds) -> bool {
+        !scope.lacks_commits
+            || self.restore != RestoreStage::PutBack
+            || self.members.iter().any(has_missing_commits)
     }
 
     pub fn has_one_leader_a_term(&self, scope: &ModelBounds) -> bool {
@@ -233,8 +241,26 @@ impl Group {
             RestoreStage::PutBack => {}
         }
         let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
+        let is_sound =
+            |peer: usize| !scope.lacks_commits || has_missing_commits(&self.members[peer]);
+        let supersedes = |peer: usize| {
+            let acknowledged = member.log.iter().zip(&self.committed.0).take_while(|(a, b)| a == b);
+            let needed = match scope.has(ProtocolSafeguard::NeededEntries) {
+                true => through_last_proposal(&member.log[..acknowledged.count()]).len(),
+                false => 0,
+            };
+            is_sound(peer)
+                && histories[peer].conflicts_with(&histories[at])
+                && histories[peer].shares_entry(&histories[at], needed as u64)
+        };
+        if !is_sound(at) && (0..histories.len()).any(supersedes) {
+            actions.push(Action::Yield(at));
+        }
         let outvotes = |deciding: MemberSet| {
-            let peers = Vec::from_iter(deciding.iter().map(|peer| &histories[peer]));
+            let counts = |&peer: &usize| {
+                is_sound(peer) || !scope.has(ProtocolSafeguard::SoundHistoriesDecide)
+            };
+            let peers = Vec::from_iter(deciding.iter().filter(counts).map(|peer| &histories[peer]));
             rejoin_rule::is_outvoted(&histories[at], &peers, deciding.len())
         };
         if scope.has(ProtocolSafeguard::ComparingHistories)
@@ -568,6 +594,12 @@ impl Group {
                 self.restart(scope, at, log.len());
             }
             Action::GiveWay(at) => self.lose(scope, at, 0, founding(scope)),
+            Action::Yield(at) => {
+                // With the disk that was put back, two of three have now given up the new history,
+                // so its terms may be used again.
+                self.led = MemberSet::of([1]);
+                self.lose(scope, at, 0, founding(scope));
+            }
         }
         if self.untouched < scope.voters.into() && action.members().contains(&self.untouched) {
             self.untouched += 1;
@@ -690,6 +722,7 @@ impl Group {
         // Acknowledgements of what is committed can do no more.
         matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
         leader.commit = index;
+        let leader = &self.members[at];
         let log = &leader.log[..index];
         // A disk that extends the backup may still win while no proposal has been committed since.
         if scope.is_restored && log[index - 2].term != leader.term {
@@ -698,6 +731,13 @@ impl Group {
         // What commits on a forgotten acknowledgement after the witness has spoken may be lost. The
         // database then finds that the shard lacks it, and sends it again.
         if is_late {
+            return;
+        }
+        // A store acknowledges only what a majority has saved as committed, which one that has given
+        // way cannot do.
+        let savers =
+            MemberSet::of(voters.iter().filter(|&peer| self.members[peer].log.starts_with(log)));
+        if scope.lacks_commits && !savers.is_majority_of(voters) {
             return;
         }
         let known = &self.committed.0;
@@ -738,6 +778,11 @@ impl Group {
             }
         }
     }
+}
+
+/// Whether its log has a term from after the first state and before the restore.
+fn has_missing_commits(member: &Member) -> bool {
+    member.log.iter().any(|entry| entry.term > 1 && entry.nonce == 0)
 }
 
 /// A proposal's entry repeats the term and the membership of the entry before it.

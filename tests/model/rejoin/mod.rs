@@ -8,6 +8,8 @@
 //! The whole group may also be restored to its first state, after which one member may be given the disk that
 //! it had before that. Members then compare their logs with the real `History`. A follower in the model knows
 //! of no commit but those of memberships, which is the worst that a lazily saved commit index can do.
+//! If the restore was a rollback, the new history knows that it lacks commits, and may give way to that disk.
+//! The operator then accepts the loss at once.
 //!
 //! A group may have a witness, which relies on every committed proposal. A member may then leave out any
 //! of its peers as silent, and break its pairing promises, at any time. A peer of another history is always silent.
@@ -30,6 +32,7 @@ use self::group::{Action, Group};
 
 const KEPT: &str = "a committed entry is in every later leader's log";
 const ONE_LEADER: &str = "a term has one leader";
+const LATEST_KEPT: &str = "the log that has the missing commits is not given up";
 const NO_CONFLICT: &str = "logs of one history do not conflict";
 
 /// What bounds the histories.
@@ -61,6 +64,8 @@ pub struct ModelBounds {
     compares: bool,
     /// Whether the group is restored once. The new history has as many terms and proposals again.
     is_restored: bool,
+    /// Whether the new history has found that it lacks commits, by the time the disk is put back.
+    lacks_commits: bool,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<ProtocolSafeguard>,
@@ -123,6 +128,10 @@ pub enum ProtocolSafeguard {
     TermNonces,
     /// A leader proposes nothing until the first entry of its term is committed.
     FirstEntryCommitted,
+    /// A history that lacks commits outvotes nobody.
+    SoundHistoriesDecide,
+    /// It gives way only to a log that has the proposals which it has acknowledged.
+    NeededEntries,
 }
 
 impl ModelBounds {
@@ -172,6 +181,7 @@ impl Model for ModelBounds {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEPT, |scope, group: &Group| group.keeps_what_is_committed(scope)),
+            Property::always(LATEST_KEPT, |scope, group: &Group| group.keeps_latest_log(scope)),
             Property::always(ONE_LEADER, |scope, group: &Group| group.has_one_leader_a_term(scope)),
             Property::always(NO_CONFLICT, |scope, group: &Group| !group.has_false_conflict(scope)),
             Property::sometimes("it recovers from every fault", |scope, group: &Group| {

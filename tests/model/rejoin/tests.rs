@@ -12,7 +12,7 @@
 use super::ProtocolSafeguard::*;
 use super::group::Action::{self, *};
 use super::member::MemberSet;
-use super::{KEPT, ModelBounds, NO_CONFLICT, ONE_LEADER};
+use super::{KEPT, LATEST_KEPT, ModelBounds, NO_CONFLICT, ONE_LEADER};
 use crate::{breaks, holds};
 
 const NOBODY: MemberSet = MemberSet::EMPTY;
@@ -254,6 +254,10 @@ fn a_restore(is_ahead: bool) -> ModelBounds {
     const AHEAD: &[Action] = &[Stand(1), Stand(1), AskVote(1, 0), Win(1), Restore(1)];
     let opening = if is_ahead { AHEAD } else { LEVEL };
     ModelBounds { terms: 4, losses: 0, compares: true, is_restored: true, opening, ..three() }
+}
+
+fn a_rollback() -> ModelBounds {
+    ModelBounds { terms: 3, lacks_commits: true, ..a_restore(false) }
 }
 
 /// After a restore, 0 and 1 commit without 2, whose log then agrees with both histories.
@@ -539,6 +543,11 @@ fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
 }
 
 #[test]
+fn nor_does_a_rolled_back_group_that_meets_its_latest_disk() {
+    holds(a_rollback());
+}
+
+#[test]
 fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_forgotten_proposal());
     holds(a_broken_promise());
@@ -584,6 +593,8 @@ fn every_guard_is_needed() {
         (a_restore(true), ComparingHistories, KEPT),
         (ModelBounds { terms: 3, ..a_restore(false) }, TermNonces, KEPT),
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
+        (a_rollback(), SoundHistoriesDecide, LATEST_KEPT),
+        (a_rollback(), NeededEntries, KEPT),
     ] {
         breaks(scope.without(guard), promise);
     }

@@ -34,7 +34,7 @@ use crate::member::{
     Attestation, CheckpointOrigin, CheckpointRequest, InstallWaiter, LogId, Member,
     MessageEnvelope, Proposal, ReadIndexWaiter, TICK_MS,
 };
-use crate::types::{Challenge, Entry, GroupId, Progress, Status};
+use crate::types::{Challenge, Completeness, Entry, GroupId, Progress, Status};
 
 const TICK: Duration = Duration::from_millis(TICK_MS);
 const MAX_INPUTS_PER_TURN: usize = 4096;
@@ -93,6 +93,7 @@ pub enum RaftGroupCommand {
     RestartAfter { origin: CheckpointOrigin, epoch: u64 },
     Abstain(bool),
     AcceptLoss,
+    SetCompleteness(Completeness),
     Challenge(oneshot::Sender<Challenge>),
     ReadAfter(u64, oneshot::Sender<Option<(LogId, Vec<Entry>)>>),
     Attest(Challenge, Attestation),
@@ -195,6 +196,7 @@ impl RunningMember {
             }
             RaftGroupCommand::Abstain(is_abstaining) => self.member.abstain(is_abstaining),
             RaftGroupCommand::AcceptLoss => self.member.accept_loss(),
+            RaftGroupCommand::SetCompleteness(it) => self.member.set_completeness(it),
             RaftGroupCommand::Challenge(reply) => _ = reply.send(self.member.challenge()),
             RaftGroupCommand::ReadAfter(index, reply) => {
                 drop(reply.send(self.member.read_after(index)))

@@ -12,7 +12,8 @@ use crate::driver::{DriverInbox, GroupJoinId, RaftGroupCommand};
 use crate::events::{Event, EventReceiver};
 use crate::member::{Attestation, CheckpointOrigin, LogId, Proposal};
 use crate::types::{
-    Challenge, Entry, Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex, Status,
+    Challenge, Completeness, Entry, Error, GroupId, NotLeader, Progress, ProposeError, ReadIndex,
+    Status,
 };
 
 /// This process's member of a group.
@@ -100,6 +101,12 @@ impl Group {
     /// effect unless the member is waiting for that decision.
     pub fn accept_loss(&self) {
         self.inbox.call(self.join_id, RaftGroupCommand::AcceptLoss);
+    }
+
+    /// Says whether the caller's state has lost commits. In a group whose data cannot be recomputed,
+    /// no peer gives way to this member's history until the caller has said that it has not.
+    pub fn set_completeness(&self, completeness: Completeness) {
+        self.inbox.call(self.join_id, RaftGroupCommand::SetCompleteness(completeness));
     }
 
     /// Resolves once an attestation is needed. The caller then asks the witness, and calls

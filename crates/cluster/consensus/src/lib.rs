@@ -38,8 +38,8 @@ pub use group::{Events, Group};
 pub use log_store::LogFailure;
 pub use member::{CheckpointOrigin, Lineage};
 pub use types::{
-    Challenge, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress, ProposeError,
-    ReadIndex, StartMode, Status,
+    Challenge, Completeness, Entry, Error, GroupId, MemberProgress, NotLeader, Options, Progress,
+    ProposeError, ReadIndex, StartMode, Status,
 };
 
 /// The rejoin rule by itself, so that a model checker can run the real thing.

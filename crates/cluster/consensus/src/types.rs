@@ -114,6 +114,20 @@ pub struct Status {
     pub needs_attestation: bool,
 }
 
+/// Whether the state of a caller whose data cannot be recomputed is known to have lost commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completeness {
+    /// It knows of no loss, or an operator has accepted it.
+    Complete,
+    /// It has lost commits, and takes no more.
+    LacksCommits {
+        /// The last entry that it has applied.
+        applied: u64,
+        /// The last of those that must not be given up, or 0.
+        needed: u64,
+    },
+}
+
 /// Marks the moment after which the witness must be asked, for one attestation.
 #[derive(Clone, Copy, Debug)]
 pub struct Challenge {

@@ -60,6 +60,7 @@ fn waiting_stores(status: &ClusterStatus) -> impl Iterator<Item = ClusterProblem
     // Health is red anyway if a rival history leaves the database without a leader.
     let obstacles = [
         (RejoinObstacle::MajorityLost, Health::Red),
+        (RejoinObstacle::MayHoldMissingCommits, Health::Red),
         (RejoinObstacle::CommitsMissing, Health::Red),
         (RejoinObstacle::RivalHistories, Health::Yellow),
     ];

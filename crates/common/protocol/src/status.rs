@@ -309,6 +309,8 @@ pub enum RejoinObstacle {
     MajorityLost,
     /// It leads the stores, and refuses commits, because a node has seen commits that they lack.
     CommitsMissing,
+    /// Its log is of another history than that of stores which lack commits, and may have those.
+    MayHoldMissingCommits,
 }
 
 impl RejoinObstacle {
@@ -327,12 +329,22 @@ impl RejoinObstacle {
             Self::MajorityLost => {
                 "Most of the stores have come back with empty folders or copies, so acknowledged \
                  commits may have been lost, and the database is stopped. Put back their latest \
-                 folders if you have them. Otherwise run `snapdex accept-loss`."
+                 folders if you have them. To go on from the most advanced log that they have \
+                 now, run `snapdex accept-loss`."
             }
             Self::CommitsMissing => {
                 "A node has seen commits that the stores no longer have, so their folders have gone \
-                 back in time, and the database takes no commits. Put back their latest folders if \
-                 you have them. Otherwise run `snapdex accept-loss`."
+                 back in time, and the database takes no commits. Put back the latest folder of \
+                 any store if you have it. A store that was given it before the loss was found has \
+                 set its log and checkpoint aside in abandoned/: stop it, and move those back. \
+                 Otherwise run `snapdex accept-loss`."
+            }
+            Self::MayHoldMissingCommits => {
+                "Its folder may have the commits that the other stores have lost, and is kept as it \
+                 is. They give way to it within seconds, unless they have commits that it lacks. \
+                 Then the two histories cannot be merged. To go on from this folder, stop the other \
+                 stores, move their folders away, and start them with empty ones. To give it up, do \
+                 that to this store instead. Either way, then run `snapdex accept-loss`."
             }
         }
     }

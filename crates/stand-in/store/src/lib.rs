@@ -155,8 +155,9 @@ async fn serve(
         error = superseded::wait(folder.path(), cluster, member) => Err(error),
         () = group.found_foreign() => {
             tracing::error!(
-                "this store's files are of another history than the other stores', such as one \
-                 from before a restore; it starts again without them, and copies a peer"
+                "this store's files are of another history than the one that goes on: they are \
+                 from before a restore, say, or lack commits that another store has; it starts \
+                 again without them, and copies a peer"
             );
             abandoned::set_aside_at_next_start(folder.path())?;
             Ok(())

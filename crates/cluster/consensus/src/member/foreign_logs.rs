@@ -11,7 +11,7 @@
 //!
 //! A member that a majority of the voters contradicts is *foreign*. It stops for good, and its caller
 //! starts it again with nothing, which the rejoin rule allows for a minority. Without such a majority,
-//! neither side gives way.
+//! neither side gives way. A history that has lost commits does not count (see `missing_commits.rs`).
 
 use raft::StateRole;
 use snapdex_planted_bugs::Bug;
@@ -21,7 +21,7 @@ use snapdex_protocol::status::RejoinObstacle;
 use super::Member;
 use super::history::{self, History, Lineage, TermStart};
 use super::rejoin::SILENCE_TICKS;
-use super::wire::{Greeting, MessageBody, RaftMessage};
+use super::wire::{Greeting, HistoryStanding, MessageBody, RaftMessage};
 
 /// What a comparison depends on, of a member's own log. Entries that only lengthen a term whose
 /// first entry is known to be committed change nothing.
@@ -64,7 +64,8 @@ impl Member {
         // With a witness, the peer may have broken its promise, and gone on without this member.
         let is_current = !self.options.has_witness || self.attestation_for(to).is_some();
         let promised = self.pairing.promised_history(to).filter(|_| is_current).cloned();
-        let greeting = Greeting { history: self.history(), promised };
+        let greeting =
+            Greeting { history: self.history(), promised, standing: self.history_standing() };
         self.send(to, MessageBody::Hello { wants_reply, greeting: greeting.into() });
     }
 
@@ -95,16 +96,17 @@ impl Member {
         if greeting.history.is_well_formed() {
             let own = self.history();
             let is_foreign = conflict(&own, &greeting.history);
-            self.sessions.greeted(peer, greeting.history.clone(), is_foreign);
+            self.sessions.greeted(peer, greeting, is_foreign);
             if is_foreign && self.options.has_witness && self.pairing.held_from(peer).is_some() {
                 self.note_attestation_request(peer);
             }
             // A partner that holds the promise of our earlier boot was in a majority with that boot.
             // Its own log may end before the fork, so the log of that boot is compared too.
             let promised = greeting.promised.as_ref().filter(|_| self.rejoin.min_term().is_none());
-            let is_by_partner =
-                promised.is_some_and(|it| is_foreign || it.is_well_formed() && conflict(&own, it));
-            if is_by_partner || is_foreign && self.is_outvoted(&own) {
+            let is_by_partner = greeting.standing == HistoryStanding::Sound
+                && promised
+                    .is_some_and(|it| is_foreign || it.is_well_formed() && conflict(&own, it));
+            if is_by_partner || is_foreign && self.is_outvoted(&own) || self.is_ready_to_yield() {
                 self.is_foreign = true;
                 self.step_down();
             }
@@ -136,6 +138,8 @@ impl Member {
             Some(RejoinObstacle::Foreign)
         } else if self.leader().is_some() {
             None
+        } else if self.may_hold_missing_commits() {
+            Some(RejoinObstacle::MayHoldMissingCommits)
         } else if self.has_foreign_peer() {
             Some(RejoinObstacle::RivalHistories)
         } else {
@@ -214,7 +218,8 @@ impl Member {
         let members = self.deciding_members();
         let sessions = members.iter().filter_map(|&member| self.sessions.get(member));
         let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
-        let histories: Vec<_> = heard.filter_map(|session| session.history()).collect();
+        let sound = heard.filter(|session| session.standing() == HistoryStanding::Sound);
+        let histories: Vec<_> = sound.filter_map(|session| session.history()).collect();
         history::is_outvoted(own, &histories, members.len())
     }
 }

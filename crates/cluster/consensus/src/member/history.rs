@@ -172,6 +172,13 @@ impl History {
         }
     }
 
+    /// Whether both logs are known to have the same entries up to `index`.
+    pub fn shares_entry(&self, other: &History, index: u64) -> bool {
+        let start = self.lineage.start_of(index);
+        index <= self.last.index.min(other.last.index)
+            && (index == 0 || start.is_some() && start == other.lineage.start_of(index))
+    }
+
     /// Whether an honest member could show it.
     pub(super) fn is_well_formed(&self) -> bool {
         self.last.fits(MAX_NUMBER) && self.commit <= self.last.index && self.lineage.fits(self.last)

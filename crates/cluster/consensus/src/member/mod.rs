@@ -21,6 +21,7 @@ mod leader;
 mod leader_transfer;
 mod log;
 mod membership;
+mod missing_commits;
 mod partner_promises;
 mod peer_session;
 mod provenance;
@@ -64,7 +65,7 @@ pub use self::wire::{
 };
 use self::wire::{MessageBody, RaftMessage};
 use self::witness::Attestations;
-use crate::types::{Options, Progress, StartMode, Status};
+use crate::types::{Completeness, Options, Progress, StartMode, Status};
 
 /// How often [`Member::tick`] is to be called.
 pub const TICK_MS: u64 = 50;
@@ -115,6 +116,8 @@ pub struct Member {
     pairing: PartnerPromises,
     attestations: Attestations,
     provenance: OwnProvenance,
+    /// It is `None` until a caller whose data cannot be recomputed has said.
+    completeness: Option<Completeness>,
     /// Whether its log or its checkpoint has turned out to be of another history.
     is_foreign: bool,
     compared: ComparedLog,
@@ -204,6 +207,7 @@ impl Member {
             rejoin,
             pairing: PartnerPromises::default(),
             attestations: Attestations::new(boot),
+            completeness: (!provenance.is_guarded()).then_some(Completeness::Complete),
             provenance,
             is_foreign,
             compared: ComparedLog::default(),

@@ -16,7 +16,7 @@
 use snapdex_protocol::MemberId;
 
 use super::history::History;
-use super::wire::{BootNonce, MessageBody, MessageEnvelope};
+use super::wire::{BootNonce, Greeting, HistoryStanding, MessageBody, MessageEnvelope};
 use crate::types::Challenge;
 
 /// Unknown peers are ignored while there are this many sessions.
@@ -43,7 +43,8 @@ pub struct PeerSession {
     pub silent_ticks: u32,
     /// The history in its last `Hello`.
     history: Option<History>,
-    /// Whether that conflicts with this member's.
+    standing: HistoryStanding,
+    /// Whether that history conflicts with this member's.
     is_foreign: bool,
     /// The last challenge before this boot of the peer first asked for an attestation.
     pub asked_after: Option<Challenge>,
@@ -92,9 +93,11 @@ impl PeerSessions {
     }
 
     /// Records the history that `peer` has shown.
-    pub fn greeted(&mut self, peer: MemberId, history: History, is_foreign: bool) {
+    pub fn greeted(&mut self, peer: MemberId, greeting: &Greeting, is_foreign: bool) {
         if let Some(session) = self.all.iter_mut().find(|session| session.peer == peer) {
-            (session.history, session.is_foreign) = (Some(history), is_foreign);
+            session.history = Some(greeting.history.clone());
+            session.standing = greeting.standing;
+            session.is_foreign = is_foreign;
         }
     }
 
@@ -138,6 +141,7 @@ impl PeerSession {
             voting: false,
             silent_ticks: 0,
             history: None,
+            standing: HistoryStanding::Unknown,
             is_foreign: false,
             asked_after: None,
             shares_restore: false,
@@ -151,6 +155,10 @@ impl PeerSession {
 
     pub fn history(&self) -> Option<&History> {
         self.history.as_ref()
+    }
+
+    pub fn standing(&self) -> HistoryStanding {
+        self.standing
     }
 
     pub fn is_foreign(&self) -> bool {

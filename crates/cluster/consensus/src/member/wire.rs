@@ -101,6 +101,19 @@ pub struct Greeting {
     /// If the sender holds a pairing promise from the receiver, the history that came with it. In a
     /// group that has a witness, the sender must also have attested.
     pub promised: Option<History>,
+    pub standing: HistoryStanding,
+}
+
+/// Whether a member's history is known to have lost commits. See `missing_commits.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HistoryStanding {
+    /// Its caller is still replaying the log.
+    Unknown,
+    /// It is not, so it counts against other histories.
+    Sound,
+    LacksCommits,
+    /// It lacks commits, and would lose nothing by giving way to a peer's log.
+    Superseded,
 }
 
 /// How good a leader a member would be.

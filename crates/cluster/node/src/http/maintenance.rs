@@ -99,12 +99,20 @@ fn is_every_group_led(
 }
 
 /// Lets the stores go on with the most advanced log that is left. It is refused unless they are
-/// waiting for that.
+/// waiting for that, and while it would make a store give up what may be the missing commits.
 pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> HandlerResult {
     call.expect_no_more()?;
     let network = &node.coordinator.network;
     let stores = node.discovery.cluster().stores;
     let reports = network.call_all(&stores, &GetStoreReport, TIMEOUT).await;
+    let obstacle = RejoinObstacle::MayHoldMissingCommits;
+    let holds_commits = |store: &&Member| {
+        reports.get(&store.id()).is_some_and(|report| report.group.obstacle == Some(obstacle))
+    };
+    if let Some(Member { name, .. }) = stores.iter().find(holds_commits) {
+        let advice = obstacle.advice_for_stores();
+        Err(ErrorKind::Invalid.because(format!("this would give up the log of {name}. {advice}")))?;
+    }
     let waits = |it| matches!(it, RejoinObstacle::MajorityLost | RejoinObstacle::CommitsMissing);
     if !reports.values().filter_map(|report| report.group.obstacle).any(waits) {
         Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;

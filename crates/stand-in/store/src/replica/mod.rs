@@ -18,7 +18,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use snapdex_consensus::{CheckpointImport, Consensus, Entry, Event, Events, Group, GroupId};
+use snapdex_consensus::{
+    CheckpointImport, Completeness, Consensus, Entry, Event, Events, Group, GroupId,
+};
 use snapdex_disk::{DamagedFile, DiskMonitor};
 use snapdex_protocol::{Cluster, Member, Network};
 use snapdex_runtime::priority::Priority;
@@ -66,6 +68,10 @@ struct LogApplier {
     /// Dropped to notify the caller that requested the checkpoint being written.
     requester: Option<oneshot::Sender<()>>,
     logged_lately_bytes: usize,
+    /// The commit index at the start. Until that is applied, a loss may have been noted further on.
+    replay_end: u64,
+    /// What the Raft group was last told.
+    completeness: Option<Completeness>,
 }
 
 impl StoreReplica {
@@ -87,6 +93,7 @@ impl StoreReplica {
         let (group, events) =
             consensus.join_irreplaceable(GROUP, &members, state.log_index(), state.lineage())?;
         group.checkpointed(state.log_index());
+        let replay_end = group.progress().await.commit;
 
         let (shrinking, requests) = mpsc::channel(1);
         let consensus = consensus.clone();
@@ -99,6 +106,8 @@ impl StoreReplica {
             writing: JoinSet::new(),
             requester: None,
             logged_lately_bytes: 0,
+            replay_end,
+            completeness: None,
         };
         let runtime = Handle::current();
         let (mut report, failure) = oneshot::channel();
@@ -137,6 +146,7 @@ impl LogApplier {
         let path = self.checkpoints.path();
         let mut scrubbing = std::pin::pin!(disk.scrub(vec![path.clone()]));
         loop {
+            self.report_completeness();
             tokio::select! {
                 found = &mut scrubbing => {
                     found.iter().for_each(|damage| self.repair(damage));
@@ -183,6 +193,14 @@ impl LogApplier {
             if self.checkpoints.is_due() {
                 self.start_checkpoint();
             }
+        }
+    }
+
+    fn report_completeness(&mut self) {
+        let StoreReplica { group, state, .. } = &self.replica;
+        let now = state.completeness();
+        if state.log_index() >= self.replay_end && self.completeness.replace(now) != Some(now) {
+            group.set_completeness(now);
         }
     }
 

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use snapdex_consensus::{Entry, Lineage};
+use snapdex_consensus::{Completeness, Entry, Lineage};
 use snapdex_link::{CommitFeed, CommitFeedImage, FeedTrim, Token};
 use snapdex_mvcc::{
     Commit, FeedEvent, FeedRecord, Generation, Horizon, Incarnation, IncarnationNonce,
@@ -185,6 +185,8 @@ pub struct ReplicatedState {
     lineage: Mutex<Lineage>,
     loss: Mutex<LossState>,
     pub ancestry: Mutex<Ancestry>,
+    /// The last entry with a commit or with the acceptance of a loss.
+    last_irreplaceable_entry: Mutex<u64>,
 }
 
 /// The state after one log entry. It can be written to a file while later entries are applied.
@@ -220,9 +222,17 @@ struct CheckpointMetadata {
     loss: LossState,
     ancestry: Ancestry,
     spare_ends: Vec<Option<Position>>,
+    /// An earlier release did not record it.
+    last_irreplaceable_entry: Option<u64>,
 }
 
 impl LogOperation {
+    /// Whether a log that has it must not be given up for one that lacks it.
+    fn is_irreplaceable(&self) -> bool {
+        use LogOperation::{AcceptLoss, Commit, CommitLarge, CommitLater};
+        matches!(self, Commit { .. } | CommitLater { .. } | CommitLarge { .. } | AcceptLoss { .. })
+    }
+
     /// Its approximate size in a log entry.
     pub fn size_bytes(&self) -> usize {
         64 + match self {
@@ -266,6 +276,14 @@ impl ReplicatedState {
         *self.loss.lock()
     }
 
+    pub fn completeness(&self) -> Completeness {
+        if !self.loss().are_commits_missing {
+            return Completeness::Complete;
+        }
+        let needed = *self.last_irreplaceable_entry.lock();
+        Completeness::LacksCommits { applied: self.log_index(), needed }
+    }
+
     pub fn lineage(&self) -> Lineage {
         self.lineage.lock().clone()
     }
@@ -293,6 +311,9 @@ impl ReplicatedState {
             [] => Vec::new(),
             _ => postcard::from_bytes(entry).context("it is not a list of operations")?,
         };
+        if operations.iter().any(LogOperation::is_irreplaceable) {
+            *self.last_irreplaceable_entry.lock() = log_index;
+        }
         let database = self.database();
         // The feed is extended first, so that it has always reached any snapshot that the tables
         // can give.
@@ -604,6 +625,7 @@ impl ReplicatedState {
             loss: self.loss(),
             ancestry: self.ancestry.lock().clone(),
             spare_ends,
+            last_irreplaceable_entry: Some(*self.last_irreplaceable_entry.lock()),
         };
         let database = self.database();
         let owner = Arc::<str>::from("checkpoint");
@@ -643,6 +665,8 @@ impl ReplicatedState {
         *self.lineage.lock() = metadata.lineage;
         *self.loss.lock() = metadata.loss;
         *self.ancestry.lock() = metadata.ancestry;
+        *self.last_irreplaceable_entry.lock() =
+            metadata.last_irreplaceable_entry.unwrap_or(metadata.log_index);
         *self.incarnation_start.lock() = metadata.incarnation_start;
         self.feed.restore(metadata.feed, metadata.incarnation_start.nonce);
         let replaced = std::mem::replace(&mut *self.database.write(), database);
@@ -692,7 +716,7 @@ impl LoadedCheckpoint {
         let (database, blobs) = Checkpoint::read(input)?;
         let (metadata, pieces) = blobs.split_first().context("the checkpoint has no metadata")?;
         // Older metadata ends as early as before the lineage, and zeros give the default values.
-        let metadata = [metadata, &[0; 8][..]].concat();
+        let metadata = [metadata, &[0; 9][..]].concat();
         Ok(LoadedCheckpoint {
             database,
             metadata: postcard::from_bytes(&metadata)?,

@@ -11,6 +11,7 @@ use snapdex_protocol::{MemberId, Membership};
 use crate::member::{
     CheckpointRequest, Lineage, LogReader, LogWrite, Member, MemberConfig, StoredLog,
 };
+use crate::types::Completeness;
 
 /// All that survives a crash.
 #[derive(Clone, Default)]
@@ -116,7 +117,8 @@ impl Machine {
             folder: is_irreplaceable.then_some(folder),
             ..setup
         };
-        let member = Member::new(setup, stored, Box::new(self.disk.clone())).unwrap();
+        let mut member = Member::new(setup, stored, Box::new(self.disk.clone())).unwrap();
+        member.set_completeness(Completeness::Complete);
         self.process = Some(Process {
             member,
             boot,

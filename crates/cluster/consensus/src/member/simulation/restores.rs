@@ -8,6 +8,7 @@ use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, sp
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
 use crate::member::CheckpointOrigin;
 use crate::member::wire::{LogId, MessageBody};
+use crate::types::Completeness;
 
 /// A quiet group of three that joins as the stores do.
 fn stores() -> SimulatedGroup {
@@ -328,6 +329,72 @@ fn a_member_that_has_heard_nothing_since_a_restore_does_not_make_a_later_loss_an
     });
     world.run_until(|world| (0..3).all(|at| world.is_voting(at)));
     lose_a_commit_behind_the_third(&mut world, &before);
+}
+
+/// A group that has been rolled back in place, and has committed since. Returns it with the latest
+/// disk of A, and with the commit index at the time of the snapshots.
+fn rolled_back() -> (SimulatedGroup, Disk, u64) {
+    let mut world = stores();
+    world.run(1);
+    let backup = world.back_up();
+    let snapshots = [A, B, C].map(|at| world.disk(at));
+    work(&mut world, 1);
+    let latest = world.disk(A);
+    world.checker.restore(&backup.checker);
+    snapshots.into_iter().enumerate().for_each(|(at, disk)| world.restart_with(at, disk));
+    world.recover();
+    world.run(1);
+    world.suspects.insert(A);
+    (world, latest, backup.checker.commit())
+}
+
+fn find_loss(world: &mut SimulatedGroup, at: usize, applied: u64, needed: u64) {
+    world.member(at).unwrap().set_completeness(Completeness::LacksCommits { applied, needed });
+}
+
+#[test]
+fn a_majority_that_lacks_commits_gives_way_to_a_log_that_has_all_that_it_needs() {
+    let (mut world, latest, needed) = rolled_back();
+    world.machines[A].crash(0);
+    world.run(5);
+    let applied = world.checker.commit();
+    [B, C].iter().for_each(|&at| find_loss(&mut world, at, applied, needed));
+    world.suspects.extend([B, C]);
+    world.restart_with(A, latest.clone());
+    world.run_until(|world| world.abandoned == 2);
+    all_wait(&mut world, &[A, B, C], RejoinObstacle::MajorityLost);
+    assert_eq!(world.disk(A).last_proposal(), latest.last_proposal());
+}
+
+#[test]
+fn nobody_gives_way_while_one_that_lacks_commits_may_need_an_entry_of_its_own() {
+    for is_applied in [true, false] {
+        let (mut world, latest, needed) = rolled_back();
+        world.machines[A].crash(0);
+        world.run(5);
+        let commit = world.checker.commit();
+        find_loss(&mut world, B, commit, needed);
+        match is_applied {
+            true => find_loss(&mut world, C, commit, commit),
+            false => find_loss(&mut world, C, commit - 1, needed),
+        }
+        world.restart_with(A, latest);
+        world.run(5);
+        assert_eq!(world.abandoned, 0);
+        assert_eq!(world.obstacle(A), Some(RejoinObstacle::MayHoldMissingCommits));
+    }
+}
+
+#[test]
+fn a_partner_that_lacks_commits_does_not_speak_for_the_majority() {
+    let (mut world, latest, _) = rolled_back();
+    world.machines[C].crash(0);
+    [A, B].iter().for_each(|&at| world.member(at).unwrap().set_down(&[id(C)]));
+    world.run_until(|world| world.member(B).unwrap().progress().holds_promise);
+    let commit = world.checker.commit();
+    find_loss(&mut world, B, commit, commit);
+    world.restart_with(A, latest);
+    all_wait(&mut world, &[A], RejoinObstacle::MayHoldMissingCommits);
 }
 
 #[test]
