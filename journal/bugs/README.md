@@ -14,6 +14,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
 - [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
+- [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)
 - [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
 - [A store that had once been started on a copy made the loss of the other two look like a restore](moved-store-made-a-loss-a-restore.md)

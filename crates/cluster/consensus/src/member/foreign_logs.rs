@@ -5,6 +5,9 @@
 //! log grows, because a log that is behind the fork agrees with both branches. So a foreign log sets
 //! nobody's bounds, gets no vote and is given no entries.
 //!
+//! A log that a release without nonces wrote cannot be compared. It is trusted by the boots that are
+//! upgraded with it. If it turns up later, it counts as another history, but outvotes nobody.
+//!
 //! A group that has a witness can fork while both sides go on running (see `rejoin.rs`). There a
 //! leader is followed only once it has shown a history that reaches its term. And a partner that
 //! holds a promise may be the one that was left behind, so it says so only once it has attested.
@@ -96,7 +99,8 @@ impl Member {
         if greeting.history.is_well_formed() {
             let own = self.history();
             let is_foreign = conflict(&own, &greeting.history);
-            self.sessions.greeted(peer, greeting, is_foreign);
+            self.sessions.greeted(peer, greeting, &own, is_foreign);
+            let is_foreign = self.sessions.get(peer).is_some_and(|it| it.contradicts(&own));
             if is_foreign && self.options.has_witness && self.pairing.held_from(peer).is_some() {
                 self.note_attestation_request(peer);
             }
@@ -219,8 +223,12 @@ impl Member {
         let sessions = members.iter().filter_map(|&member| self.sessions.get(member));
         let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
         let sound = heard.filter(|session| session.standing() == HistoryStanding::Sound);
-        let histories: Vec<_> = sound.filter_map(|session| session.history()).collect();
-        history::is_outvoted(own, &histories, members.len())
+        let rivals: Vec<_> = sound
+            .filter_map(|session| {
+                session.history().filter(|it| own.conflicts_with(it) || session.contradicts(own))
+            })
+            .collect();
+        history::is_agreeing_majority(&rivals, members.len())
     }
 }
 

@@ -172,6 +172,15 @@ impl History {
         }
     }
 
+    /// Whether a release without nonces wrote all of this log, while `other` has committed a term
+    /// with one. Nothing then shows whether this log is behind the other, or of another history.
+    pub(super) fn predates_nonces_of(&self, other: &History) -> bool {
+        let first = other.lineage.starts().first();
+        self.last.index > 0
+            && self.lineage.starts().is_empty()
+            && first.is_some_and(|start| other.committed_in(start.index).is_some())
+    }
+
     /// Whether both logs are known to have the same entries up to `index`.
     pub fn shares_entry(&self, other: &History, index: u64) -> bool {
         let start = self.lineage.start_of(index);
@@ -211,10 +220,15 @@ impl History {
 /// Whether those of `peers` that conflict with `own` agree with one another, and are a majority of a
 /// group of `voters` members.
 pub fn is_outvoted(own: &History, peers: &[&History], voters: usize) -> bool {
-    let rivals: Vec<_> = peers.iter().filter(|peer| own.conflicts_with(peer)).collect();
+    let rivals: Vec<_> = peers.iter().copied().filter(|peer| own.conflicts_with(peer)).collect();
+    is_agreeing_majority(&rivals, voters)
+}
+
+/// Whether enough of `rivals` agree with one another to be a majority of `voters` members.
+pub(super) fn is_agreeing_majority(rivals: &[&History], voters: usize) -> bool {
     // Two logs that do not conflict with a third, which is at least as advanced, can both follow it.
     rivals.iter().any(|lead| {
-        let follows = |rival: &&&&History| rival.last <= lead.last && !rival.conflicts_with(lead);
+        let follows = |rival: &&&History| rival.last <= lead.last && !rival.conflicts_with(lead);
         2 * rivals.iter().filter(follows).count() > voters
     })
 }

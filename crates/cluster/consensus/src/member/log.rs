@@ -368,3 +368,10 @@ impl raft::Storage for GroupLog {
         }
     }
 }
+
+#[cfg(test)]
+impl RaftLogMetadata {
+    pub fn forget_lineage(&mut self) {
+        self.lineage = Lineage::default();
+    }
+}

@@ -331,6 +331,48 @@ fn a_member_that_has_heard_nothing_since_a_restore_does_not_make_a_later_loss_an
     lose_a_commit_behind_the_third(&mut world, &before);
 }
 
+/// Starts every member on its disk as a release without nonces would have left it.
+fn upgrade(world: &mut SimulatedGroup) {
+    world.run(1);
+    let disks = [A, B, C].map(|at| world.disk(at).without_nonces());
+    disks.into_iter().enumerate().for_each(|(at, disk)| world.restart_with(at, disk));
+}
+
+#[test]
+fn an_abandoned_disk_from_before_there_were_nonces_is_not_taken_for_a_prefix() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 1, false);
+    work(&mut world, 2);
+    upgrade(&mut world);
+    world.recover();
+    world.put_back(A, &abandoned[A].without_nonces());
+    world.run_until(|world| world.abandoned == 1);
+    world.recover();
+}
+
+#[test]
+fn a_member_that_lags_in_an_upgrade_keeps_its_log() {
+    let mut world = stores();
+    upgrade(&mut world);
+    world.run_until(|world| (0..3).all(|at| world.has_rejoined(at)));
+    split(&mut world, &[&[A, B]]);
+    world.commit();
+    world.run(5);
+    world.recover();
+    assert_eq!(world.abandoned, 0);
+}
+
+#[test]
+fn disks_from_before_there_were_nonces_outvote_no_later_one() {
+    let mut world = stores();
+    let older = [A, B].map(|at| world.disk(at).without_nonces());
+    upgrade(&mut world);
+    world.recover();
+    restart(&mut world, C);
+    [A, B].iter().for_each(|&at| world.restart_with(at, older[at].clone()));
+    all_wait(&mut world, &[A, B, C], RejoinObstacle::RivalHistories);
+}
+
 /// A group that has been rolled back in place, and has committed since. Returns it with the latest
 /// disk of A, and with the commit index at the time of the snapshots.
 fn rolled_back() -> (SimulatedGroup, Disk, u64) {
