@@ -13,6 +13,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Stores whose checkpoints were ahead of the group's log skipped new commits](checkpoint-ahead-of-the-log.md)
 - [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
+- [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md)
 - [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
 - [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)

@@ -386,6 +386,39 @@ fn a_bookmark_from_before_a_restore_or_from_another_cluster_stops_no_commit() ->
     Ok(())
 }
 
+#[test]
+fn a_node_shows_that_a_store_has_gone_back_to_the_earlier_of_two_restores() -> Result<()> {
+    let cluster = Cluster::options().stores(1).nodes(1).start()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    cluster.wait_for_green()?;
+    restart(&cluster, &["store-1"], |name| back_up(&cluster, name, "monday"))?;
+    restart(&cluster, &["store-1"], |name| put_back(&cluster, name, "monday"))?;
+    insert(&cluster, 2)?;
+    stop_node_with_bookmark(&cluster)?;
+
+    let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");
+    let old = fs::read(&bookmark)?;
+    restart(&cluster, &["store-1"], |name| {
+        take_snapshot(&cluster, name)?;
+        put_back(&cluster, name, "monday")
+    })?;
+    cluster.restart("node-1")?;
+    insert(&cluster, 3)?;
+    wait_for("the bookmark to be replaced", || {
+        ensure!(fs::read(&bookmark)? != old);
+        Ok(())
+    })?;
+
+    restart(&cluster, &["store-1"], |name| roll_back(&cluster, name))?;
+    expect_commits_to_be_refused(&cluster)?;
+    wait_for("the loss to be accepted", || {
+        cluster.command(&["accept-loss"])?;
+        cluster.sql()?.run("INSERT INTO orders VALUES (10) ON CONFLICT DO NOTHING")
+    })?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    insert(&cluster, 11)
+}
+
 /// Stops the first node once it has saved a bookmark from after every commit so far.
 fn stop_node_with_bookmark(cluster: &Cluster) -> Result<()> {
     let bookmark = cluster.process("node-1")?.dir.join("feed-cursor");

@@ -114,6 +114,8 @@ pub struct FeedBookmark {
     pub accepted_losses: Vec<u64>,
     /// The end of the feed.
     pub cursor: FeedCursor,
+    /// The acceptances in the node's earlier bookmarks that a later one has given up.
+    pub abandoned_acceptances: Vec<u64>,
 }
 
 /// Shows the database a node's bookmark, and waits for a later one, up to

@@ -52,8 +52,17 @@ impl Leader {
             return Ok(None);
         }
         let present = || {
-            let accepted_losses = state.ancestry.lock().accepted_losses.clone();
-            FeedBookmark { cluster, accepted_losses, cursor: state.feed.end() }
+            let ancestry = state.ancestry.lock();
+            let accepted_losses = ancestry.accepted_losses.clone();
+            let abandoned_acceptances =
+                checked.map(|it| ancestry.abandoned_since(it)).unwrap_or_default();
+            drop(ancestry);
+            FeedBookmark {
+                cluster,
+                accepted_losses,
+                cursor: state.feed.end(),
+                abandoned_acceptances,
+            }
         };
         if let Some(checked) = checked.filter(|&checked| *checked == present()) {
             let next = Position(checked.cursor.position.0 + 1);

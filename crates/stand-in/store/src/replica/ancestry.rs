@@ -13,6 +13,10 @@
 //!   a b              a c              explained by c
 //! ```
 //!
+//! In the last row, c may be the earlier of the two, if the stores have gone back to a history that b
+//! gave up. So a bookmark also lists the acceptances that its node has seen given up, and those
+//! explain nothing.
+//!
 //! The feed forgets its nonces when it is trimmed. These are kept apart, so that a node which comes
 //! back much later is still understood.
 
@@ -22,6 +26,8 @@ use snapdex_protocol::to_database::FeedBookmark;
 
 /// A bookmark from before this many incarnations proves nothing.
 const MAX_INCARNATIONS: usize = 4096;
+/// A bookmark lists this many acceptances that were given up.
+const MAX_ABANDONED_ACCEPTANCES: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ancestry {
@@ -50,8 +56,18 @@ impl Ancestry {
     pub fn has_lost(&self, bookmark: &FeedBookmark, head: Position) -> bool {
         let FeedCursor { position, nonce } = bookmark.cursor;
         let in_force = self.incarnations.iter().rfind(|known| known.since <= position);
-        bookmark.accepted_losses.starts_with(&self.accepted_losses)
-            && (position > head || in_force.is_some_and(|&known| known != nonce))
+        let last_acceptance = self.accepted_losses.last();
+        last_acceptance.is_some_and(|it| bookmark.abandoned_acceptances.contains(it))
+            || bookmark.accepted_losses.starts_with(&self.accepted_losses)
+                && (position > head || in_force.is_some_and(|&known| known != nonce))
+    }
+
+    /// The acceptances that the node with this `bookmark` has seen, and that the database lacks.
+    pub fn abandoned_since(&self, bookmark: &FeedBookmark) -> Vec<u64> {
+        let seen = bookmark.abandoned_acceptances.iter().chain(&bookmark.accepted_losses);
+        let mut abandoned =
+            Vec::from_iter(seen.copied().filter(|it| !self.accepted_losses.contains(it)));
+        abandoned.split_off(abandoned.len().saturating_sub(MAX_ABANDONED_ACCEPTANCES))
     }
 
     /// Whether one of our own incarnations, since the last acceptance, reached `cursor` although the
@@ -81,7 +97,13 @@ mod tests {
 
     fn has_lost(ancestry: &Ancestry, accepted_losses: &[u64], cursor: FeedCursor) -> bool {
         let accepted_losses = accepted_losses.into();
-        ancestry.has_lost(&FeedBookmark { cluster: None, accepted_losses, cursor }, Position(99))
+        let bookmark = FeedBookmark {
+            cluster: None,
+            accepted_losses,
+            cursor,
+            abandoned_acceptances: Vec::new(),
+        };
+        ancestry.has_lost(&bookmark, Position(99))
     }
 
     #[test]
