@@ -352,11 +352,13 @@ fn an_earlier_release_s_log_and_checkpoint_give_the_positions_that_they_gave() {
 
     let CheckpointInput { tables, mut metadata, pieces, .. } = state.checkpoint_input();
     metadata.spare_ends.clear();
+    metadata.last_irreplaceable_entry = None;
     let mut metadata = postcard::to_stdvec(&metadata).unwrap();
-    assert_eq!(metadata.pop(), Some(0));
+    assert_eq!(metadata.split_off(metadata.len() - 2), [0, 0]);
     let mut file = Vec::new();
     tables.write(&[vec![metadata.into()], pieces].concat(), &mut file).unwrap();
     state.restore(LoadedCheckpoint::read(&mut &file[..]).unwrap());
+    assert_eq!(*state.last_irreplaceable_entry.lock(), state.log_index());
     apply(&state, vec![insert(&state, 3, 1, Some(10))]);
     assert_eq!(reserved(&state), [(1, 10_001), (2, 10_011), (3, 10_021)]);
 }
