@@ -50,6 +50,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Odd spellings and extreme values silently differed from PostgreSQL](stand-in-edges-differed.md)
 - [Seventeen expressions on the stand-in silently gave other values than PostgreSQL](stand-in-expressions-differed.md)
 - [The stand-in accepted `(SELECT …) FOR UPDATE` and locked nothing, so an update was lost](stand-in-ignored-clauses.md)
+- [A search that a drop overtook missed its transaction's own changes](stand-in-search-overtaken-by-a-drop.md)
 - [A script that was cancelled went on, and committed](stand-in-script-not-cancelled.md)
 - [One statement read at two snapshots while a table was reloaded](stand-in-two-snapshots.md)
 - [Wrong bytes from a disk reached answers, caches and merged segments, and aborted a node](wrong-bytes-from-a-disk.md)

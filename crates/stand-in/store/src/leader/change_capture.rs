@@ -68,6 +68,11 @@ impl ChangeCaptureRegistry {
         self.all.read().iter().find(|(capture, _)| wanted(capture)).map(|found| found.0.clone())
     }
 
+    /// Whether `generation` still captures. One that has stopped never starts again.
+    pub fn has(&self, generation: Generation) -> bool {
+        self.find(|capture| capture.generation() == generation).is_some()
+    }
+
     /// Runs `action` if the number of started captures is still `starts`. No capture can start
     /// while it runs.
     pub fn unless_started_since(&self, starts: u64, action: impl FnOnce()) {

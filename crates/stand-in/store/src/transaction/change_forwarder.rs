@@ -61,7 +61,7 @@ impl ChangeForwarder {
         self.sent(capture) < transaction.change_count(capture.table)
     }
 
-    /// Sends all unsent changes to every generation.
+    /// Sends all unsent changes to every generation that still captures when this returns.
     pub async fn catch_up(&mut self, leader: &Leader, transaction: &Transaction) -> Result<()> {
         self.continue_catch_up(leader, transaction, &mut CatchUp::begin(leader)).await
     }

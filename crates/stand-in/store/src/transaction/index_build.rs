@@ -168,9 +168,9 @@ impl IndexBuild {
     /// Fails if the generation has been given up. Otherwise it has been sent every commit so far.
     pub fn expect_capturing(&self) -> Result<()> {
         let GenerationKeepAliveGuard { leader, capture } = &self.guard;
-        match leader.captures.find(|other| other.generation() == capture.generation()) {
-            Some(_) => Ok(()),
-            None => Err(failed_build_error(&capture.index.definition().name).into()),
+        match leader.captures.has(capture.generation()) {
+            true => Ok(()),
+            false => Err(failed_build_error(&capture.index.definition().name).into()),
         }
     }
 

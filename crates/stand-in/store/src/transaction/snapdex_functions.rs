@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdex_mvcc as mvcc;
 use snapdex_protocol::to_database::IndexCatalogueEntry;
 use snapdex_query::limits::MAX_BODY_BYTES;
-use snapdex_rows::{Error, Isolation, Position, Result, SqlState, Table, Transaction};
+use snapdex_rows::{Isolation, Position, Result, SqlState, Table, Transaction};
 use snapdex_runtime::memory::AllocationMeter;
 use snapdex_schema::{ErrorKind, IndexDefinition};
 use snapdex_sql::{NoticeSender, TransactionHooks};
@@ -120,7 +120,13 @@ impl StoreTransaction {
             self.forwarder.catch_up(&self.leader, transaction).await?;
             self.own_build(generation).map_or(Ok(()), IndexBuild::expect_capturing)?;
             let snapshot = self.leader.sign(position, self.forwarder.own(transaction));
-            let error = match self.leader.link.search(generation, snapshot, body).await {
+            // A generation that was dropped meanwhile may lack some of our changes, although the
+            // nodes still answer for it.
+            let outcome = match self.leader.captures.has(generation) {
+                true => self.leader.link.search(generation, snapshot, body).await,
+                false => Err(no_index(name)),
+            };
+            let error = match outcome {
                 Ok(answer) => {
                     self.answered.insert(table.id(), (position, generation));
                     return Ok(answer);
@@ -245,7 +251,7 @@ impl StoreTransaction {
     }
 }
 
-fn no_index(name: &str) -> Error {
+fn no_index(name: &str) -> snapdex_schema::Error {
     let reason = format!("no such index [{name}]; create it with snapdex.create_index");
-    ErrorKind::NoIndex.because(reason).into()
+    ErrorKind::NoIndex.because(reason)
 }

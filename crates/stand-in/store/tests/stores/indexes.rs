@@ -66,6 +66,31 @@ async fn a_dropped_index_holds_up_no_writer_and_a_drop_can_be_undone() {
 }
 
 #[tokio::test]
+async fn a_search_that_a_drop_overtakes_has_its_own_changes_or_fails() {
+    let (rig, builder) = TestCluster::with_rows().await;
+    let writer = rig.connect().await;
+    // A new index lacks these changes until the search sends them, which leaves time for a drop. All
+    // but the last are for one shard, so the others answer without waiting for any.
+    writer.run("BEGIN; INSERT INTO t SELECT id, 0 FROM generate_series(100, 100000) id").await;
+    writer.run("INSERT INTO t SELECT id, id FROM generate_series(3, 9) id; SAVEPOINT s").await;
+    for n in 3..=9 {
+        builder.run(INDEX).await;
+        let search = format!(
+            r#"SELECT snapdex.search('t', '{{"size": 0, "query": {{"term": {{"n": {n}}}}}}}')"#
+        );
+        let drop = builder.run("SELECT snapdex.drop_index('t')");
+        match tokio::join!(biased; writer.attempt(&search), drop).0 {
+            Ok(response) => {
+                let response: serde_json::Value = response.parse().unwrap();
+                assert_eq!(response["hits"]["total"]["value"], 1);
+            }
+            Err(state) => assert_eq!(state, "42P01"),
+        }
+        writer.run("ROLLBACK TO s").await;
+    }
+}
+
+#[tokio::test]
 async fn builds_that_race_with_commits_lose_none() {
     let (rig, builder) = TestCluster::with_rows().await;
     // Writing to a second index keeps commits waiting in `prepare`, where a build can overtake them.
