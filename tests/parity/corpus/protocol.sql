@@ -54,6 +54,22 @@ ROLLBACK TO a
 \parse |UPDATE wide SET i = 0 WHERE id < 3 RETURNING i \bind | \execute |1 \execute |0 \sync
 \parse |UPDATE wide SET i = 1 \bind | \execute |1 \execute |0 \sync
 
+-- A query takes that snapshot when it is bound, and a write when it is executed.
+BEGIN
+\bind p|ids \describe Pp \sync
+\parse locked|SELECT id FROM wide ORDER BY id FOR UPDATE \bind q|locked \sync
+\parse counted|UPDATE wide SET i = i RETURNING 1 \bind r|counted \bind s|ids \sync
+SAVEPOINT a
+INSERT INTO wide VALUES (9)
+\execute p|1 \execute q|0 \execute r|0 \sync
+ROLLBACK TO a
+\execute p|0 \execute s|0 \sync
+\bind |ids \parse insert|INSERT INTO wide VALUES (9) \bind t|insert \execute t|0 \execute |0 \sync
+\parse failing|SELECT (SELECT id FROM wide) \bind u|failing \sync
+SELECT count(*) FROM wide
+\execute u|0 \sync
+ROLLBACK
+
 -- All up to a Sync is one transaction, and an error skips the rest.
 \parse add|INSERT INTO wide (id) VALUES ($1) \bind |add|20 \execute |0 \bind |add|20 \execute |0 \bind |add|21 \execute |0 \sync
 \bind |add|22 \execute |0 \parse |BEGIN \bind | \execute |0 \bind |add|23 \execute |0 \sync

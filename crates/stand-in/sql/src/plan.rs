@@ -196,6 +196,11 @@ impl Plan {
 
     /// Whether a read-only transaction may run it.
     pub fn only_reads(&self) -> bool {
+        self.is_query() && matches!(self.action, PlanAction::Query(Query { locking: None, .. }))
+    }
+
+    /// Whether it is a `SELECT` that changes no index. It may lock rows.
+    pub fn is_query(&self) -> bool {
         let alters = |init_plan: &InitPlan| {
             matches!(
                 init_plan,
@@ -207,8 +212,7 @@ impl Plan {
                 )
             )
         };
-        matches!(self.action, PlanAction::Query(Query { locking: None, .. }))
-            && !self.init_plans.iter().any(alters)
+        matches!(self.action, PlanAction::Query(_)) && !self.init_plans.iter().any(alters)
     }
 }
 

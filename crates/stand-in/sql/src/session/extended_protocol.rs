@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
@@ -82,10 +83,31 @@ impl Session<'_> {
         };
         let mut memory = MemoryCharge::of(size_of::<Portal>() + name.len() + wanted.capacity())?;
         memory.hold(&parameters)?;
+        self.bound_query = prepared.is_query().then(|| name.clone());
         let mut portal = Portal::new(prepared, parameters, wanted, self.block.depth());
         portal.memory = memory;
         self.portals.insert(name, portal);
         self.client.connection.send(BindComplete::new());
+        Ok(())
+    }
+
+    /// In PostgreSQL a query takes its snapshot at Bind, so it sees no later command or commit. Here it
+    /// starts before the `next` message is handled, unless that is about to run it or close it.
+    pub(super) async fn start_bound_query(&mut self, next: &Message) -> Result<()> {
+        let Some(name) = self.bound_query.take_if(|_| !matches!(next, Message::Describe(_))) else {
+            return Ok(());
+        };
+        let is_named = |other: &Option<String>| other.as_deref().unwrap_or_default() == name;
+        let is_needless = match next {
+            Message::Execute(execute) => is_named(&execute.name),
+            Message::Close(close) => close.target_type == PORTAL && is_named(&close.name),
+            Message::Sync(_) => !self.block.is_explicit(),
+            _ => false,
+        };
+        if !is_needless && let Some(mut portal) = self.portals.remove(&name) {
+            Box::pin(self.start_query(&mut portal)).await?;
+            self.portals.insert(name, portal);
+        }
         Ok(())
     }
 

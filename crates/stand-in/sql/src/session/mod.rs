@@ -50,6 +50,8 @@ pub(crate) struct Session<'a> {
     reported: Option<Arc<SettingValues>>,
     statements: HashMap<String, Arc<PreparedStatement>>,
     portals: HashMap<String, Portal>,
+    /// The name of the portal that was bound last, if it is a query that has no snapshot yet.
+    bound_query: Option<String>,
     /// After an error in the extended protocol, all messages are ignored until the next Sync.
     is_skipping: bool,
 }
@@ -72,6 +74,7 @@ impl<'a> Session<'a> {
             reported: None,
             statements: HashMap::new(),
             portals: HashMap::new(),
+            bound_query: None,
             is_skipping: false,
         }
     }
@@ -127,7 +130,9 @@ impl<'a> Session<'a> {
     }
 
     async fn handle(&mut self, message: Result<Message>) -> Result<()> {
-        match message? {
+        let message = message?;
+        self.start_bound_query(&message).await?;
+        match message {
             Message::Query(query) => self.query(query.query).await,
             Message::Parse(parse) => self.parse(parse).await,
             Message::Bind(bind) => self.bind(bind),
@@ -185,6 +190,7 @@ impl<'a> Session<'a> {
     async fn fail(&mut self, error: &Error) -> Result<()> {
         self.client.check()?;
         let depth = self.block.fail();
+        self.bound_query = None;
         self.portals.retain(|_, portal| portal.depth < depth);
         // Errors of these classes reveal something about rows or tables. A write or the binder may
         // have read those without confirming leadership, so we confirm it now.

@@ -13,7 +13,7 @@ use super::Session;
 use super::command::CommandResult;
 use crate::SnapshotPurpose;
 use crate::bind::{ParameterTypes, bind};
-use crate::error::{Result, SqlState};
+use crate::error::{Error, Result, SqlState};
 use crate::execute::{CopyLoader, ResultRows, StatementExecutor, StatementOutcome};
 use crate::memory_accounting::MemoryCharge;
 use crate::plan::{Field, Plan};
@@ -56,6 +56,8 @@ enum PortalState {
     Bound(Vec<Value>),
     /// Rows are being returned. The string is the statement's verb, for its command tag.
     Returning(ResultRows, &'static str),
+    /// A query failed to start, before its first Execute.
+    Failed(Error),
     Done,
 }
 
@@ -66,6 +68,10 @@ impl PreparedStatement {
 
     pub fn is_command(&self) -> bool {
         matches!(self.body, StatementBody::Command(_))
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(&self.body, StatementBody::Planned(_, plan) if plan.lock().is_query())
     }
 
     fn plan_bytes(&self) -> usize {
@@ -176,6 +182,7 @@ impl<'a> Session<'a> {
                 }
             },
             PortalState::Returning(results, verb) => (results, verb),
+            PortalState::Failed(error) => return Err(error),
             PortalState::Done => {
                 return Err(
                     SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.because("portal cannot be run")
@@ -189,6 +196,18 @@ impl<'a> Session<'a> {
         let rest = if is_suspended { results } else { ResultRows::of(Vec::new()) };
         portal.stage = PortalState::Returning(rest, verb);
         Ok((!is_suspended).then(|| tag(verb, count)))
+    }
+
+    /// Starts a query without returning a row. An error waits for the first Execute, where drivers
+    /// expect it. The transaction can go on until then, because a query changes nothing.
+    pub(super) async fn start_query(&mut self, portal: &mut Portal) -> Result<()> {
+        if let Err(error) = self.run_portal(portal, Some(0), false).await {
+            self.client.check()?;
+            self.executor()?.0.session_txn.transaction.end_statement();
+            portal.memory.hold_bytes(error.message.len())?;
+            portal.stage = PortalState::Failed(error);
+        }
+        Ok(())
     }
 
     fn executor(&mut self) -> Result<(StatementExecutor<'_>, &mut Client<'a>)> {
