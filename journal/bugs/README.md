@@ -12,6 +12,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Two stores whose backups were copied over their folders lost commits silently](backup-copied-over-a-folder.md)
 - [Stores whose checkpoints were ahead of the group's log skipped new commits](checkpoint-ahead-of-the-log.md)
 - [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
+- [Health was green while a store had no tables, so the only other store seemed free to lose its disk](green-without-a-checkpoint.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
 - [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md)
 - [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
@@ -51,6 +52,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Seventeen expressions on the stand-in silently gave other values than PostgreSQL](stand-in-expressions-differed.md)
 - [The stand-in accepted `(SELECT …) FOR UPDATE` and locked nothing, so an update was lost](stand-in-ignored-clauses.md)
 - [A search that a drop overtook missed its transaction's own changes](stand-in-search-overtaken-by-a-drop.md)
+- [A cursor on the stand-in saw commands that came after it was opened](stand-in-portal-took-a-late-snapshot.md)
 - [A script that was cancelled went on, and committed](stand-in-script-not-cancelled.md)
 - [One statement read at two snapshots while a table was reloaded](stand-in-two-snapshots.md)
 - [Wrong bytes from a disk reached answers, caches and merged segments, and aborted a node](wrong-bytes-from-a-disk.md)

@@ -86,6 +86,38 @@ fn starts_whatever_is_damaged(cluster: Cluster, name: &str, kinds: &[&str]) -> R
 }
 
 #[test]
+fn health_is_not_green_until_a_store_has_replaced_its_checkpoint() -> Result<()> {
+    const NOTES: u64 = 600;
+    const NOTE_BYTES: u64 = 100_000;
+    let cluster = Cluster::options().nodes(1).stores(2).start()?;
+    let mut sql = cluster.sql()?;
+    let note = "x".repeat(NOTE_BYTES as usize);
+    sql.run("CREATE TABLE notes (id bigint PRIMARY KEY, note text)")?;
+    sql.run(&format!("INSERT INTO notes SELECT n, '{note}' FROM generate_series(1, {NOTES}) n"))?;
+    let leader = cluster.store_leader()?;
+    let follower = if leader == "store-1" { "store-2" } else { "store-1" };
+    let checkpoint = cluster.process(follower)?.dir.join("checkpoint");
+    wait_for("a checkpoint", || {
+        settle(&cluster)?;
+        ensure!(checkpoint.metadata()?.len() > NOTES * NOTE_BYTES);
+        Ok(())
+    })?;
+    // The log is cut only after the checkpoint has been written.
+    settle(&cluster)?;
+
+    cluster.kill(follower)?;
+    FileDamage::Delete.strike(&checkpoint)?;
+    cluster.restart(follower)?;
+    cluster.wait_for_green()?;
+    cluster.kill(&leader)?;
+    fs::remove_dir_all(&cluster.process(&leader)?.dir)?;
+    cluster.restart(&leader)?;
+    cluster.wait_for_green()?;
+    assert_eq!(cluster.sql()?.value("SELECT count(*) FROM notes")?, NOTES.to_string());
+    Ok(())
+}
+
+#[test]
 fn a_segment_that_is_damaged_while_in_use_gives_no_answer_and_is_replaced() -> Result<()> {
     let cluster = Cluster::options().stores(1).start()?.forbidding_rebuilds();
     sample_table::create(&cluster, 2)?;

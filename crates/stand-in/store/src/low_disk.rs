@@ -43,7 +43,7 @@ pub async fn handle_low_disk(
             DiskState::Low => majority_has_room,
             DiskState::Failed | DiskState::Damaged => true,
         });
-        if replica.group.status().borrow().voting {
+        if replica.has_caught_up() {
             disk.note_caught_up().unwrap_or_else(|error| disk.fail(error.to_string()));
         }
         sleep(INTERVAL).await;

@@ -395,8 +395,9 @@ impl snapdex_link::Database for Store {
         let leading = group.leading && self.is_leading();
         let is_refusing = leading && self.replica.state.loss().are_commits_missing;
         let obstacle = group.obstacle.or(is_refusing.then_some(RejoinObstacle::CommitsMissing));
+        let voting = self.replica.has_caught_up();
         StoreReport {
-            group: GroupReport { leading, obstacle, ..group },
+            group: GroupReport { leading, voting, obstacle, ..group },
             present: self.leader().ok().map(|leader| leader.present()),
             snapshots: self.open_snapshots(),
             cleanup: self.leader().ok().map(|leader| leader.horizons().status()),

@@ -107,8 +107,10 @@ impl MapVoter {
     pub async fn report(&self) -> Option<(u32, GroupReport)> {
         let member = self.member().ok()?;
         let mut report = member.group.report().await;
-        // A leader without a replica can neither confirm the map nor change it.
-        report.leading &= !member.needs_checkpoint();
+        // A member without a replica has not caught up, and can neither confirm the map nor change it.
+        if member.needs_checkpoint() {
+            (report.leading, report.voting) = (false, false);
+        }
         Some((member.first.group_nonce, report))
     }
 

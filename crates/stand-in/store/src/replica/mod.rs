@@ -75,6 +75,13 @@ struct LogApplier {
 }
 
 impl StoreReplica {
+    /// Whether it votes and has the tables. A store whose log is intact votes even while it copies a
+    /// checkpoint in place of a damaged one.
+    pub fn has_caught_up(&self) -> bool {
+        let status = *self.group.status().borrow();
+        status.voting && !status.needs_checkpoint
+    }
+
     /// Loads the checkpoint and joins the Raft group. The log is applied until the returned future
     /// is dropped. That future resolves only if applying fails.
     pub async fn join(
