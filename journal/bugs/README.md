@@ -213,6 +213,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [One disk from when a node was alone outvoted the two others](only-voter-outvoted-its-group.md)
 - [An `ALTER TABLE` that was rolled back stopped every writer of its table](postgres-abandoned-build.md)
 - [A build after a search in the same transaction was refused as too old](postgres-build-after-a-search.md)
+- [`REINDEX CONCURRENTLY` made a pin's long values unreadable](postgres-concurrent-reindex-of-toast.md)
 - [`COPY` needed `EXECUTE` on `snapdex.capture`](postgres-copy-needs-execute.md)
 - [A first build failed in a migration's transaction](postgres-first-build-in-a-migration.md)
 - [Another extension's internal trigger was taken for ours](postgres-foreign-internal-trigger.md)

@@ -13,7 +13,7 @@ use super::transaction::{self, Subtransaction};
 use super::triggers::{self, TriggerState};
 use super::{
     ChangedRowCounts, LockMode, Table, TableId, TableStorage, c_string, elements, indexes_table,
-    planner, snapshot, string,
+    planner, snapshot, string, toast_index,
 };
 use crate::error::refuse;
 
@@ -74,6 +74,8 @@ struct RunningUtilityCommand {
     kind: NodeTag,
     /// For `CLUSTER`, the table that it has just copied by scanning an SQL index.
     copied_by_index: Option<TableId>,
+    /// For `REINDEX CONCURRENTLY`, the SQL indexes that it has made and has yet to swap in.
+    new_indexes: Vec<TableId>,
 }
 
 static INSTALLED: OnceLock<InstalledHooks> = OnceLock::new();
@@ -221,6 +223,9 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
     if event == XACT_EVENT_PRE_COMMIT && transaction::is_replication_worker() {
         ChangedRowCounts::keep_always();
     }
+    if event == XACT_EVENT_PRE_COMMIT {
+        complete_swapped_indexes();
+    }
     (installed().hooks.ending)(match event {
         XACT_EVENT_PRE_COMMIT => TransactionEvent::BeforeCommit,
         XACT_EVENT_PRE_PREPARE => TransactionEvent::BeforePrepare,
@@ -230,6 +235,18 @@ unsafe extern "C-unwind" fn on_transaction(event: pg_sys::XactEvent::Type, _argu
             TransactionEvent::Ended
         }
     });
+}
+
+/// `REINDEX CONCURRENTLY` commits after each of its steps, one of which swaps the new indexes in.
+fn complete_swapped_indexes() {
+    let new_indexes = with_innermost(|it| std::mem::take(&mut it.new_indexes)).unwrap_or_default();
+    for index in new_indexes {
+        if toast_index::is_valid(index) {
+            toast_index::add_recently_dead_chunks(index);
+        } else {
+            with_innermost(|it| it.new_indexes.push(index));
+        }
+    }
 }
 
 #[pg_guard]
@@ -274,6 +291,11 @@ unsafe extern "C-unwind" fn on_access(
         (installed().hooks.dropping_extension)();
     } else if access == pg_sys::ObjectAccessType::OAT_DROP && class == pg_sys::TriggerRelationId {
         triggers::before_drop(object);
+    } else if access == pg_sys::ObjectAccessType::OAT_POST_CREATE
+        && class == pg_sys::RelationRelationId
+        && with_innermost(|it| it.kind == NodeTag::T_ReindexStmt) == Some(true)
+    {
+        with_innermost(|it| it.new_indexes.push(TableId(object.to_u32())));
     } else if access == pg_sys::ObjectAccessType::OAT_TRUNCATE {
         (installed().hooks.replacing)(TableId(object.to_u32()));
     } else if access == pg_sys::ObjectAccessType::OAT_POST_ALTER
@@ -354,8 +376,13 @@ unsafe extern "C-unwind" fn begin_command(command: *mut pg_sys::Node) -> usize {
     (installed().hooks.between_commands)();
     snapshot::statement_begins();
     let subtransaction = transaction::subtransaction();
-    let command =
-        RunningUtilityCommand { subtransaction, only_moves_rows, kind, copied_by_index: None };
+    let command = RunningUtilityCommand {
+        subtransaction,
+        only_moves_rows,
+        kind,
+        copied_by_index: None,
+        new_indexes: Vec::new(),
+    };
     COMMANDS.with_borrow_mut(|all| {
         all.push(command);
         all.len() - 1

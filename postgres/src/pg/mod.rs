@@ -26,6 +26,7 @@ pub mod shared_memory;
 mod snapshot;
 mod table;
 mod table_identity;
+mod toast_index;
 pub mod transaction;
 mod trigger_fast_path;
 pub mod triggers;

@@ -3,6 +3,7 @@
 mod cleanup;
 mod client_output;
 mod concurrent_index_build;
+mod concurrent_reindex;
 mod dev;
 mod health;
 mod newer_tables;
