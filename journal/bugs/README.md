@@ -15,6 +15,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Health was green while a store had no tables, so the only other store seemed free to lose its disk](green-without-a-checkpoint.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
 - [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md)
+- [Two stores from before a reload replaced the live database of a cluster without indexes, and health was green](stores-from-before-a-reload-took-the-nodes.md)
 - [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
 - [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)

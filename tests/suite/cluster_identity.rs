@@ -137,7 +137,7 @@ fn twin_stores(cluster: &Cluster) -> Result<String> {
     Ok(format!("store-1=127.0.0.1:{}", cluster.process("store-1")?.peer_port()? + TWIN_PORTS))
 }
 
-fn expect_foreign(cluster: &Cluster, name: &str) -> Result<()> {
+pub fn expect_foreign(cluster: &Cluster, name: &str) -> Result<()> {
     wait_for("the status to name the stranger", || {
         let status = cluster.http(0).get("/_status")?.ok()?;
         let mut problems = status["problems"].as_array().into_iter().flatten();

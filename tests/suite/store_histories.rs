@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use snapdex_tests::{Cluster, Sql, wait_for};
 
 use crate::addresses::move_store;
+use crate::cluster_identity::expect_foreign;
 use crate::map_histories::{copy, restart};
 use crate::sample_table::{self, expect_prices, expect_state, reprice, wait_for_disk};
 
@@ -91,6 +92,65 @@ fn two_older_folders_wait_until_the_loss_is_accepted() -> Result<()> {
     accept_loss(&cluster)?;
     insert(&cluster, 10)?;
     expect_keys_after_failovers(&cluster, "10")
+}
+
+#[test]
+fn a_node_without_indexes_does_not_follow_two_stores_from_before_a_reload() -> Result<()> {
+    let cluster = reload_and_commit()?;
+    // The third store is away, and has to start again.
+    cluster.kill("store-3")?;
+    restart(&cluster, &STORES[..2], |name| roll_back(&cluster, name))?;
+    wait_for_log(&cluster, "node-1", "the stores belong to another cluster")?;
+    cluster.restart("store-3")?;
+    wait_for_log(&cluster, "store-3", "the stores belong to another cluster")?;
+    expect_foreign(&cluster, "store-1")?;
+    go_on_from_the_third_store(&cluster, &STORES[..2])
+}
+
+#[test]
+fn a_running_store_does_not_follow_members_from_before_a_reload() -> Result<()> {
+    let cluster = reload_and_commit()?;
+    let others = ["store-1", "store-2", "node-1"];
+    restart(&cluster, &others, |name| roll_back(&cluster, name))?;
+    wait_for_log(&cluster, "store-3", "the other stores have changed")?;
+    expect_foreign(&cluster, "store-3")?;
+    go_on_from_the_third_store(&cluster, &others)
+}
+
+/// Moves every folder to where [`roll_back`] finds it, loads the cluster again and commits the key 1.
+fn reload_and_commit() -> Result<Cluster> {
+    let cluster = start()?;
+    restart(&cluster, &["store-1", "store-2", "store-3", "node-1"], |name| {
+        // What was logged before the reload must not end a wait.
+        fs::write(cluster.dir().join(format!("logs/{name}.log")), "")?;
+        let earlier = cluster.dir().join(format!("{name}.snapshot"));
+        Ok(fs::rename(&cluster.process(name)?.dir, earlier)?)
+    })?;
+    cluster.wait_for_green()?;
+    cluster.sql()?.run("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")?;
+    insert(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    wait_for_log(&cluster, "store-3", "every store has this cluster's id")?;
+    Ok(cluster)
+}
+
+/// Checks that no session is taken, empties the folders of the `strangers` and accepts the loss.
+fn go_on_from_the_third_store(cluster: &Cluster, strangers: &[&str]) -> Result<()> {
+    ensure!(Sql::connect(&cluster.connection_string()).is_err());
+    cluster.kill("store-3")?;
+    restart(cluster, strangers, |name| cluster.wipe(name))?;
+    cluster.restart("store-3")?;
+    accept_loss(cluster)?;
+    insert(cluster, 10)?;
+    ensure!(!cluster.process("store-3")?.dir.join("abandoned").exists());
+    expect_keys(cluster, "1,10")
+}
+
+fn wait_for_log(cluster: &Cluster, name: &str, text: &str) -> Result<()> {
+    wait_for(&format!("{name} to log that {text}"), || {
+        ensure!(cluster.log(name)?.contains(text));
+        Ok(())
+    })
 }
 
 #[test]

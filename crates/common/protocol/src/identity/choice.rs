@@ -21,6 +21,8 @@ pub struct Evidence {
     /// A store of another cluster that has called this member by its name.
     pub caller: Option<Affiliation>,
     pub has_indexes: bool,
+    /// For a store, the id that it has shared with every other store since it started.
+    pub unanimous_id: Option<ClusterId>,
     /// Whether the other stores have had time to start.
     pub has_waited: bool,
 }
@@ -57,19 +59,33 @@ impl Evidence {
         (self.id.is_none() && self.store_rank.is_none() && is_likely).then_some(id)
     }
 
+    /// Whether every other store has this id.
+    pub fn is_unanimous(&self, id: ClusterId) -> bool {
+        count(&self.stores, id) == self.stores.len()
+    }
+
     /// A member gives up its id if the nodes agree with the database, as when its own folder is from
     /// before the cluster was loaded again. A node also follows a database that has replaced its
     /// own, but it keeps its indexes from one that has no use for it, such as a store that was
     /// started on the wrong folder.
+    ///
+    /// A new database begins only when every store is empty. So if a store may still have our id, the
+    /// others may be on folders from before a reload, and to follow them would discard its commits.
     fn reconsider(&self, id: ClusterId) -> Choice {
         let Some(other) = self.database_id().filter(|&other| other != id) else {
             return Choice::Keep;
         };
+        if self.unanimous_id == Some(id) && !other.continues(id) {
+            return Choice::Wait(
+                "the other stores have changed to another cluster of the same name while this one \
+                 was running, so it may have the only copy of the database; check their addresses \
+                 and their folders. To give up that copy, restart this store",
+            );
+        }
         let nodes = count(&self.nodes, other);
+        let is_replaced = !self.has_indexes && self.is_unanimous(other);
         let is_claimed = self.store_rank.is_none()
-            && self
-                .call_from(other)
-                .is_some_and(|role| role == Role::ClaimingStore || !self.has_indexes);
+            && self.call_from(other).is_some_and(|role| role == Role::ClaimingStore || is_replaced);
         if is_claimed || (nodes > count(&self.nodes, id) && 2 * nodes >= self.nodes.len()) {
             return Choice::Take(other);
         }
@@ -228,6 +244,28 @@ mod tests {
         ] {
             assert_eq!(seeing(stores, nodes).likely_id(), None, "{stores} {nodes}");
         }
+    }
+
+    #[test]
+    fn a_node_without_indexes_follows_an_idle_database_only_if_it_has_every_store() {
+        let called = |stores| Evidence {
+            id: Some(X),
+            caller: Some(Affiliation { role: Role::Store, id: Some(Y) }),
+            ..seeing(stores, "XX")
+        };
+        assert_eq!(called("YYY").choose(), Choice::Take(Y));
+        assert!(waits(called("YYX")) && waits(called("YY?")));
+    }
+
+    #[test]
+    fn a_store_that_has_shared_its_id_with_all_the_others_follows_them_only_if_they_move() {
+        let running = |evidence| Evidence { id: Some(X), unanimous_id: Some(X), ..evidence };
+        assert!(waits(running(store(2, "YY", "YYY"))));
+
+        let moved = ClusterId::draw(Some(X)).unwrap();
+        let peers = vec![Sighting::Member(moved); 2];
+        let evidence = Evidence { stores: peers.clone(), nodes: peers, ..store(2, "", "") };
+        assert_eq!(running(evidence).choose(), Choice::Take(moved));
     }
 
     #[test]

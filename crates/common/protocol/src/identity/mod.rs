@@ -244,8 +244,17 @@ impl ClusterIdentity {
         let mut next_warning = start + WARNING_INTERVAL;
         let mut next_advice = start;
         let mut saved = member.saved.clone();
+        let mut unanimous_id = None;
         loop {
-            let choice = member.evidence(&network, &map, start).choose();
+            let evidence = member.evidence(&network, &map, start);
+            if member.is_store
+                && evidence.id != unanimous_id
+                && evidence.id.is_some_and(|id| evidence.is_unanimous(id))
+            {
+                tracing::info!("every store has this cluster's id");
+                unanimous_id = evidence.id;
+            }
+            let choice = Evidence { unanimous_id, ..evidence }.choose();
             let chosen = match choice {
                 Choice::Found => ClusterId::draw(member.saved.as_ref().map(|saved| saved.id)),
                 Choice::Take(id) => Some(id),
@@ -366,6 +375,7 @@ impl MemberIdentity {
             nodes: sightings(&network.nodes()),
             caller: *self.caller.lock(),
             has_indexes: !map.get().routings.is_empty(),
+            unanimous_id: None,
             has_waited: start.elapsed() >= STORE_TIMEOUT,
         }
     }
