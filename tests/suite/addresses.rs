@@ -561,6 +561,105 @@ fn nodes_that_joined_through_a_node_follow_it_when_the_database_moves() -> Resul
     Ok(())
 }
 
+/// As after a failover, when the old primary's host comes back.
+#[test]
+fn a_joined_node_follows_its_seeds_although_the_old_database_runs() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    // Most of the seeds of each have joined too, and have not followed yet.
+    let joined = [cluster.spare_node(None)?, cluster.spare_node(None)?, cluster.spare_node(None)?];
+    for name in &joined {
+        join_with_seeds(&mut cluster, name, &["node-1", "node-2", "node-3", "node-4"])?;
+    }
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+
+    move_and_run_the_old_database(&mut cluster)?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 1))?;
+
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_joined_node_refuses_searches_while_its_seeds_disagree() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = cluster.spare_node(None)?;
+    join_with_seeds(&mut cluster, &joined, &["node-1", "node-2"])?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    move_and_run_the_old_database(&mut cluster)?;
+
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    wait_for("the node to say why it refuses", || {
+        let status = cluster.http(3).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("1 are still with its own"), "{status}");
+        Ok(())
+    })?;
+    // This node has not been told of the move, and could relay the old database's snapshots.
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(1), 1))?;
+    let answer = cluster.http(3).get("/shop/_count?timeout=2s")?.ok();
+    ensure!(answer.is_err(), "the node has answered: {answer:?}");
+    Ok(())
+}
+
+/// Has the only store go on in a copy of its folder, at another address. The nodes are told of that
+/// when they next start.
+fn move_and_run_the_old_database(cluster: &mut Cluster) -> Result<()> {
+    let mut old = cluster.process("store-1")?.clone();
+    let aside = cluster.dir().join("old");
+    move_store(cluster, "store-1", |_| true)?;
+    restart(cluster, &["store-1"], |_| {
+        fs::rename(&old.dir, &aside)?;
+        copy(&aside, &old.dir)
+    })?;
+    old.set_flag("--dir", &aside.to_string_lossy())?;
+    old.set_flag("--sql", "127.0.0.1:0")?;
+    run_backups(cluster, &[old])
+}
+
+#[test]
+fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = cluster.spare_node(None)?;
+    join_with_seeds(&mut cluster, &joined, &["node-1", "node-2", "node-3"])?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    let mut staging = cluster.process("store-1")?.clone();
+    wait_for("the store to save the roster", || {
+        let saved = fs::read(staging.dir.join("known-map"))?;
+        ensure!(String::from_utf8_lossy(&saved).contains(&joined));
+        Ok(())
+    })?;
+    restart_with_backup(&cluster, &mut staging)?;
+    expect_service(&cluster, 2)?;
+    let id = saved_id(&cluster, &joined)?;
+
+    // The copy's only node has the name and the address of one seed.
+    cluster.kill("node-1")?;
+    let nodes = format!("node-1=127.0.0.1:{}", cluster.process("node-1")?.peer_port()?);
+    let stores = format!("store-1=127.0.0.1:{}", staging.peer_port()? + MOVED_PORTS);
+    staging.set_flag("--nodes", &nodes)?;
+    staging.set_flag("--stores", &stores)?;
+    run_backups(&cluster, &[staging])?;
+    cluster.start_twin("node-1", &nodes, &stores)?;
+
+    // Nothing contradicts that seed now, but it is only one of three.
+    let others = ["store-1", "node-2", "node-3"];
+    others.iter().try_for_each(|name| cluster.kill(name))?;
+    for _ in 0..2 {
+        wait_for("the node to say why it refuses", || {
+            let status = cluster.http(3).get("/_status")?.ok()?;
+            ensure!(status["problems"].to_string().contains("and 2 do not say"), "{status}");
+            Ok(())
+        })?;
+        ensure!(saved_id(&cluster, &joined)? == id, "the node has followed the copy");
+        restart(&cluster, &[&joined], |_| Ok(()))?;
+    }
+    others.iter().try_for_each(|name| cluster.restart(name))?;
+    sample_table::reprice(&cluster, 3)?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 3))
+}
+
 #[test]
 fn a_joined_node_starts_although_two_others_are_listed_at_one_address() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?;
@@ -641,13 +740,18 @@ fn join(cluster: &mut Cluster) -> Result<String> {
 }
 
 fn join_through(cluster: &mut Cluster, seed: &str) -> Result<String> {
-    let address = format!("127.0.0.1:{}", cluster.process(seed)?.peer_port()?);
     let name = cluster.spare_node(None)?;
-    let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
-    process.expect("it was just added").set_flag("--join", &address)?;
-    cluster.restart(&name)?;
-    wait_until_listed(cluster, &name)?;
+    join_with_seeds(cluster, &name, &[seed])?;
     Ok(name)
+}
+
+fn join_with_seeds(cluster: &mut Cluster, name: &str, seeds: &[&str]) -> Result<()> {
+    let address = |seed: &&str| Ok(format!("127.0.0.1:{}", cluster.process(seed)?.peer_port()?));
+    let addresses: Vec<_> = seeds.iter().map(address).collect::<Result<_>>()?;
+    let process = cluster.processes_mut().iter_mut().find(|process| process.name == name);
+    process.context("there is no such node")?.set_flag("--join", &addresses.join(","))?;
+    cluster.restart(name)?;
+    wait_until_listed(cluster, name)
 }
 
 fn wait_until_listed(cluster: &Cluster, name: &str) -> Result<()> {

@@ -318,6 +318,9 @@ impl StoreClient {
     where
         R: Request<Reply = Result<T, DatabaseError>>,
     {
+        // The other node may still use a database that this one's seeds have left.
+        let identity = &self.network.cluster().identity;
+        identity.check_seeds(identity.id()).await.ok()?;
         classify(self.network.on(channel).call(relay, request).await.ok()?).ok()
     }
 

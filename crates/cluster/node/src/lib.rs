@@ -140,14 +140,7 @@ pub async fn run(config: Config) -> Result<()> {
     let search = SearchResources { cores, cache_bytes, request_bytes };
     let resources = NodeResources { search, change_memory_bytes, bookmark };
     let http = HttpListener { socket: http_listener, access, max_connections };
-    let peers = PeerEndpoint { listener: peer_listener, seeds: join };
-    disk.supervise(serve(cluster, info, resources, &folder, &disk, peers, http)).await
-}
-
-/// Where a node waits for its peers, and the addresses by which it has joined them, if it has.
-struct PeerEndpoint {
-    listener: TcpListener,
-    seeds: Vec<String>,
+    disk.supervise(serve(cluster, info, resources, &folder, &disk, peer_listener, http)).await
 }
 
 /// What a node is given by its machine and its process.
@@ -163,7 +156,7 @@ async fn serve(
     NodeResources { search: resources, change_memory_bytes, bookmark }: NodeResources,
     folder: &DataFolder,
     disk: &DiskMonitor,
-    peers: PeerEndpoint,
+    peer_listener: TcpListener,
     http: HttpListener,
 ) -> Result<()> {
     let me = info.member.id();
@@ -238,7 +231,7 @@ async fn serve(
     let bookmark_path = folder.path().join(feed_bookmark::FILE);
     parts.spawn(bookmark.keep(bookmark_path, database.clone(), shards.feed.cursor()).map(Ok));
     let shards_witness = witness.clone();
-    parts.spawn(router.serve(peers.listener, &cluster).map(Ok));
+    parts.spawn(router.serve(peer_listener, &cluster).map(Ok));
     let serving_http = async move {
         http::serve(node, TcpListener::from_std(http.socket)?, http.access, http.max_connections)
             .await;
@@ -270,8 +263,8 @@ async fn serve(
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),
-            map::follow_seeds(&discovery.network, &peers.seeds),
-            map::forget_former_stores(&dir, &discovery.network, &peers.seeds)
+            map::follow_seeds(&discovery, &info.member),
+            map::forget_former_stores(&dir, &discovery.network)
         );
         Ok(())
     });

@@ -40,7 +40,7 @@ pub fn diagnose(
             is_down(status, member)
         }
     };
-    if let Some(message) = network.twin_stores() {
+    if let Some(message) = network.twin_stores().or(network.cluster().identity.seed_objection()) {
         // The stores would be listed as down or cut off, with advice that does not help.
         let members = status.stores.iter().map(|store| store.name.clone()).collect();
         let kind = ProblemKind::Down;

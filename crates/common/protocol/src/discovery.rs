@@ -80,6 +80,10 @@ pub struct ClusterDescription {
     pub removed: Option<Vec<MemberId>>,
     /// The stores that it reaches and that have moved, at the addresses that they announce.
     pub moved_stores: Vec<Member>,
+    /// Which member it is.
+    pub member: Option<MemberId>,
+    /// The addresses through which it has joined. A member that was told where the stores are has none.
+    pub seeds: Vec<String>,
 }
 
 /// Asks whatever member is at `address`, even one with another cluster id.
@@ -332,7 +336,18 @@ impl NodeDiscovery {
         // A node that joins cannot hear from a store that has moved, until it has reached most stores.
         stores.iter_mut().for_each(|store| self.network.update_address(store));
         let moved_stores = self.moved_stores();
-        ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed, moved_stores }
+        let member = identity.whereabouts().map(|(member, _)| member);
+        let seeds = identity.seeds().to_vec();
+        ClusterDescription {
+            id: identity.id(),
+            nodes,
+            stores,
+            newcomer,
+            removed,
+            moved_stores,
+            member,
+            seeds,
+        }
     }
 
     async fn keep_peers_updated(&self) {

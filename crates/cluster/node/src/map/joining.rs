@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, select_ok};
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
 use snapdex_protocol::map::{ClusterMap, NodeInfo, ReplicaGroup};
@@ -16,16 +16,16 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ChangeRoster;
+use super::seeds::is_related;
 
 /// This file holds the stores' addresses, which are not in the map.
 const FILE: &str = "known-stores";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFUSAL_PAUSE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(3);
-const SEED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a node does not know its cluster yet.
-struct NoDescription {
+pub(super) struct NoDescription {
     problems: Vec<String>,
     /// Whether a member of another cluster has answered.
     has_met_stranger: bool,
@@ -53,6 +53,14 @@ pub async fn discover_cluster(
     let mut next_warning = Instant::now();
     let (mut nodes, stores) = loop {
         match ask_for_description(cluster, &addresses).await {
+            // Whether to leave its database for a copy of it is for `seeds.rs` to decide.
+            Ok(other)
+                if other.id != cluster.identity.id()
+                    && is_related(cluster, me, &other)
+                    && !saved_stores.is_empty() =>
+            {
+                break (saved_nodes, saved_stores);
+            }
             Ok(description) => break (description.nodes, description.stores),
             // That stranger may be this node's own cluster, whose database has moved. It can tell
             // only once it runs, so that the database can call it.
@@ -78,7 +86,7 @@ pub async fn discover_cluster(
 /// Returns a description from this node's own cluster if there is one, and otherwise one from the
 /// cluster that most of the answers come from. A node that has a cluster does not go by a lone
 /// stranger.
-async fn ask_for_description(
+pub(super) async fn ask_for_description(
     cluster: &Cluster,
     addresses: &BTreeSet<String>,
 ) -> Result<ClusterDescription, NoDescription> {
@@ -108,50 +116,13 @@ async fn ask_for_description(
     best.map(|at| others.swap_remove(at)).ok_or(NoDescription { problems, has_met_stranger })
 }
 
-/// Learns the stores' addresses again after the database has moved. It never returns.
-///
-/// A database that moves takes a new id, and a node follows it only if each is configured with the
-/// other's address. For a node that has joined, that is so if the database calls it by name and one
-/// of its `seeds` belongs to that database.
-///
-/// A node that has no id yet keeps asking its seeds, since stores that have moved cannot call it.
-pub async fn follow_seeds(network: &Network, seeds: &[String]) {
-    let cluster = network.cluster();
-    let stores_by = async |addresses: &[String], id| {
-        let replies = join_all(addresses.iter().map(|address| describe_at(cluster, address))).await;
-        let members = replies.into_iter().flatten().filter(|reply| reply.id == Some(id));
-        members.flat_map(|reply| reply.stores).collect::<Vec<_>>()
-    };
-    let learn = |mut stores: Vec<Member>| {
-        stores.retain(|store| cluster.stores.iter().any(|known| known.name == store.name));
-        stores.iter().for_each(|store| network.learn(store));
-    };
-    loop {
-        sleep(SEED_CHECK_INTERVAL).await;
-        if cluster.identity.id().is_none()
-            && let Ok(described) =
-                ask_for_description(cluster, &seeds.iter().cloned().collect()).await
-        {
-            learn(described.stores);
-        }
-        let Some(id) = cluster.identity.claimant() else { continue };
-        let mut stores = stores_by(seeds, id).await;
-        if !stores.is_empty() {
-            // A seed that has joined too may still describe the old addresses.
-            let nodes: Vec<_> = network.nodes().into_iter().map(|node| node.address).collect();
-            stores.extend(stores_by(&nodes, id).await);
-            learn(stores);
-        }
-    }
-}
-
 /// Has a node that has joined forget where its stores were, once it has followed them to a new id. A
-/// backup that was started there would otherwise claim it, although its `seeds` say otherwise. It
+/// backup that was started there would otherwise claim it, although its seeds say otherwise. It
 /// returns only if there are none.
-pub async fn forget_former_stores(dir: &Path, network: &Network, seeds: &[String]) {
+pub async fn forget_former_stores(dir: &Path, network: &Network) {
     let cluster = network.cluster();
     let mut settled_id = cluster.identity.id();
-    while !seeds.is_empty() {
+    while !cluster.identity.seeds().is_empty() {
         sleep(RETRY_PAUSE).await;
         let id = cluster.identity.id();
         if id == settled_id {

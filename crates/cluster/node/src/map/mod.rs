@@ -17,6 +17,7 @@ mod changes;
 mod joining;
 mod pending_proposal;
 mod refounding;
+mod seeds;
 mod stalled_copies;
 
 use std::path::{Path, PathBuf};
@@ -40,10 +41,9 @@ use tokio::time::{sleep, timeout};
 use self::applier::{AppliedMap, MapApplier};
 pub use self::bootstrap::bootstrap_if_new;
 pub use self::changes::ChangeRoster;
-pub use self::joining::{
-    ask_leader, discover_cluster, follow_seeds, forget_former_stores, stay_registered,
-};
+pub use self::joining::{ask_leader, discover_cluster, forget_former_stores, stay_registered};
 use self::pending_proposal::PendingProposal;
+pub use self::seeds::follow_seeds;
 use crate::raft_group_helpers;
 use crate::witness::{Testimony, Witness};
 

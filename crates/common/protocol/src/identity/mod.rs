@@ -14,6 +14,7 @@
 
 mod choice;
 pub(crate) mod moves;
+mod seed_check;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::choice::{Choice, Evidence};
 use self::moves::StoreMoves;
+use self::seed_check::SeedCheck;
 use crate::secret::random_bytes;
 use crate::{CachedMap, Cluster, Member, MemberId, Network, state_file};
 
@@ -101,6 +103,7 @@ struct MemberIdentity {
     location: Location,
     id: watch::Sender<Option<ClusterId>>,
     moves: StoreMoves,
+    seed_check: SeedCheck,
     claims_nodes: AtomicBool,
     /// The last database of another cluster that has called this member by its name.
     caller: Mutex<Option<Affiliation>>,
@@ -164,6 +167,7 @@ impl ClusterIdentity {
             location,
             id: watch::Sender::new(id),
             moves,
+            seed_check: SeedCheck::new(seeds),
             claims_nodes: AtomicBool::new(has_moved),
             caller: Mutex::default(),
             called_at: Mutex::default(),
@@ -231,7 +235,7 @@ impl ClusterIdentity {
     }
 
     /// Waits until this member's id is not `id`. Connections that were made under it must end then.
-    pub(crate) async fn changed_from(self, id: Option<ClusterId>) {
+    pub async fn changed_from(self, id: Option<ClusterId>) {
         let Some(member) = self.0 else { return std::future::pending().await };
         let _ = member.id.subscribe().wait_for(|now| *now != id).await;
     }

@@ -4,7 +4,7 @@
 //! tell which of two addresses is newer, so a few are kept and tried in turn, and the handshake
 //! shows which is right.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
@@ -149,6 +149,14 @@ impl Network {
         let is_told = self.cluster.members().any(|told| told.name == member.name);
         if !is_told || self.peer(member.id()).is_none() {
             self.learn(member);
+        }
+    }
+
+    /// Looks for the member `id` only at `addresses` from its next connection on, if there are any.
+    pub fn redirect(&self, id: MemberId, addresses: BTreeSet<String>) {
+        let both = self.peers.read().get(&id).cloned().filter(|_| !addresses.is_empty());
+        for Peer(connection) in both.into_iter().flatten() {
+            *connection.addresses.lock() = addresses.iter().take(MAX_ADDRESSES).cloned().collect();
         }
     }
 
@@ -385,6 +393,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                             None => std::future::pending().await,
                         }
                     };
+                    let is_store = introduction.theirs.role >= Role::Store;
                     let receive = |frame| match weak.upgrade() {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
@@ -397,6 +406,7 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                             io::Error::other("this member has taken another cluster id")
                         }
                         error = twins.found(&name) => error,
+                        error = identity.seeds_object(introduction.ours.id), if is_store => error,
                         () = departure => move_check::superseded(),
                     }
                 }
@@ -426,6 +436,9 @@ impl Connection {
         }
         let (stream, introduction) = greeted?;
         introduction.check()?;
+        if introduction.theirs.role >= Role::Store {
+            self.cluster.identity.check_seeds(introduction.ours.id).await?;
+        }
         let (callee, twins) =
             tokio::join!(self.check_moves(&introduction, &address), self.twins.check(&self.name));
         let callee = callee?;

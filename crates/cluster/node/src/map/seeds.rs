@@ -1,0 +1,232 @@
+//! Which database a node uses, if it has joined through seeds.
+//!
+//! Such a node is not told where the stores are, so it goes by the members that are. It asks its seeds
+//! every second which cluster they belong to. A seed that has joined too may only be slow to follow a
+//! move, so it has no vote for staying, and its own seeds are asked in its place.
+//!
+//! | the votes | the node |
+//! |---|---|
+//! | more stay than have left | uses its database |
+//! | none stays, and most of the seeds, silent ones included, have left for one database | follows them |
+//! | some have left, but neither of these holds | uses no database, and says why |
+//! | there are none | goes on as before |
+//!
+//! A seed's address may have passed to a member of another cluster. That has no vote if its cluster
+//! has nothing to do with this node, or if it has the name of a node that was removed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
+use snapdex_protocol::map::ClusterMap;
+use snapdex_protocol::{Cluster, ClusterId, Member, MemberId, Network};
+use tokio::time::timeout;
+
+use super::joining::ask_for_description;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the seeds have said.
+#[derive(Default)]
+struct Votes {
+    /// How many are in this node's cluster.
+    staying: usize,
+    /// How many gave no answer that counts.
+    silent: usize,
+    departures: Vec<Departure>,
+}
+
+/// A seed that belongs to another database.
+struct Departure {
+    address: String,
+    id: ClusterId,
+    stores: Vec<Member>,
+    /// Whether this node knows that seed as a member, and the other cluster knows this node.
+    may_be_followed: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Stay,
+    Follow,
+    Refuse,
+    Unchanged,
+}
+
+impl Votes {
+    fn verdict(&self) -> Verdict {
+        let left = self.departures.len();
+        if self.staying > left {
+            return Verdict::Stay;
+        }
+        let Some(first) = self.departures.first() else { return Verdict::Unchanged };
+        let is_unanimous = self.staying == 0 && self.departures.iter().all(|it| it.id == first.id);
+        let leaders = self.departures.iter().filter(|it| it.may_be_followed).count();
+        if is_unanimous && 2 * leaders > left + self.silent {
+            Verdict::Follow
+        } else {
+            Verdict::Refuse
+        }
+    }
+
+    fn objection(&self) -> String {
+        let addresses: Vec<_> = self.departures.iter().map(|it| it.address.as_str()).collect();
+        format!(
+            "this node uses no database, because its seeds at {} belong to another one. Of its other \
+             seeds, {} are still with its own and {} do not say. It goes on once the seeds agree. If \
+             they will not, restart it with the addresses of the live stores in --join",
+            addresses.join(", "),
+            self.staying,
+            self.silent
+        )
+    }
+}
+
+/// Keeps a node that has joined with the database of its seeds. It returns only if it has none.
+pub async fn follow_seeds(discovery: &NodeDiscovery, me: &Member) {
+    let cluster = discovery.network.cluster();
+    let identity = &cluster.identity;
+    let mut last_id = identity.id();
+    let mut former_id = None;
+    while !identity.seeds().is_empty() {
+        let id = identity.id();
+        if id != last_id {
+            former_id = std::mem::replace(&mut last_id, id);
+        }
+        match id {
+            Some(id) => {
+                let votes = ask_seeds(cluster, &discovery.map.get(), me, id, former_id).await;
+                act_on(&votes, id, &discovery.network);
+            }
+            None => learn_stores(&discovery.network).await,
+        }
+        let _ = timeout(CHECK_INTERVAL, identity.clone().changed_from(id)).await;
+    }
+}
+
+/// A node that has no id yet keeps asking where the stores are, since those that have moved cannot
+/// call it.
+async fn learn_stores(network: &Network) {
+    let cluster = network.cluster();
+    let seeds = cluster.identity.seeds().iter().cloned().collect();
+    let Ok(described) = ask_for_description(cluster, &seeds).await else { return };
+    let is_known = |store: &&Member| cluster.stores.iter().any(|known| known.name == store.name);
+    described.stores.iter().filter(is_known).for_each(|store| network.learn(store));
+}
+
+fn act_on(votes: &Votes, id: ClusterId, network: &Network) {
+    let Cluster { identity, stores, .. } = network.cluster();
+    let earlier = identity.seed_objection();
+    let verdict = votes.verdict();
+    let objection = match verdict {
+        Verdict::Stay => None,
+        Verdict::Follow | Verdict::Refuse => Some(votes.objection()),
+        Verdict::Unchanged => earlier.clone(),
+    };
+    match &objection {
+        _ if objection == earlier => {}
+        Some(objection) => tracing::warn!("{objection}"),
+        None => tracing::info!("the seeds are with this node's database again"),
+    }
+    identity.note_seed_check(id, objection);
+    if verdict == Verdict::Follow {
+        // The node takes the other id once it has seen it at these addresses (`identity/choice.rs`).
+        let leaders = votes.departures.iter().filter(|it| it.may_be_followed);
+        let described: Vec<_> = leaders.flat_map(|it| &it.stores).collect();
+        for store in stores {
+            let places = described.iter().filter(|it| it.name == store.name);
+            network.redirect(store.id(), places.map(|it| it.address.clone()).collect());
+        }
+    }
+}
+
+/// Collects the votes for a node that has the id `own`, and had `former` before that.
+async fn ask_seeds(
+    cluster: &Cluster,
+    map: &ClusterMap,
+    me: &Member,
+    own: ClusterId,
+    former: Option<ClusterId>,
+) -> Votes {
+    let is_member = |member: MemberId| {
+        map.is_placeholder()
+            || map.roster.contains_key(&member)
+            || cluster.stores.iter().any(|store| store.id() == member)
+    };
+    let mut votes = Votes::default();
+    let mut asked = BTreeSet::from([me.address.clone()]);
+    // One member may answer at several addresses.
+    let mut heard = BTreeSet::from([(me.id(), Some(own))]);
+    let mut addresses = cluster.identity.seeds().to_vec();
+    while !addresses.is_empty() {
+        addresses.retain(|address| asked.insert(address.clone()));
+        let ask = async |address: String| (describe_at(cluster, &address).await, address);
+        for (reply, address) in join_all(std::mem::take(&mut addresses).into_iter().map(ask)).await
+        {
+            let Some((member, reply)) = reply.ok().and_then(|it| Some((it.member?, it))) else {
+                votes.silent += 1;
+                continue;
+            };
+            let was_removed = !is_member(member) && map.moved.contains(&member);
+            if !heard.insert((member, reply.id)) || (was_removed && reply.id != Some(own)) {
+                continue;
+            }
+            let may_lag = reply.id.is_some_and(|id| own.continues(id) || Some(id) == former);
+            match reply.id {
+                _ if may_lag && !reply.seeds.is_empty() => addresses.extend(reply.seeds),
+                Some(id) if id == own => votes.staying += 1,
+                Some(id) if is_related(cluster, me, &reply) => {
+                    let may_be_followed = is_member(member) && knows(cluster, me, &reply);
+                    let stores = reply.stores;
+                    votes.departures.push(Departure { address, id, stores, may_be_followed });
+                }
+                _ => votes.silent += 1,
+            }
+        }
+    }
+    votes
+}
+
+/// Whether the `other` cluster may be this node's own before or after a move, or a copy of it.
+pub(super) fn is_related(cluster: &Cluster, me: &Member, other: &ClusterDescription) -> bool {
+    let ids = cluster.identity.id().zip(other.id);
+    ids.is_some_and(|(own, other)| own.continues(other) || other.continues(own))
+        || knows(cluster, me, other)
+}
+
+/// Whether the `other` cluster lists this node, or its database has called it by name.
+fn knows(cluster: &Cluster, me: &Member, other: &ClusterDescription) -> bool {
+    other.nodes.contains(me) || cluster.identity.claimant().is_some_and(|id| other.id == Some(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each seed is a letter: `=` if it stays, `?` if it is silent, and otherwise the id that it has left
+    /// for, in lower case if it may not be followed.
+    fn verdict(seeds: &str) -> Verdict {
+        let departure = |letter: u8| Departure {
+            address: String::new(),
+            id: postcard::from_bytes(&[letter.to_ascii_uppercase(); 16]).unwrap(),
+            stores: Vec::new(),
+            may_be_followed: letter.is_ascii_uppercase(),
+        };
+        let departures = seeds.bytes().filter(u8::is_ascii_alphabetic).map(departure).collect();
+        let staying = seeds.matches('=').count();
+        Votes { staying, silent: seeds.matches('?').count(), departures }.verdict()
+    }
+
+    #[test]
+    fn a_node_follows_most_of_its_seeds_only_if_none_contradicts_them() {
+        for (expected, cases) in [
+            (Verdict::Stay, &["=", "=??", "==Y"][..]),
+            (Verdict::Follow, &["Y", "YY?", "YYy"]),
+            (Verdict::Refuse, &["Y?", "Y??", "=Y?", "=YY", "YYZ", "y", "Yy?"]),
+            (Verdict::Unchanged, &["", "???"]),
+        ] {
+            cases.iter().for_each(|seeds| assert_eq!(verdict(seeds), expected, "{seeds}"));
+        }
+    }
+}

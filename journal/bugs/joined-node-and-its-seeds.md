@@ -1,0 +1,22 @@
+# A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover
+
+Harm: wrong answer
+State: fixed
+Found by: an independent tester of the operator's tools
+
+**How it showed.** In two ways, with either database. Each time a node that was started with `--join` and three seeds counted 100 rows, of which 40 had been deleted.
+
+1. One seed was removed, and its address passed to a node of a staging copy. When the live database restarted, the joined node went over to the copy.
+2. After a failover all three seeds were given the new address, and the old primary came back. The joined node stayed with the old one, even if it was started afterwards.
+
+**Cause.** Any one seed that belonged to a calling database was enough to add that database's addresses, whatever the other seeds said. And nothing ever made the node give up a store that still answered.
+
+**Fix.** The node asks all its seeds every second, and [one rule](../../docs/histories.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
+or kept against it. A plain majority would not do: with one founding node and several that have joined, each of those would wait for the others. So a seed that has joined has no vote for staying, and its own seeds are asked instead.
+
+**Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
+
+**Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
+It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree. A member's description of the cluster has two more fields.
+
+**What remains.** The node notices that its seeds have left only when it next asks them. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
