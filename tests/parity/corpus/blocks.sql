@@ -117,6 +117,7 @@ SHOW my.setting
 SHOW DateStyle
 SET datestyle = 'ISO'
 SET client_encoding = 'utf-8'
+SET client_encoding = '''utf_8'''
 SET extra_float_digits = 3
 SET search_path TO public, other
 SHOW search_path

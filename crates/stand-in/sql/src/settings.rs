@@ -237,11 +237,15 @@ fn canonical(name: &str, value: &str, default: &str, kind: SettingKind) -> Resul
                 _ => value.to_ascii_uppercase(),
             },
         },
-        SettingKind::Encoding => match &*value.to_uppercase().replace('-', "") {
-            "UTF8" | "UNICODE" => "UTF8".into(),
-            "SQL_ASCII" => "SQL_ASCII".into(),
-            _ => return Err(error::unsupported(format!("the encoding {value}"))),
-        },
+        SettingKind::Encoding => {
+            // As in PostgreSQL, only letters and digits count. Some drivers send quotes.
+            let name: String = value.chars().filter(char::is_ascii_alphanumeric).collect();
+            match &*name.to_ascii_uppercase() {
+                "UTF8" | "UNICODE" => "UTF8".into(),
+                "SQLASCII" => "SQL_ASCII".into(),
+                _ => return Err(error::unsupported(format!("the encoding {value}"))),
+            }
+        }
     })
 }
 
