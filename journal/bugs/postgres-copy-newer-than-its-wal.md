@@ -13,12 +13,13 @@ If that delete had been rolled back, the nodes had nothing that the copy lacked,
 Ids that the server has used since it started need no refusal. If the new owner has ended, the row's visibility is final, whatever its hint bits say. If it is running, the build waits for it before it takes its snapshot.
 If it is the builder itself, which has not locked the table for writing, the build is refused. Frozen ids and those of mere lockers are ignored, since they may be of any age.
 
-And the relay has every index rebuilt if the data directory was copied from a server that had not been shut down. The file `snapdex/running` holds its own birth time, and the postmaster removes it when it exits.
+And the relay has every index rebuilt if the data directory was copied from a server that had not been shut down. The file `snapdex/running` holds its own birth time. At first it [missed some copies](postgres-copy-put-back-over-its-folder.md).
 
 These remain:
 
 - Snapshots of several disks keep birth times, and some file systems have none. If the tables are newer than the WAL there, and the nodes have no commit that it lacks, no build runs, and the wrong answer is as before.
   Such a server cannot be told from one that crashed. The check would have to read every indexed table after every crash, before any of them could be written, and that outage was judged worse.
+- A few other copies [are not noticed](../../docs/postgres.md#copies-of-a-running-server) either, with the same result.
 - A page from the future that the copy has changed before the build has a plausible LSN in memory. If the server crashes before it writes that page, recovery skips the change, and the table loses a commit that the index has. This follows from PostgreSQL's code, and was not reproduced.
 - The table itself is not repaired. It may have parts of transactions that never committed, and the index then has them too.
 

@@ -20,7 +20,7 @@ pub extern "C-unwind" fn _PG_init() {
         pg::shared_memory::reserve();
         pg::worker::register_relay();
         pg::worker::register_slot_remover();
-        pg::worker::remove_run_marker_at_shutdown();
+        pg::worker::track_shutdowns();
     }
     pg::install_trigger_fast_path(
         backend::capture::from_executor,

@@ -2,6 +2,7 @@
 //! rebuilder of a lost index, and the one that drops the relay's slot on a standby.
 
 use std::ffi::{CStr, c_int};
+use std::mem::offset_of;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::ptr::{null, null_mut};
@@ -49,13 +50,25 @@ pub fn wake_postmaster() {
     }
 }
 
-/// Has the postmaster remove the marker when it exits. Its children do not inherit the callback.
-pub fn remove_run_marker_at_shutdown() {
+/// Checks the last shutdown against the run marker, and has the postmaster record the next. Its
+/// children do not inherit the callback.
+pub fn track_shutdowns() {
     unsafe extern "C-unwind" fn on_exit(_: c_int, _: pg_sys::Datum) {
-        run_marker::remove();
+        if is_shut_down() {
+            run_marker::record_shutdown();
+        }
     }
+    run_marker::check_shutdown(is_shut_down());
     // SAFETY: it only records the callback, which does not call PostgreSQL.
     unsafe { pg_sys::on_proc_exit(Some(on_exit), pg_sys::Datum::null()) }
+}
+
+/// Whether the control file says that the server was shut down cleanly, and needs no recovery.
+fn is_shut_down() -> bool {
+    let state = offset_of!(pg_sys::ControlFileData, state);
+    let shut_down = pg_sys::DBState::DB_SHUTDOWNED.to_ne_bytes();
+    let control = std::fs::read("global/pg_control").unwrap_or_default();
+    control.get(state..).is_some_and(|rest| rest.starts_with(&shut_down))
 }
 
 /// Registers a worker that drops the relay's slot, if this server starts as a standby. No relay

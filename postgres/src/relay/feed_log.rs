@@ -23,6 +23,7 @@ use super::wal_state::{Checkpoint, ClusterOwnership, WalReplayState};
 use crate::catalogue::FeedId;
 use crate::pg::ReplicationSlot;
 use crate::pg::wal::{self, DecodedRecord, Lsn, WalReader};
+use crate::run_marker;
 use crate::wal_record::WalRecord;
 use crate::xid::Xid;
 
@@ -31,6 +32,7 @@ const FILE: &str = "snapdex/feed-3";
 /// A checkpoint in the format before has no nonce, so nothing ties it to this WAL.
 const OLD_FILE: &str = "snapdex/feed-2";
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const TOUCH_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_BURST_BYTES: u64 = 1 << 20;
 
 pub struct DurableFeedLog {
@@ -42,6 +44,8 @@ pub struct DurableFeedLog {
     checkpointed: (Lsn, Instant),
     /// Receives that checkpoint's position once it has been written.
     writing: Option<Receiver<io::Result<Lsn>>>,
+    /// How far the WAL had been read when the run marker was last touched, and when that was.
+    touched: (Lsn, Instant),
 }
 
 impl DurableFeedLog {
@@ -107,8 +111,16 @@ impl DurableFeedLog {
         slot: ReplicationSlot,
         reader: WalReader,
     ) -> DurableFeedLog {
-        let checkpointed = (Lsn::default(), Instant::now());
-        DurableFeedLog { wal_state, feed, slot, reader, checkpointed, writing: None }
+        let never = (Lsn::default(), Instant::now());
+        DurableFeedLog {
+            wal_state,
+            feed,
+            slot,
+            reader,
+            checkpointed: never,
+            writing: None,
+            touched: never,
+        }
     }
 
     /// Extends the feed with all flushed WAL, and calls `committed` for each commit. Returns
@@ -124,7 +136,17 @@ impl DurableFeedLog {
         self.reader.position() > before
     }
 
-    /// Writes a checkpoint periodically, on another thread, and then releases the WAL before it.
+    /// Touches the run marker if the WAL has grown, since a table may now be newer than a copy of it.
+    pub fn touch_marker_if_due(&mut self) {
+        let (position, at) = self.touched;
+        if self.reader.position() > position && at.elapsed() >= TOUCH_INTERVAL {
+            run_marker::touch();
+            self.touched = (self.reader.position(), Instant::now());
+        }
+    }
+
+    /// Writes a checkpoint and a new run marker periodically, on another thread, and then releases the
+    /// WAL before that checkpoint.
     pub fn checkpoint_if_due(&mut self, runtime: &Handle) {
         match self.writing.as_ref().map(Receiver::try_recv) {
             Some(Err(TryRecvError::Empty)) => return,
@@ -140,7 +162,12 @@ impl DurableFeedLog {
             let (done, writing) = mpsc::channel();
             self.writing = Some(writing);
             let write = |it: Checkpoint| state_file::write(Path::new(FILE), &it).map(|()| it.lsn);
-            let write = move || done.send(checkpoint.and_then(write));
+            let write = move || {
+                let written = checkpoint.and_then(write);
+                // If this fails, the old marker is still an original.
+                _ = run_marker::write();
+                done.send(written)
+            };
             // A thread that this one started would take PostgreSQL's signals.
             runtime.spawn(async { tokio::task::spawn_blocking(write).await });
         }

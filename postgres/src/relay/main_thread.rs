@@ -138,6 +138,7 @@ impl MainThread {
             if now >= next_signals {
                 worker::handle_signals();
                 memory.check();
+                self.log.touch_marker_if_due();
                 self.log.checkpoint_if_due(&self.relay.runtime);
                 next_signals = now + BUSY_POLL_INTERVAL;
             }

@@ -2,6 +2,8 @@
 //! transactions that have not begun, and would change when those ids are used again.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::UNIX_EPOCH;
@@ -17,6 +19,9 @@ use crate::command_line::printed;
 /// More ids and more WAL than the copy uses by itself during a test.
 const XID_GAP: u64 = 1000;
 const WAL_GAP: &str = "SELECT pg_logical_emit_message(true, '', repeat('a', 1 << 22))";
+
+const MARKER: &str = "snapdex/running";
+const COPY_WARNING: &str = "this is a copy of a server that had not been shut down";
 
 #[test]
 fn the_automatic_rebuild_refuses_it_until_its_ids_have_been_used() -> Result<()> {
@@ -42,27 +47,84 @@ fn the_automatic_rebuild_refuses_it_until_its_ids_have_been_used() -> Result<()>
     expect_equal_counts(&cluster, &mut sql)
 }
 
-/// The nodes have no commit that the copy lacks, so only the relay can tell that it is one.
 #[test]
 fn an_index_does_not_outlive_a_copy_that_has_an_aborted_change() -> Result<()> {
-    let (cluster, mut sql) = with_quiet_items()?;
-    // The relay cannot tell on a file system that has no birth times.
-    if !cluster.dir().metadata()?.created().is_ok_and(|born| born > UNIX_EPOCH) {
-        return Ok(());
-    }
-    create_index(&mut sql)?;
-    assert!(cluster.command(&["cleanup"])?.status.success());
-    let xid = start_copy(&cluster, |sql| {
-        sql.run("BEGIN; DELETE FROM items WHERE id <= 3")?;
-        let xid: u64 = sql.value("SELECT txid_current()")?.parse()?;
-        sql.run("ROLLBACK")?;
-        Ok(xid)
-    })?;
+    expect_copy_noticed(replace_folder)
+}
 
-    let mut sql = cluster.sql()?;
-    sql.run(WAL_GAP)?;
-    use_ids_before(&mut sql, xid + 1)?;
-    expect_equal_counts(&cluster, &mut sql)
+#[test]
+fn a_copy_is_noticed_if_cp_puts_it_over_the_folder() -> Result<()> {
+    expect_copy_noticed(|cluster, copy, data| {
+        cluster.kill("store-1")?;
+        cp("-a", &copy.join("."), data)
+    })
+}
+
+/// `rsync` leaves a file alone if it has the same size and modification time, in seconds.
+#[test]
+fn the_marker_looks_changed_to_rsync_once_the_wal_has_grown() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let marker = cluster.process("store-1")?.dir.join("data").join(MARKER);
+    let mut last = marker.metadata()?;
+    wait_for("the same file to have another time", || {
+        sql.run("CHECKPOINT")?;
+        let before = std::mem::replace(&mut last, marker.metadata()?);
+        ensure!(last.ino() == before.ino() && last.mtime() != before.mtime());
+        Ok(())
+    })
+}
+
+#[test]
+fn a_copy_is_noticed_if_it_overwrites_every_file_in_place_after_a_checkpoint() -> Result<()> {
+    expect_copy_noticed(|cluster, copy, data| {
+        wait_for("a new marker", || {
+            ensure!(fs::read(data.join(MARKER))? != fs::read(copy.join(MARKER))?);
+            Ok(())
+        })?;
+        cluster.kill("store-1")?;
+        cp("-r", &copy.join("."), data)
+    })
+}
+
+#[test]
+fn a_copy_is_noticed_if_the_server_was_shut_down_before_its_marker_was_copied() -> Result<()> {
+    for signal in [Signal::SIGINT, Signal::SIGQUIT] {
+        expect_copy_noticed(|cluster, copy, data| {
+            shut_down(cluster, signal)?;
+            // The old postmaster may not have been reaped yet.
+            fs::remove_file(copy.join("postmaster.pid"))?;
+            fs::remove_file(copy.join(MARKER))?;
+            if data.join(MARKER).exists() {
+                cp("-a", &data.join(MARKER), &copy.join(MARKER))?;
+            }
+            fs::remove_dir_all(data)?;
+            Ok(fs::rename(copy, data)?)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_way_of_stopping_a_server_is_taken_for_a_copy() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    let cluster = cluster.forbidding_rebuilds();
+    create_index(&mut sql)?;
+    let marker = cluster.process("store-1")?.dir.join("data").join(MARKER);
+    let stops: [&dyn Fn() -> Result<()>; 4] = [
+        &|| shut_down(&cluster, Signal::SIGINT),
+        &|| cluster.kill("store-1"),
+        &|| shut_down(&cluster, Signal::SIGQUIT),
+        // An earlier version wrote no marker.
+        &|| cluster.kill("store-1").and_then(|()| Ok(fs::remove_file(&marker)?)),
+    ];
+    for stop in stops {
+        stop()?;
+        cluster.restart("store-1")?;
+        expect_equal_counts(&cluster, &mut cluster.sql()?)?;
+    }
+    assert!(!cluster.log("store-1")?.contains(COPY_WARNING));
+    Ok(())
 }
 
 #[test]
@@ -70,15 +132,11 @@ fn a_copy_of_a_server_that_was_shut_down_keeps_its_index() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     let cluster = cluster.forbidding_rebuilds();
     create_index(&mut sql)?;
+    shut_down(&cluster, Signal::SIGINT)?;
     let store = cluster.process("store-1")?;
-    kill(Pid::from_raw(store.pid()?), Signal::SIGINT)?;
-    wait_for("PostgreSQL to stop", || {
-        ensure!(!store.is_alive());
-        Ok(())
-    })?;
     let [data, original] = ["data", "original"].map(|name| store.dir.join(name));
     fs::rename(&data, &original)?;
-    printed(Command::new("cp").arg("-a").args([&original, &data]).output()?)?;
+    cp("-a", &original, &data)?;
 
     cluster.restart("store-1")?;
     let mut sql = cluster.sql()?;
@@ -180,6 +238,32 @@ fn expect_equal_counts(cluster: &Cluster, sql: &mut Sql) -> Result<()> {
     Ok(())
 }
 
+/// The copy has an aborted change. The nodes have no commit that it lacks, so only the relay can tell
+/// that it is one.
+fn expect_copy_noticed(restore: impl FnOnce(&Cluster, &Path, &Path) -> Result<()>) -> Result<()> {
+    let (cluster, mut sql) = with_quiet_items()?;
+    // The relay cannot tell on a file system that has no birth times.
+    if !cluster.dir().metadata()?.created().is_ok_and(|born| born > UNIX_EPOCH) {
+        return Ok(());
+    }
+    create_index(&mut sql)?;
+    assert!(cluster.command(&["cleanup"])?.status.success());
+    let change = |sql: &mut Sql| {
+        sql.run("BEGIN; DELETE FROM items WHERE id <= 3")?;
+        let xid: u64 = sql.value("SELECT txid_current()")?.parse()?;
+        sql.run("ROLLBACK")?;
+        Ok(xid)
+    };
+    let xid = start_copy_with(&cluster, change, restore)?;
+
+    let mut sql = cluster.sql()?;
+    sql.run(WAL_GAP)?;
+    use_ids_before(&mut sql, xid + 1)?;
+    expect_equal_counts(&cluster, &mut sql)?;
+    assert!(cluster.log("store-1")?.contains(COPY_WARNING));
+    Ok(())
+}
+
 fn expect_refusal(reason: &str, change: fn(&mut Sql) -> Result<()>) -> Result<()> {
     let (cluster, _) = with_quiet_items()?;
     start_copy(&cluster, change)?;
@@ -209,13 +293,22 @@ fn with_reused_id() -> Result<(Cluster, Sql, Sql)> {
 
 /// Replaces the server with a copy in which only the file of `items` has `change`.
 fn start_copy<T>(cluster: &Cluster, change: impl FnOnce(&mut Sql) -> Result<T>) -> Result<T> {
+    start_copy_with(cluster, change, replace_folder)
+}
+
+/// The same, where `restore` is given the copy and the server's folder, and must stop the server.
+fn start_copy_with<T>(
+    cluster: &Cluster,
+    change: impl FnOnce(&mut Sql) -> Result<T>,
+    restore: impl FnOnce(&Cluster, &Path, &Path) -> Result<()>,
+) -> Result<T> {
     let data = cluster.process("store-1")?.dir.join("data");
     let copy = data.with_file_name("copy");
     let mut sql = cluster.sql()?;
     sql.run("SET snapdex.timeout = '100s'")?;
     sql.run("CHECKPOINT")?;
     cluster.pause("store-1")?;
-    printed(Command::new("cp").arg("-a").args([&data, &copy]).output()?)?;
+    cp("-a", &data, &copy)?;
     cluster.resume("store-1")?;
 
     let now: u64 = sql.value("SELECT txid_current()")?.parse()?;
@@ -223,13 +316,30 @@ fn start_copy<T>(cluster: &Cluster, change: impl FnOnce(&mut Sql) -> Result<T>) 
     let outcome = change(&mut sql)?;
     sql.run("CHECKPOINT")?;
     let table = sql.value("SELECT pg_relation_filepath('items')")?;
-    cluster.kill("store-1")?;
-
     fs::copy(data.join(&table), copy.join(&table))?;
-    fs::remove_dir_all(&data)?;
-    fs::rename(&copy, &data)?;
+
+    restore(cluster, &copy, &data)?;
     cluster.restart("store-1")?;
     Ok(outcome)
+}
+
+fn replace_folder(cluster: &Cluster, copy: &Path, data: &Path) -> Result<()> {
+    cluster.kill("store-1")?;
+    fs::remove_dir_all(data)?;
+    Ok(fs::rename(copy, data)?)
+}
+
+fn cp(option: &str, from: &Path, to: &Path) -> Result<()> {
+    printed(Command::new("cp").arg(option).args([from, to]).output()?).map(drop)
+}
+
+fn shut_down(cluster: &Cluster, signal: Signal) -> Result<()> {
+    let store = cluster.process("store-1")?;
+    kill(Pid::from_raw(store.pid()?), signal)?;
+    wait_for("PostgreSQL to stop", || {
+        ensure!(!store.is_alive());
+        Ok(())
+    })
 }
 
 /// Runs a statement in a transaction of its own, and returns its id.
