@@ -198,6 +198,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
 - [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
 - [Small faults of the extension that had no reproduction](postgres-small-things.md)
+- [A build called a healthy table corrupt after a cursor had failed](postgres-build-refused-after-a-failed-cursor.md)
 - [A search in a rule got 40001, which is not among a search's errors](postgres-search-in-a-rule-got-40001.md)
 - [A replica took its abandoned checkpoint for the copy that was to replace it](abandoned-checkpoint-passed-for-its-replacement.md)
 - [An aborted transaction's side records stayed on disk](aborted-side-records-stayed-on-disk.md)

@@ -11,7 +11,7 @@ If that delete had been rolled back, the nodes had nothing that the copy lacked,
 
 **Fix.** A build first reads the header of every version, dead ones too. It refuses the table with XX001 if one names a transaction or a multixact that has not begun, or if a page's LSN is beyond the WAL.
 Ids that the server has used since it started need no refusal. If the new owner has ended, the row's visibility is final, whatever its hint bits say. If it is running, the build waits for it before it takes its snapshot.
-If it is the builder itself, which has not locked the table for writing, the build is refused. Frozen ids and those of mere lockers are ignored, since they may be of any age.
+If it is the builder itself, which has neither locked the table for writing nor changed it, the build is refused. Frozen ids and those of mere lockers are ignored, since they may be of any age.
 
 And the relay has every index rebuilt if the data directory was copied from a server that had not been shut down. The file `snapdex/running` holds its own birth time. At first it [missed some copies](postgres-copy-put-back-over-its-folder.md).
 

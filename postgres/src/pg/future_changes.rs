@@ -10,7 +10,7 @@
 //! - *Running.* It may be a real writer or the new owner of an id. The build waits for it to end
 //!   before it takes its snapshot. It would wait for a real writer anyway.
 //! - *The builder's own,* which cannot be waited for. It is real only if the builder has locked the
-//!   table for writing.
+//!   table for writing, or its statistics count a change to it.
 //! - *Not yet handed out.* The build is refused.
 //!
 //! So is a page with an LSN beyond the end of the WAL, since a recovery would skip its changes.
@@ -21,7 +21,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys;
 
 use super::wal::{self, Lsn};
-use super::{Snapshot, Table, transaction};
+use super::{ChangedRowCounts, Snapshot, Table, transaction};
 use crate::xid::Xid;
 
 /// The other transactions that a table's rows name, and that had not ended when it was read.
@@ -41,7 +41,10 @@ impl RunningTransactions {
     /// what it has that this server cannot have written.
     pub fn find(table: &Table) -> Result<RunningTransactions, String> {
         let snapshot = Snapshot::latest();
-        let may_have_written = table.id().is_locked_for_writing();
+        // A cursor that fails in a subtransaction releases the locks of its earlier fetches too,
+        // though their changes stay.
+        let may_have_written = table.id().is_locked_for_writing()
+            || ChangedRowCounts::of(table.id()) != ChangedRowCounts::default();
         // SAFETY: it only allocates, in the current memory context.
         let strategy =
             unsafe { pg_sys::GetAccessStrategy(pg_sys::BufferAccessStrategyType::BAS_BULKREAD) };

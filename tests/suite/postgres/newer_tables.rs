@@ -222,6 +222,24 @@ fn a_healthy_table_is_not_refused() -> Result<()> {
     Ok(())
 }
 
+/// The failed cursor releases the lock under which its first row was written.
+#[test]
+fn a_builder_that_has_written_the_table_and_lost_its_lock_is_not_refused() -> Result<()> {
+    let (_cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    sql.run(
+        "CREATE FUNCTION add_item() RETURNS int LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO items VALUES (11); RETURN 1; END'",
+    )?;
+    sql.run("BEGIN; DECLARE twice CURSOR FOR SELECT add_item() FROM generate_series(1, 2)")?;
+    sql.run("FETCH twice; SAVEPOINT s")?;
+    assert_fails(sql.run("FETCH twice"), "23505", "duplicate key");
+    sql.run("ROLLBACK TO s")?;
+    sql.run("SELECT snapdex.rebuild_index('items'); COMMIT")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 11);
+    Ok(())
+}
+
 /// No autovacuum takes an id or changes a page.
 fn with_quiet_items() -> Result<(Cluster, Sql)> {
     let (cluster, _) = with_items(10)?;
