@@ -39,6 +39,7 @@ So a commit takes 1.2 ms longer, and searches show no steady change. With `e1ed9
 - A node that is its cluster's only one [waits for the stores](bugs/only-voter-forked-the-map.md) before it starts its replicas.
 - A node answers no search while a store [runs twice](bugs/backups-at-old-addresses-took-the-nodes.md).
 - A restore at addresses that the stores have left [waits for an operator](bugs/backups-at-old-addresses-took-the-nodes.md). A node uses a new connection to a store up to 1 s later while most other nodes are silent.
+- An emptied store returns to an address that it has left only [when an operator allows it](bugs/newcomers-unseated-the-live-stores.md).
 - A node that has joined [refuses searches while its seeds disagree](bugs/joined-node-and-its-seeds.md), and follows a move only if most of them are up.
 - Work that passes one of the new limits on memory is refused.
 

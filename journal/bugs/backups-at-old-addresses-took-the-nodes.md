@@ -46,4 +46,4 @@ One stray store that runs twice then stops searches, although it could form no d
 An emptied store that returns to an address which it had left is found only by members that are given that address, or hear of it from one that noticed the move.
 
 The second fix raises the peer protocol's version, and adds a request and the file `store-moves`. With several stores, each new connection to or from one costs a second handshake. A node uses it up to 0.1 s later
-while another node is down, and up to 1 s later while most are silent. A copy of one store that is started at a new address, and given the live ones as its peers, counts as that store's move, so its original ends, with its folder intact.
+while another node is down, and up to 1 s later while most are silent. At first it also let [newcomers unseat the live stores](newcomers-unseated-the-live-stores.md).

@@ -269,6 +269,62 @@ fn a_store_moves_back_to_an_address_that_it_has_left() -> Result<()> {
     expect_service(&cluster, 2)
 }
 
+/// The old machines start their stores again, whose folders have been moved away.
+#[test]
+fn empty_stores_at_the_old_addresses_do_not_unseat_the_live_ones() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    let strays = back_up_and_move_stores(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_moves(&cluster, "node-1")?;
+    let mut emptied = Vec::new();
+    for mut stray in strays {
+        fs::remove_dir_all(&stray.dir)?;
+        // Each was last given the new addresses of the stores that moved before it.
+        let mut addresses = stray.flag("--stores")?.to_string();
+        for moved in cluster.stores().iter().filter(|store| store.name < stray.name) {
+            let port = moved.peer_port()?;
+            addresses = addresses.replace(&format!(":{}", port - MOVED_PORTS), &format!(":{port}"));
+        }
+        stray.set_flag("--stores", &addresses)?;
+        emptied.push(stray);
+    }
+    // The first store knows only the others' old addresses, and so may never get an id.
+    start_backups(&cluster, &emptied)?;
+    expect_strays_to_give_way(&cluster, &emptied[1..])?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_copy_of_a_store_at_a_new_address_does_not_unseat_its_original() -> Result<()> {
+    let cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    let mut stray = cluster.process("store-3")?.clone();
+    restart_with_backup(&cluster, &mut stray)?;
+    cluster.wait_for_green()?;
+    let port = stray.peer_port()?;
+    let addresses = stray.flag("--stores")?;
+    let addresses = addresses.replace(&format!(":{port}"), &format!(":{}", port + MOVED_PORTS));
+    stray.set_flag("--stores", &addresses)?;
+    let strays = [stray];
+    start_backups(&cluster, &strays)?;
+    expect_strays_to_give_way(&cluster, &strays)?;
+    expect_service(&cluster, 1)
+}
+
+/// Waits until all the `strays` have been superseded, which no live store may be.
+fn expect_strays_to_give_way(cluster: &Cluster, strays: &[Process]) -> Result<()> {
+    let is_superseded = |store: &Process| store.dir.join("superseded").exists();
+    let unseated = || cluster.stores().into_iter().find(|store| is_superseded(store));
+    wait_for("a store to be superseded", || {
+        ensure!(strays.iter().all(is_superseded) || unseated().is_some());
+        Ok(())
+    })?;
+    ensure!(unseated().is_none(), "a live store has been unseated");
+    Ok(())
+}
+
 #[test]
 fn the_status_lists_stores_at_the_addresses_that_they_have_moved_to() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).start()?;

@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::identity::moves::{ExchangeMoves, StoreMoves};
 use crate::map::{ClusterMap, MapId, NodeInfo};
 use crate::store_addresses::StoreAddresses;
+use crate::transport::move_check::look_for_predecessors;
 use crate::transport::twins::Identify;
 use crate::{
     CachedMap, Cluster, ClusterId, ClusterIdentity, Member, MemberId, Message, Network, Router,
@@ -144,7 +145,9 @@ impl NodeDiscovery {
         let store_addresses = StoreAddresses::open(dir, &network.cluster().stores);
         let twins = network.twins.clone();
         store_addresses.moves().iter().for_each(|store| twins.note(store));
-        let looking = async move { twins.keep_looking().await };
+        let cluster = network.cluster().clone();
+        let looking =
+            async move { tokio::join!(twins.keep_looking(), look_for_predecessors(&cluster)) };
         let _twins_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(looking))));
         map.offer_hint(known.clone());
         saved.offer_hint(known);

@@ -124,6 +124,7 @@ async fn serve(
         StoreReplica::join(folder.path(), disk, &network, &consensus, cluster).await?;
     let low_disk_task =
         low_disk::handle_low_disk(member.id(), disk.clone(), replica.clone(), network.clone());
+    let catching_up = superseded::report_catching_up(cluster.clone(), replica.clone());
     let group = replica.group.clone();
     let roll_call = RollCall::new(directory.clone());
     let store = Arc::new(Store::new(member.id(), replica, network, memory.clone(), roll_call));
@@ -146,6 +147,7 @@ async fn serve(
     parts.spawn(monitor.run(consensus));
     parts.spawn(sessions.serve(sql_listener, store.clone(), memory.sessions.clone()));
     parts.spawn(low_disk_task);
+    parts.spawn(catching_up);
     parts.spawn(snapdex_protocol::latency::log_stalls());
     parts.spawn(store.clone().run_cleanup());
     parts.spawn(store.clone().log_history());

@@ -20,6 +20,8 @@ use snapdex_protocol::discovery::{LocateStore, NodeDiscovery};
 use snapdex_protocol::{Cluster, Member, Network, write_atomically};
 use tokio::time::{Instant, timeout_at};
 
+use crate::replica::StoreReplica;
+
 const FILE: &str = "superseded";
 /// The database must not depend on the nodes, so it waits no longer than this for them.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -53,6 +55,21 @@ pub async fn wait(dir: &Path, cluster: &Cluster, me: &Member) -> Error {
     moves.superseded().await;
     let destination = moves.later_address(me).unwrap_or_else(|| "another address".into());
     mark(dir, cluster, me, &format!("{} has left {} for {destination}", me.name, me.address))
+}
+
+/// Lets this store have a say in the stores' moves once it has the data. It returns only if the
+/// Raft group stops before that.
+pub async fn report_catching_up(cluster: Cluster, replica: StoreReplica) {
+    let mut status = replica.group.status();
+    while !replica.has_caught_up() {
+        if status.changed().await.is_err() {
+            return;
+        }
+    }
+    if let Some(moves) = cluster.identity.moves() {
+        moves.note_caught_up();
+    }
+    std::future::pending().await
 }
 
 fn mark(dir: &Path, cluster: &Cluster, me: &Member, finding: &str) -> Error {

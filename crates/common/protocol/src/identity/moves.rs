@@ -5,8 +5,14 @@
 //! address, in a folder that is empty or was last used elsewhere, records that it has left all its
 //! others. Every member saves that record, and merges it with those of its peers.
 //!
-//! Backups can arrive somewhere too, and must not unseat the live stores. So an arrival is recorded
-//! only once a majority of the stores, not counting any that arrive, has been heard from.
+//! Backups and stray processes can arrive somewhere too, and must not unseat the live stores. So an
+//! arrival is recorded only once all of these hold:
+//!
+//! - The newcomer has heard from a majority of *witnesses*: stores that have caught up and do not arrive.
+//! - No *predecessor* answers, which is a store of its name at an address that it would record as left.
+//!   If a witness does, it is the newcomer that is superseded.
+//! - The newcomer has caught up. One that returns to an address which it has left cannot, since nothing
+//!   passes to it, so it must bring its folder.
 //!
 //! A caller exchanges records with its callee before it uses a new connection, if either is a store.
 //! A store that finds its own address left is *superseded*: nothing more passes to it or from it, and
@@ -19,16 +25,18 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{Cluster, ClusterId, Member, requests, state_file};
 
 const FILE: &str = "store-moves";
 /// How long a store that returns to an address waits for a majority, once it has heard from any store.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(10);
+const PREDECESSOR_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Where the stores of one cluster have been.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,7 +53,7 @@ pub(crate) struct ExchangeMoves {
     /// The sender, at the address that it takes for its own.
     pub member: Member,
     record: MoveRecord,
-    is_settled: bool,
+    is_witness: bool,
 }
 
 requests! {
@@ -59,6 +67,7 @@ pub struct StoreMoves {
     me: Member,
     /// The stores' names, if this member is one of several. An only store takes a new id when it moves.
     stores: BTreeSet<String>,
+    started_empty: bool,
     state: watch::Sender<State>,
     /// What the file holds.
     saved: Mutex<SavedMoves>,
@@ -75,6 +84,8 @@ struct SavedMoves {
 struct State {
     known: SavedMoves,
     standing: Standing,
+    /// Whether this store has voted and had the tables at any time since it started.
+    has_caught_up: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -86,9 +97,11 @@ enum Standing {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Arrival {
-    /// The other stores that it has heard from, by name, and whether each was settled.
+    /// The other stores that it has heard from, by name, and whether each was a witness.
     heard: BTreeMap<String, (Member, bool)>,
     first_heard_at: Option<Instant>,
+    /// The predecessors' addresses that have been silent at some time. What answers there came later.
+    vacated: BTreeSet<String>,
 }
 
 fn is_away(changes: u64) -> bool {
@@ -109,6 +122,16 @@ impl MoveRecord {
             let ours = self.addresses.entry(place.clone()).or_default();
             *ours = theirs.max(*ours);
         }
+    }
+
+    /// The same store at the other addresses that it is not known to have left.
+    fn predecessors(&self, store: &Member) -> Vec<Member> {
+        let places = self.addresses.keys().cloned().map(|(name, address)| Member { name, address });
+        places.filter(|it| it.name == store.name && it != store && !self.has_left(it)).collect()
+    }
+
+    fn leave(&mut self, store: &Member) {
+        *self.addresses.entry(key(store)).or_default() |= 1;
     }
 
     fn arrive(&mut self, store: &Member) {
@@ -140,8 +163,9 @@ impl StoreMoves {
             false => Standing::Settled,
         };
         let saved = Mutex::new(known.clone());
-        let state = watch::Sender::new(State { known, standing });
-        StoreMoves { path, me: me.clone(), stores, state, saved }
+        let state = watch::Sender::new(State { known, standing, has_caught_up: false });
+        let started_empty = last_used_at.is_none();
+        StoreMoves { path, me: me.clone(), stores, started_empty, state, saved }
     }
 
     /// Prepares for this member to have the id `cluster`, and says whether it may.
@@ -149,7 +173,7 @@ impl StoreMoves {
     /// A store takes no new id at an address that it knows it has left. Nodes that were never given
     /// another address would take that for an operator's choice, and follow it.
     pub(super) fn enter(&self, cluster: ClusterId) -> bool {
-        self.update(|State { known, standing }| {
+        self.update(|State { known, standing, .. }| {
             if known.record.cluster == Some(cluster) {
                 return;
             }
@@ -168,13 +192,13 @@ impl StoreMoves {
         ExchangeMoves {
             member: self.me.clone(),
             record: state.known.record.clone(),
-            is_settled: state.standing == Standing::Settled,
+            is_witness: state.standing == Standing::Settled && state.has_caught_up,
         }
     }
 
     /// Merges a peer's record.
-    pub(crate) fn hear(&self, ExchangeMoves { member, record, is_settled }: &ExchangeMoves) {
-        self.update(|State { known, standing }| {
+    pub(crate) fn hear(&self, ExchangeMoves { member, record, is_witness }: &ExchangeMoves) {
+        self.update(|State { known, standing, .. }| {
             if known.record.cluster != record.cluster {
                 return;
             }
@@ -183,22 +207,83 @@ impl StoreMoves {
                 && self.stores.contains(&member.name)
                 && member.name != self.me.name
             {
-                arrival.heard.insert(member.name.clone(), (member.clone(), *is_settled));
+                arrival.heard.insert(member.name.clone(), (member.clone(), *is_witness));
                 arrival.first_heard_at.get_or_insert_with(Instant::now);
+            }
+        });
+    }
+
+    /// Notes that this store votes and has the tables.
+    pub fn note_caught_up(&self) {
+        self.update(|state| state.has_caught_up = true);
+    }
+
+    /// While this store arrives, keeps asking who is at its predecessors' addresses. `call` returns the
+    /// answer of the store of this name at an address, if there is one.
+    pub(crate) async fn look_for_predecessors<F>(&self, call: impl Fn(Member) -> F)
+    where
+        F: Future<Output = Option<ExchangeMoves>>,
+    {
+        let mut changes = self.state.subscribe();
+        while !self.stores.is_empty() {
+            let predecessors = match &*changes.borrow_and_update() {
+                State { standing: Standing::Arriving(_), known, .. } => {
+                    known.record.predecessors(&self.me)
+                }
+                _ => return,
+            };
+            let answers = join_all(predecessors.iter().cloned().map(&call)).await;
+            self.hear_predecessors(predecessors.into_iter().zip(answers));
+            let _ = timeout(PREDECESSOR_INTERVAL, changes.changed()).await;
+        }
+    }
+
+    fn hear_predecessors(&self, answers: impl Iterator<Item = (Member, Option<ExchangeMoves>)>) {
+        let mut silent = Vec::new();
+        let mut witnesses = Vec::new();
+        for (predecessor, answer) in answers {
+            // The address may be another name for this store's own.
+            match answer.filter(|answer| answer.member != self.me) {
+                Some(answer) => {
+                    self.hear(&answer);
+                    witnesses.extend(answer.is_witness.then_some(answer.member));
+                }
+                None => silent.push(predecessor),
+            }
+        }
+        self.update_with(&silent, |State { known, standing, has_caught_up }| {
+            let Standing::Arriving(arrival) = standing else { return };
+            arrival.vacated.extend(silent.iter().map(|it| it.address.clone()));
+            // A store that has taken over does not give way to a backup that was started later.
+            let is_stray = |store: &Member| {
+                known.record.has_left(store)
+                    || (*has_caught_up && arrival.vacated.contains(&store.address))
+            };
+            if !witnesses.iter().all(is_stray) {
+                known.record.leave(&self.me);
+                *standing = Standing::Superseded;
             }
         });
     }
 
     /// Changes the state, and draws the consequences for this store's own address.
     fn update(&self, change: impl FnOnce(&mut State)) {
+        self.update_with(&[], change);
+    }
+
+    /// The same, just after the predecessors in `silent` have not answered. That is not kept for later,
+    /// since they may only be restarting.
+    fn update_with(&self, silent: &[Member], change: impl FnOnce(&mut State)) {
         self.state.send_if_modified(|state| {
             let before = state.clone();
             change(state);
-            let State { known, standing } = state;
+            let State { known, standing, has_caught_up } = state;
             if !self.stores.is_empty() {
                 known.record.addresses.entry(key(&self.me)).or_default();
                 if let Standing::Arriving(arrival) = standing {
-                    if let Some(outcome) = self.go_on_arriving(arrival, known) {
+                    if let Some(outcome) =
+                        self.go_on_arriving(arrival, known, *has_caught_up, silent)
+                    {
                         *standing = outcome;
                         known.is_return_allowed = false;
                     }
@@ -211,16 +296,25 @@ impl StoreMoves {
     }
 
     /// Records this store's arrival if it may, and says how that has ended, if it has.
-    fn go_on_arriving(&self, arrival: &Arrival, known: &mut SavedMoves) -> Option<Standing> {
+    fn go_on_arriving(
+        &self,
+        arrival: &Arrival,
+        known: &mut SavedMoves,
+        has_caught_up: bool,
+        silent: &[Member],
+    ) -> Option<Standing> {
         let majority = self.stores.len() / 2 + 1;
         let is_witness =
-            |(store, is_settled): &&(Member, bool)| *is_settled && !known.record.has_left(store);
+            |(store, is_witness): &&(Member, bool)| *is_witness && !known.record.has_left(store);
         // Of two stores, the other has every commit.
         let has_witnesses = arrival.heard.values().filter(is_witness).count()
             >= majority.min(self.stores.len() - 1);
+        let has_data = has_caught_up || (known.record.has_left(&self.me) && !self.started_empty);
+        let is_alone = known.record.predecessors(&self.me).iter().all(|it| silent.contains(it));
+        let may_arrive = is_alone && (known.is_return_allowed || (has_witnesses && has_data));
         let mut arrived = known.record.clone();
         arrived.arrive(&self.me);
-        if has_witnesses || known.is_return_allowed || arrived == known.record {
+        if may_arrive || arrived == known.record {
             known.record = arrived;
             return (arrival.heard.len() + 1 >= majority).then_some(Standing::Settled);
         }
@@ -318,17 +412,36 @@ mod tests {
     }
 
     /// Starts a store that has no record yet, and has it exchange records with `peers`.
-    fn start(address: &str, last_used_at: Option<&str>, peers: &[StoreMoves]) -> StoreMoves {
+    fn launch(address: &str, last_used_at: Option<&str>, peers: &[StoreMoves]) -> StoreMoves {
         let store = open(&TempDir::new().unwrap(), member("store", address), last_used_at);
         assert!(store.enter(ID));
         exchange(&store, peers);
         store
     }
 
+    /// The same, but it then catches up and finds that no predecessor runs.
+    fn start(address: &str, last_used_at: Option<&str>, peers: &[StoreMoves]) -> StoreMoves {
+        let store = launch(address, last_used_at, peers);
+        store.note_caught_up();
+        look(&store, &[], peers);
+        store
+    }
+
+    /// Has `store` look for its predecessors, of which only those in `running` answer.
+    fn look(store: &StoreMoves, running: &[&StoreMoves], peers: &[StoreMoves]) {
+        let predecessors = store.state.borrow().known.record.predecessors(&store.me);
+        store.hear_predecessors(predecessors.into_iter().map(|predecessor| {
+            let answer = running.iter().find(|it| it.me == predecessor).map(|it| it.offer());
+            (predecessor, answer)
+        }));
+        exchange(store, peers);
+    }
+
     fn peers() -> [StoreMoves; 2] {
         ["peer", "third"].map(|name| {
             let peer = open(&TempDir::new().unwrap(), member(name, name), Some(name));
             assert!(peer.enter(ID));
+            peer.note_caught_up();
             peer
         })
     }
@@ -356,6 +469,50 @@ mod tests {
         assert!(!start("old", Some("new"), &peers).is_superseded());
         assert!(!start("old", Some("old"), &peers).is_superseded());
         assert!(start("new", Some("new"), &peers).is_superseded());
+    }
+
+    #[test]
+    fn a_newcomer_gives_way_to_a_store_that_runs() {
+        for (address, last_used_at) in [("old", None), ("old", Some("new")), ("other", Some("new"))]
+        {
+            let peers = peers();
+            start("old", None, &peers);
+            let live = start("new", None, &peers);
+            let newcomer = launch(address, last_used_at, &peers);
+            newcomer.note_caught_up();
+            look(&newcomer, &[&live], &peers);
+            exchange(&live, &peers);
+            assert!(newcomer.is_superseded() && !live.is_superseded());
+        }
+    }
+
+    #[test]
+    fn a_store_that_has_taken_over_does_not_give_way_to_a_later_backup() {
+        let peers = peers();
+        let backup = start("old", None, &peers);
+        let live = start("new", Some("old"), &peers[..1]);
+        look(&live, &[&backup], &peers);
+        assert!(!live.is_superseded());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_process_without_data_unseats_no_store_that_is_down() {
+        let peers = peers();
+        start("old", None, &peers);
+        let live = start("new", None, &peers);
+        let [elsewhere, returned] = ["elsewhere", "old"].map(|at| launch(at, None, &peers));
+        tokio::time::sleep(RETURN_TIMEOUT).await;
+        [&elsewhere, &returned].iter().for_each(|store| look(store, &[], &peers));
+        assert!(peers[0].admits(&live.me) && returned.is_superseded());
+
+        // Nor is it a witness for a copy that has data.
+        let empty = open(&TempDir::new().unwrap(), member("third", "third"), None);
+        assert!(empty.enter(ID));
+        let [peer, _] = peers;
+        let peers = [peer, empty];
+        exchange(&peers[1], &peers[..1]);
+        start("copy", Some("new"), &peers);
+        assert!(peers[0].admits(&live.me));
     }
 
     #[test]
@@ -389,6 +546,8 @@ mod tests {
             let store = open(&dir, member("store", address), last_used_at);
             assert!(store.enter(ID));
             exchange(&store, &peers);
+            store.note_caught_up();
+            look(&store, &[], &peers);
             store.save().unwrap();
         }
         let other = ClusterId([2; 16]);

@@ -11,7 +11,7 @@ mod encryption;
 mod frame;
 mod handshake;
 mod keepalive;
-mod move_check;
+pub(crate) mod move_check;
 mod outbox;
 mod replies;
 mod server;

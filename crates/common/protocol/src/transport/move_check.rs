@@ -14,7 +14,8 @@ use crate::{Cluster, Member, Network, Peer};
 const NODES_TIMEOUT: Duration = Duration::from_secs(1);
 /// It waits this long for the rest, once most have answered.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
-/// A call may fail with an attempt to connect that began before this node had its id.
+/// A call may fail with an attempt to connect that began before this member had its id, and a busy
+/// callee may miss a handshake.
 const ATTEMPTS: usize = 2;
 
 /// Merges what the other `nodes` know. This one may have been down, cut off or emptied while the stores
@@ -53,6 +54,25 @@ pub async fn exchange(
     let reply = reply.ok_or_else(|| io::Error::other("the address is now another member's"))?;
     moves.hear(&reply);
     if moves.admits(&reply.member) { Ok(reply.member) } else { Err(superseded()) }
+}
+
+/// Keeps a store that arrives at an address from unseating one that runs. It returns once that is settled.
+pub async fn look_for_predecessors(cluster: &Cluster) {
+    let Some(moves) = cluster.identity.moves() else { return };
+    // Until then every call is refused, which would pass for silence.
+    if cluster.identity.id().is_none() {
+        cluster.identity.clone().changed_from(None).await;
+    }
+    let call = |predecessor: Member| async move {
+        for _ in 0..ATTEMPTS {
+            let reply = Network::call_at(cluster, &predecessor.address, &moves.offer()).await;
+            if let Ok(reply) = reply {
+                return reply.filter(|reply| reply.member.name == predecessor.name);
+            }
+        }
+        None
+    };
+    moves.look_for_predecessors(call).await;
 }
 
 /// Why a connection was refused or ended.
