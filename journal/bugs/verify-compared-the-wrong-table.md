@@ -9,6 +9,8 @@ State: fixed
 
 **Fix.** On PostgreSQL the table is read from `snapdex.indexes`.
 
-**Test.** `verify_finds_the_indexed_table_in_any_schema`.
+An independent tester of the operator's tools found that `snapdex rebuild` had the same fault, so that no one name served both steps of a restore. It now finds the table in the same way, and still takes a name with a schema.
+
+**Test.** `rebuild_and_verify_find_the_indexed_table_in_any_schema`.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ mod cluster_manifest;
 mod config;
 mod credentials;
 mod dev;
+mod indexed_table;
 mod maintenance;
 mod node_admin_commands;
 mod postgres;

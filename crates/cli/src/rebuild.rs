@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 
 use crate::cluster_location::ClusterLocation;
+use crate::indexed_table;
 use crate::terminal::{say, spinner};
 
 /// Build an index again from its table
@@ -16,7 +17,7 @@ use crate::terminal::{say, spinner};
 /// searched afterwards.
 #[derive(Args)]
 pub struct Arguments {
-    /// The table. Its index has the same name
+    /// The table, which needs no schema. Its index has the same name
     table: String,
     /// A new create-index body, to change the mapping or the number of shards
     #[arg(long, value_name = "FILE")]
@@ -31,12 +32,19 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
     };
     let body = body.map(read).transpose()?;
     let session = location.client()?.session().await?;
+    let found = if indexed_table::is_postgres(&session).await {
+        let found = indexed_table::find_in_postgres(&session, &table).await;
+        found.with_context(|| format!("cannot rebuild {table}"))?
+    } else {
+        None
+    };
+    let relation = found.as_ref().unwrap_or(&table);
     let spinner = spinner("Rebuilding");
     let rebuilt = match body {
         Some(body) => {
-            session.execute("SELECT snapdex.rebuild_index($1, $2)", &[&table, &body]).await
+            session.execute("SELECT snapdex.rebuild_index($1, $2)", &[relation, &body]).await
         }
-        None => session.execute("SELECT snapdex.rebuild_index($1)", &[&table]).await,
+        None => session.execute("SELECT snapdex.rebuild_index($1)", &[relation]).await,
     };
     drop(spinner);
     rebuilt.with_context(|| format!("cannot rebuild {table}"))?;

@@ -107,7 +107,7 @@ fn verify_reads_keys_bytewise_whatever_their_collation() -> Result<()> {
 }
 
 #[test]
-fn verify_finds_the_indexed_table_in_any_schema() -> Result<()> {
+fn rebuild_and_verify_find_the_indexed_table_in_any_schema() -> Result<()> {
     let cluster = Cluster::options().postgres().start()?;
     cluster.sql()?.run(
         r#"CREATE SCHEMA shop;
@@ -117,6 +117,9 @@ fn verify_finds_the_indexed_table_in_any_schema() -> Result<()> {
     )?;
     let mapping = r#"{"mappings": {"properties": {"name": {"type": "keyword"}}}}"#;
     cluster.sql()?.run(&format!("SELECT snapdex.create_index('shop.items', '{mapping}')"))?;
+    for name in ["items", "shop.items"] {
+        printed(cluster.command(&["rebuild", name])?)?;
+    }
     assert!(printed(cluster.command(&["verify", "items"])?)?.contains("equal: 1 row"));
     Ok(())
 }

@@ -11,6 +11,7 @@ use tokio_postgres::{Column, Row, Statement};
 
 use super::table_value::TableValue;
 use crate::cluster_http_client::{ClusterHttpClient, Refusal, SEARCH_TIMEOUT};
+use crate::indexed_table;
 
 pub struct TableAndIndex<'a> {
     client: &'a ClusterHttpClient,
@@ -57,15 +58,13 @@ impl<'a> TableAndIndex<'a> {
         let columns: Vec<_> = properties.into_iter().flat_map(|all| all.keys().cloned()).collect();
 
         let session = client.session().await?;
-        let is_postgres = session.batch_execute("SELECT 1 FROM pg_collation").await.is_ok();
+        let is_postgres = indexed_table::is_postgres(&session).await;
         session.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         let token = session.query_one("SELECT snapdex.snapshot()", &[]).await?.try_get(0)?;
 
-        // PostgreSQL's table may be in any schema, and another schema may have one of that name.
-        let relation: String = if is_postgres {
-            let query = "SELECT relation::text FROM snapdex.indexes WHERE name = $1 LIMIT 1";
-            let row = session.query_opt(query, &[&table]).await?;
-            row.context("the database has no such index")?.try_get(0)?
+        let relation = if is_postgres {
+            let found = indexed_table::find_in_postgres(&session, table).await?;
+            found.context("the database has no such index")?
         } else {
             identifier(table)
         };
