@@ -52,7 +52,8 @@ pub struct Store {
 }
 
 /// An operator's decision to go on without lost commits, which was made while there was no leader
-/// to log it. A restore is such a decision. Every store remembers it, since any may lead next.
+/// to log it. A restore is such a decision. Every store remembers it, since any may lead next. It
+/// is spent once any leader has begun an incarnation.
 #[derive(Clone, Copy, Default)]
 enum LossAcceptance {
     #[default]

@@ -90,11 +90,16 @@ impl Leader {
         network: Network,
         for_nodes: Arc<dyn snapdex_link::Database>,
     ) -> Result<Leader, LeadershipLost> {
-        let operation = LogOperation::IncarnationAbove { random: rand::random(), above };
-        proposal_queue::log(&replica, term, &[operation]).await?;
-        if accepted_since > Some(replica.state.loss().accepted_in_term) {
-            proposal_queue::log(&replica, term, &[LogOperation::AcceptLoss { term }]).await?;
+        let mut operations = vec![LogOperation::IncarnationAbove { random: rand::random(), above }];
+        if let Some(since) = accepted_since {
+            // Once another leader has served, the acceptance could cover a loss that came after it.
+            replica.state.reaches(confirm(&replica, term).await?).await;
+            if since > replica.state.loss().settled_in_term {
+                // They share an entry, since the incarnation spends the other stores' acceptances.
+                operations.push(LogOperation::AcceptLoss { term });
+            }
         }
+        proposal_queue::log(&replica, term, &operations).await?;
         let IncarnationStart { incarnation, nonce, .. } = replica.state.incarnation_start();
         let database = replica.state.database();
         let tables = database.tables();
@@ -189,7 +194,7 @@ impl Leader {
     /// Ongaro's dissertation, "Consensus: Bridging Theory and Practice").
     pub async fn confirm(&self) -> Result<(), LeadershipLost> {
         match confirm(&self.replica, self.term).await {
-            Ok(()) if !self.has_ended() => Ok(()),
+            Ok(_) if !self.has_ended() => Ok(()),
             _ => Err(self.end()),
         }
     }
@@ -308,9 +313,10 @@ impl Leader {
     }
 }
 
-async fn confirm(replica: &StoreReplica, term: u64) -> Result<(), LeadershipLost> {
+/// Returns an index that covers everything which had been committed when it was called.
+async fn confirm(replica: &StoreReplica, term: u64) -> Result<u64, LeadershipLost> {
     match CommitStage::Confirm.time(replica.group.read_index()).await {
-        Ok(confirmed) if confirmed.term == term => Ok(()),
+        Ok(confirmed) if confirmed.term == term => Ok(confirmed.index),
         _ => Err(LeadershipLost),
     }
 }

@@ -151,9 +151,10 @@ pub struct CleanupState {
 pub struct LossState {
     /// Whether commits are refused, because earlier ones are missing.
     pub are_commits_missing: bool,
-    /// The term in which a loss was last accepted.
-    pub accepted_in_term: u64,
-    /// The number of the incarnation in which it was.
+    /// The last term whose leader has begun an incarnation, and so has logged any acceptance that it
+    /// held. An acceptance that another store has held since then, or since before, is spent.
+    pub settled_in_term: u64,
+    /// The number of the incarnation in which a loss was last accepted.
     pub accepted_in_incarnation: u64,
 }
 
@@ -172,6 +173,8 @@ pub struct ReplicatedState {
     pub feed: CommitFeed,
     pub pins: Mutex<BTreeMap<Token, PinnedSnapshot>>,
     last_pin: Mutex<u64>,
+    /// The term of the entry that is being applied.
+    term: Mutex<u64>,
     cleanup: Mutex<CleanupState>,
     incarnation_start: Mutex<IncarnationStart>,
     staged: Mutex<BTreeMap<u64, Vec<Bytes>>>,
@@ -290,6 +293,7 @@ impl ReplicatedState {
 
     /// Records the term of the entry that is about to be applied.
     pub fn note_term(&self, entry: &Entry) {
+        *self.term.lock() = entry.term;
         self.lineage.lock().note(entry);
     }
 
@@ -546,6 +550,7 @@ impl ReplicatedState {
     fn perform(&self, database: &Database, operation: LogOperation) -> Result<()> {
         match operation {
             LogOperation::Incarnation { .. } | LogOperation::IncarnationAbove { .. } => {
+                self.loss.lock().settled_in_term = *self.term.lock();
                 self.staged.lock().clear();
                 database.apply(&CommitRecord::default())?;
             }
@@ -587,7 +592,7 @@ impl ReplicatedState {
                 self.ancestry.lock().accept_loss(nonce);
                 *self.loss.lock() = LossState {
                     are_commits_missing: false,
-                    accepted_in_term: term,
+                    settled_in_term: term,
                     accepted_in_incarnation: incarnation.number(),
                 };
             }

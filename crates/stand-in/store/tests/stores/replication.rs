@@ -1,6 +1,7 @@
 //! Losing stores, and getting them back.
 
-use snapdex_protocol::to_database::{PinSnapshot, ResolveToken, UnpinSnapshots};
+use snapdex_protocol::maintenance::AcceptLoss;
+use snapdex_protocol::to_database::{ExchangeBookmark, PinSnapshot, ResolveToken, UnpinSnapshots};
 
 use super::*;
 
@@ -209,5 +210,41 @@ async fn bulk_commits_are_whole_beside_much_larger_ones_builds_and_a_change_of_l
     let seen = updates_seen(&rig.connect().await).await;
     for (seen, acknowledged) in seen.iter().zip(acknowledged) {
         assert!((acknowledged.get()..=acknowledged.get() + 1).contains(seen));
+    }
+}
+
+#[tokio::test]
+async fn an_acceptance_that_a_follower_remembers_covers_no_later_loss() {
+    let (mut rig, session) = TestCluster::with_rows().await;
+    let network = Network::new(&rig.cluster);
+
+    // It is told while it has no leader. It is behind, so another store leads first.
+    let told = (rig.leader().await.0 + 1) % STORES;
+    rig.stores[told] = None;
+    drop(session);
+    rig.connect().await.run("DELETE FROM t").await;
+    rig.stores = Default::default();
+    rig.start_store(told);
+    let told_id = rig.cluster.stores[told].id();
+    eventually("the store to be told", async || network.call(told_id, &AcceptLoss).await.ok())
+        .await;
+    (0..STORES).filter(|at| *at != told).for_each(|at| rig.start_store(at));
+    rig.whole().await;
+
+    // A node shows a place that the database has never reached.
+    let node = rig.cluster.nodes[0].id();
+    let mut bookmark = rig.ask(ExchangeBookmark { node, bookmark: None }).await.unwrap().unwrap();
+    bookmark.cursor.position.0 += 1_000_000;
+    rig.ask(ExchangeBookmark { node, bookmark: Some(bookmark) }).await.unwrap();
+    loop {
+        let (leader, session) = rig.leader().await;
+        assert_eq!(session.refusal("INSERT INTO t VALUES (3, 30)").await, "25006");
+        if leader == told {
+            break;
+        }
+        rig.stores[leader] = None;
+        rig.leader().await;
+        rig.start_store(leader);
+        rig.whole().await;
     }
 }
