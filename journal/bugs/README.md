@@ -14,14 +14,15 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A lone store dropped acknowledged commits after one flipped bit in the last two seconds of its log](flipped-bit-in-a-recent-batch.md)
 - [Health was green while a store had no tables, so the only other store seemed free to lose its disk](green-without-a-checkpoint.md)
 - [Intact logs and checkpoints were set aside as damaged after an error such as EACCES](intact-files-set-aside.md)
-- [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md)
+- [Folders from between two restores discarded every commit since the second, and health was green](earlier-restore-explained-a-later-loss.md) **(partly fixed)**
 - [Two stores from before a reload replaced the live database of a cluster without indexes, and health was green](stores-from-before-a-reload-took-the-nodes.md)
-- [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md)
-- [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md)
+- [Stores that knew they had lost commits outvoted the only log that had them](latest-folder-outvoted-after-a-rollback.md) **(partly fixed)**
+- [After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log](log-without-nonces-passed-for-a-prefix.md) **(partly fixed)**
 - [One store with a disk from before a restore took over, and every commit since the restore was lost](log-from-another-history.md)
 - [Two emptied stores elected a third that was behind, and nothing said that commits were gone](majority-of-stores-emptied.md)
 - [A store that had once been started on a copy made the loss of the other two look like a restore](moved-store-made-a-loss-a-restore.md)
 - [One wrong bit in the newest file of moved entries dropped them in silence](moved-entries-dropped-in-silence.md)
+- [A store that remembered `snapdex accept-loss` applied it to a later loss](remembered-acceptance-covered-a-later-loss.md)
 - [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
 - [A node that survived SIGTERM saved no more bookmarks, and one that ended could spoil an emptied folder](sigterm-left-a-node-without-bookmarks.md)
 
@@ -113,7 +114,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**
 - [A backend that is stopped within its commit keeps a new relay from starting](postgres-stopped-committer-keeps-the-relay-down.md) **(open)**
 - [Searches fail while a new relay cannot read a locked catalogue](postgres-searches-wait-for-a-locked-catalogue.md) **(open)**
-- [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md)
+- [The relay was not restarted for up to a minute if it exited while a client connected](postgres-postmaster-sleeps-through-a-relay-exit.md) **(partly fixed)**
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
@@ -197,7 +198,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 
 - [`snapdex status` showed the old addresses of stores that had moved](status-showed-old-addresses.md)
 - [A folder from when a node was alone could cost a cluster of two its index](only-voter-costs-two-nodes-their-index.md)
-- [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md)
+- [A tie between two histories of a shard was decided by the nodes' ids](tie-between-shards-decided-by-id.md) **(partly fixed)**
 - [Small faults of the extension that had no reproduction](postgres-small-things.md)
 - [A build called a healthy table corrupt after a cursor had failed](postgres-build-refused-after-a-failed-cursor.md)
 - [A search in a rule got 40001, which is not among a search's errors](postgres-search-in-a-rule-got-40001.md)

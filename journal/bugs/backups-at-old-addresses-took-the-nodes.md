@@ -37,7 +37,8 @@ These cases remain:
 
 **Test.** In `tests/suite/addresses.rs`: `backups_do_not_start_at_the_old_addresses_of_stores_that_run_elsewhere`, `a_node_uses_no_store_while_backups_run_beside_the_live_ones`, `a_node_does_not_answer_from_backups_while_the_live_stores_are_silent`,
 the two for a node that was down or emptied, and those for both kinds of restore and for moving back. The unit tests of `store_addresses.rs` and `identity/moves.rs`.
-The first remaining case is shown by `tests/known-issues/histories/backups_at_old_addresses_meet_nobody_who_knows_of_the_moves.py`, which is expected to fail.
+The remaining cases are shown by three scripts in `tests/known-issues/histories`, which are expected to fail: `backups_at_old_addresses_meet_nobody_who_knows_of_the_moves.py`,
+`backups_at_old_addresses_follow_moves_that_were_not_recorded.py` and `a_new_database_at_old_addresses_takes_the_nodes.py`.
 
 **Cost.** A store of several starts one round trip later. That is 0.1 s if most nodes are down, and 3 s if most are paused or cut off. There are two new requests, and `store-addresses` has a new format, so an older one is ignored once.
 A node that knows several addresses for a store opens a connection to each twice a second. If one of them is silent, each new connection to a store is used up to 2 s later.

@@ -1,7 +1,7 @@
 # After an upgrade, an abandoned folder of the previous release passed for a prefix of the live log
 
 Harm: lost commit
-State: fixed
+State: partly fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** The stores were restored under the previous release, and then upgraded. One was given its folder from before the restore. Health was green, and when that store led, 21 of 50 commits were gone and 20 discarded rows were back.
@@ -14,6 +14,7 @@ Two boots that met while they could be compared stay comparable. So a store that
 The folders that are there at the upgrade itself are trusted as the previous release trusted them, since none of them says which history it has.
 
 **Test.** `an_abandoned_disk_from_before_there_were_nonces_is_not_taken_for_a_prefix`, `a_member_that_lags_in_an_upgrade_keeps_its_log` and `disks_from_before_there_were_nonces_outvote_no_later_one` in `consensus`.
+What remains is shown there by `an_abandoned_disk_that_is_there_at_the_upgrade_is_not_taken_for_a_prefix`, which is expected to panic. It has no script with real processes, which would need the previous release's binary.
 
 **Cost.** A store that comes back with any backup from before the upgrade sets it aside and copies a peer, where it used to catch up. So does one that restarts during the upgrade, before it has the first new entry.
 If two come back so, the stores report rival histories and wait for an operator.

@@ -350,6 +350,18 @@ fn an_abandoned_disk_from_before_there_were_nonces_is_not_taken_for_a_prefix() {
     world.recover();
 }
 
+/// This shows an open bug: see `journal/bugs/log-without-nonces-passed-for-a-prefix.md`.
+#[test]
+#[should_panic(expected = "commits differ")]
+fn an_abandoned_disk_that_is_there_at_the_upgrade_is_not_taken_for_a_prefix() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 1, false);
+    work(&mut world, 2);
+    upgrade(&mut world);
+    world.put_back(A, &abandoned[A].without_nonces());
+    world.recover();
+}
+
 #[test]
 fn a_member_that_lags_in_an_upgrade_keeps_its_log() {
     let mut world = stores();
