@@ -7,8 +7,11 @@
 //! A writer that missed the start of the capture has ended by B, and so is in the backfill whole.
 //! Any other sends all its changes, and the shards apply them on top unless B includes it. The
 //! builder's own earlier changes go in the backfill, since they cannot be undone without undoing
-//! the build. Before all this, the table is checked for changes that this server has not made: see
-//! [`RunningTransactions`].
+//! the build.
+//!
+//! The writers so far are found by their locks, and by their ids in the table's pages, because a
+//! cursor that fails releases its locks. So that pass must follow the start of the capture. It also
+//! checks for changes that this server has not made: see [`RunningTransactions`].
 //!
 //! A REPEATABLE READ builder goes on reading at a snapshot from before B. It *rewinds* the backfill:
 //! it sends, as changes of its own that are never committed, whatever turns B's rows into those of
@@ -50,15 +53,6 @@ pub struct IndexBuild<'a> {
 impl IndexBuild<'_> {
     pub fn run(self, session: &mut BackendSession) -> Result<()> {
         let IndexBuild { table, body, definition, projection, retired, predecessor } = self;
-        let running = RunningTransactions::find(table).unwrap_or_else(|change| {
-            refuse!(
-                DATA_CORRUPTED,
-                "cannot index \"{}\", because its {change}; the table is newer than the WAL, as \
-                 it can be in a plain copy of a running server, so restore a proper backup, or \
-                 check its rows and copy them into a new table",
-                table.name()
-            );
-        });
         let owner = table.id().owner().expect("the table is locked");
         let indexed = catalogue::read(&Snapshot::latest()).into_iter().map(|row| row.table);
         let owned = indexed.filter(|other| other.owner() == Some(owner)).collect();
@@ -75,6 +69,15 @@ impl IndexBuild<'_> {
         session.transaction.is_creating = false;
         session.transaction.index_changes.record_begun(generation);
         let progress = BuildProgress::start(table.id());
+        let running = RunningTransactions::find(table).unwrap_or_else(|change| {
+            refuse!(
+                DATA_CORRUPTED,
+                "cannot index \"{}\", because its {change}; the table is newer than the WAL, as \
+                 it can be in a plain copy of a running server, so restore a proper backup, or \
+                 check its rows and copy them into a new table",
+                table.name()
+            );
+        });
         table.id().wait_for_writers();
         running.wait();
         transaction::next_command();

@@ -8,7 +8,7 @@
 //!
 //! - *Ended.* Its effect is final, whatever the hint bits say, and the backfill will have it.
 //! - *Running.* It may be a real writer or the new owner of an id. The build waits for it to end
-//!   before it takes its snapshot. It would wait for a real writer anyway.
+//!   before it takes its snapshot. It must wait for a real writer too, which may have lost its lock.
 //! - *The builder's own,* which cannot be waited for. It is real only if the builder has locked the
 //!   table for writing, or its statistics count a change to it.
 //! - *Not yet handed out.* The build is refused.

@@ -240,6 +240,41 @@ fn a_builder_that_has_written_the_table_and_lost_its_lock_is_not_refused() -> Re
     Ok(())
 }
 
+/// The writer deletes a row just before the capture starts, and then loses its lock.
+#[test]
+fn a_build_waits_for_a_writer_that_has_lost_its_lock() -> Result<()> {
+    let (cluster, mut builder) = with_quiet_items()?;
+    create_index(&mut builder)?;
+    let mut sql = cluster.sql()?;
+    let mut writer = cluster.sql()?;
+    writer.run("SET snapdex.timeout = '100s'")?;
+    writer.run(
+        "CREATE FUNCTION delete_item(key int) RETURNS int LANGUAGE plpgsql
+         AS 'BEGIN DELETE FROM items WHERE id = key; RETURN 1 / key; END'",
+    )?;
+    let pid = builder.value("SELECT pg_backend_pid()")?;
+    let builder_is =
+        |state: &str| format!("SELECT {state} FROM pg_stat_activity WHERE pid = {pid}");
+
+    // No capture starts until the nodes have created its generation.
+    cluster.nodes().iter().try_for_each(|node| cluster.pause(&node.name))?;
+    let build = thread::spawn(move || {
+        builder.run("SELECT snapdex.rebuild_index('items')").map(|_| builder)
+    });
+    wait_until(&mut sql, &builder_is("wait_event_type IS NOT DISTINCT FROM 'Extension'"))?;
+    writer.run("BEGIN; DECLARE k CURSOR FOR SELECT delete_item(n) FROM unnest(ARRAY[1, 0]) n")?;
+    writer.run("FETCH k; SAVEPOINT s")?;
+    assert_fails(writer.run("FETCH k"), "22012", "division by zero");
+    writer.run("ROLLBACK TO s")?;
+    cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
+
+    wait_until(&mut sql, &builder_is("(state = 'idle' OR wait_event = 'transactionid') IS TRUE"))?;
+    writer.run("COMMIT")?;
+    let mut builder = build.join().expect("the builder panicked")?;
+    assert_eq!(builder.checked_search("items", "{}")?["hits"]["total"]["value"], 9);
+    Ok(())
+}
+
 /// No autovacuum takes an id or changes a page.
 fn with_quiet_items() -> Result<(Cluster, Sql)> {
     let (cluster, _) = with_items(10)?;
