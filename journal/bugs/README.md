@@ -119,6 +119,8 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Rebuilds that followed each other held up a large commit on the stand-in](rebuilds-hold-up-a-large-commit.md)
 - [A node lost a SIGTERM if it restarted itself while saving its bookmark](sigterm-lost-in-a-restart.md)
 - [Stalls that simulations met once each](stalls-seen-once-in-simulations.md) **(partly fixed)**
+- [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md) **(partly fixed)**
+- [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md) **(partly fixed)**
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)

@@ -19,5 +19,5 @@ A latest folder that comes back before any node has shown the loss cannot be tol
 `a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_back`. Three more in the consensus crate's `simulation/restores.rs`. The model has the rule with two safeguards (`a_rollback`), and needs both.
 What remains is shown by `tests/known-issues/histories/a_latest_folder_is_set_aside_before_the_loss_is_shown.py`, which is expected to fail.
 
-**Cost.** The peer protocol's version is 12, and a store's checkpoint has one more number, which an older one may lack. A store of another history gives way only once its peers have replayed their logs.
+**Cost.** The peer protocol's version is 12, and a store's checkpoint has one more number, which an older one may lack. A store of another history gives way only once its peers have replayed their logs, which [a damaged checkpoint can prevent](damaged-checkpoint-outvoted-nobody.md).
 From the moment the latest folder is back until the command, the stores take no sessions, where they used to allow reads.

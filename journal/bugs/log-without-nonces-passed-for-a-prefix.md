@@ -17,4 +17,4 @@ The folders that are there at the upgrade itself are trusted as the previous rel
 What remains is shown there by `an_abandoned_disk_that_is_there_at_the_upgrade_is_not_taken_for_a_prefix`, which is expected to panic. It has no script with real processes, which would need the previous release's binary.
 
 **Cost.** A store that comes back with any backup from before the upgrade sets it aside and copies a peer, where it used to catch up. So does one that restarts during the upgrade, before it has the first new entry.
-If two come back so, the stores report rival histories and wait for an operator.
+If two come back so, the stores report rival histories and wait for an operator. The only two stores [may wait](two-stores-wait-for-a-folder-without-nonces.md) if one does.

@@ -159,6 +159,12 @@ impl Group {
     }
 
     pub fn keeps_latest_log(&self, scope: &ModelBounds) -> bool {
+        if scope.notes_loss && self.members.iter().any(has_noted_loss) {
+            let mut actions = Vec::new();
+            let latest = self.members.iter().filter(|member| has_missing_commits(member));
+            latest.for_each(|member| self.restoring(scope, member, &mut actions));
+            return !actions.iter().any(|action| matches!(action, Action::GiveWay(_)));
+        }
         !scope.lacks_commits
             || self.restore != RestoreStage::PutBack
             || self.members.iter().any(has_missing_commits)
@@ -241,8 +247,10 @@ impl Group {
             RestoreStage::PutBack => {}
         }
         let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
-        let is_sound =
-            |peer: usize| !scope.lacks_commits || has_missing_commits(&self.members[peer]);
+        let is_sound = |peer: usize| match scope.notes_loss {
+            true => !has_noted_loss(&self.members[peer]),
+            false => !scope.lacks_commits || has_missing_commits(&self.members[peer]),
+        };
         let supersedes = |peer: usize| {
             let acknowledged = member.log.iter().zip(&self.committed.0).take_while(|(a, b)| a == b);
             let needed = match scope.has(ProtocolSafeguard::NeededEntries) {
@@ -253,12 +261,30 @@ impl Group {
                 && histories[peer].conflicts_with(&histories[at])
                 && histories[peer].shares_entry(&histories[at], needed as u64)
         };
-        if !is_sound(at) && (0..histories.len()).any(supersedes) {
+        if scope.lacks_commits && !is_sound(at) && (0..histories.len()).any(supersedes) {
             actions.push(Action::Yield(at));
+        }
+        let is_sound_rival =
+            |&peer: &usize| is_sound(peer) && histories[peer].conflicts_with(&histories[at]);
+        let covers = |sound: usize, peer: usize| match scope.has(ProtocolSafeguard::CoveredCommits)
+        {
+            true => histories[sound].covers_commits_of(&histories[peer]),
+            false => self.members[sound].log.starts_with(&self.members[peer].log),
+        };
+        let decides_alone = |peer: usize| {
+            self.members[peer].rejoin.is_recovered() || !scope.has(ProtocolSafeguard::RecoveredPeer)
+        };
+        if scope.is_restored
+            && scope.voters == 2
+            && (0..2).filter(is_sound_rival).any(decides_alone)
+        {
+            actions.push(Action::GiveWay(at));
         }
         let outvotes = |deciding: MemberSet| {
             let counts = |&peer: &usize| {
-                is_sound(peer) || !scope.has(ProtocolSafeguard::SoundHistoriesDecide)
+                is_sound(peer)
+                    || deciding.iter().filter(is_sound_rival).any(|sound| covers(sound, peer))
+                    || !scope.has(ProtocolSafeguard::SoundHistoriesDecide)
             };
             let peers = Vec::from_iter(deciding.iter().filter(counts).map(|peer| &histories[peer]));
             rejoin_rule::is_outvoted(&histories[at], &peers, deciding.len())
@@ -783,6 +809,11 @@ impl Group {
 /// Whether its log has a term from after the first state and before the restore.
 fn has_missing_commits(member: &Member) -> bool {
     member.log.iter().any(|entry| entry.term > 1 && entry.nonce == 0)
+}
+
+/// Whether it has committed a proposal from after the restore.
+fn has_noted_loss(member: &Member) -> bool {
+    through_last_proposal(&member.log[..member.commit]).last().is_some_and(|entry| entry.nonce > 0)
 }
 
 /// A proposal's entry repeats the term and the membership of the entry before it.

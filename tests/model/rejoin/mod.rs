@@ -66,6 +66,9 @@ pub struct ModelBounds {
     is_restored: bool,
     /// Whether the new history has found that it lacks commits, by the time the disk is put back.
     lacks_commits: bool,
+    /// Whether the new history's first proposal notes a loss instead. A member knows of that once it
+    /// has committed it, but may lack its checkpoint, and then cannot tell.
+    notes_loss: bool,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<ProtocolSafeguard>,
@@ -132,6 +135,12 @@ pub enum ProtocolSafeguard {
     SoundHistoriesDecide,
     /// It gives way only to a log that has the proposals which it has acknowledged.
     NeededEntries,
+    /// A member that cannot tell whether it lacks commits counts only if a sound one has committed as
+    /// much. It is not enough that the sound one has the entries.
+    CoveredCommits,
+    /// One of two voters gives way to the other only if that has recovered. The product asks too that
+    /// the log which gives way has no nonces, so it does this less often than the model.
+    RecoveredPeer,
 }
 
 impl ModelBounds {

@@ -260,6 +260,14 @@ fn a_rollback() -> ModelBounds {
     ModelBounds { terms: 3, lacks_commits: true, ..a_restore(false) }
 }
 
+fn a_rollback_that_some_know_of() -> ModelBounds {
+    ModelBounds { terms: 3, notes_loss: true, ..a_restore(false) }
+}
+
+fn a_restore_of_two() -> ModelBounds {
+    ModelBounds { voters: 2, restarts: 1, ..a_restore(false) }
+}
+
 /// After a restore, 0 and 1 commit without 2, whose log then agrees with both histories.
 fn a_partner_before_the_fork() -> ModelBounds {
     const OPENING: &[Action] = &[
@@ -538,6 +546,7 @@ fn nor_do_two_members_that_pair_up() {
 fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
     holds(ModelBounds { terms: 3, ..a_restore(false) });
     holds(a_restore(true));
+    holds(a_restore_of_two());
     holds(a_partner_before_the_fork());
     holds(three_that_compare());
 }
@@ -545,6 +554,7 @@ fn nor_does_a_restored_group_that_meets_an_abandoned_disk() {
 #[test]
 fn nor_does_a_rolled_back_group_that_meets_its_latest_disk() {
     holds(a_rollback());
+    holds(a_rollback_that_some_know_of());
 }
 
 #[test]
@@ -595,6 +605,8 @@ fn every_guard_is_needed() {
         (three_that_compare(), FirstEntryCommitted, NO_CONFLICT),
         (a_rollback(), SoundHistoriesDecide, LATEST_KEPT),
         (a_rollback(), NeededEntries, KEPT),
+        (a_rollback_that_some_know_of(), CoveredCommits, LATEST_KEPT),
+        (a_restore_of_two(), RecoveredPeer, KEPT),
     ] {
         breaks(scope.without(guard), promise);
     }

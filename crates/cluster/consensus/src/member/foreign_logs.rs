@@ -6,7 +6,9 @@
 //! nobody's bounds, gets no vote and is given no entries.
 //!
 //! A log that a release without nonces wrote cannot be compared. It is trusted by the boots that are
-//! upgraded with it. If it turns up later, it counts as another history, but outvotes nobody.
+//! upgraded with it. If it turns up later, it counts as another history, but outvotes nobody. Of two
+//! voters, it gives way to the other if that has recovered, and so has all that the two have decided.
+//! One that has just started proves nothing: it may be the one with an abandoned disk.
 //!
 //! A group that has a witness can fork while both sides go on running (see `rejoin.rs`). There a
 //! leader is followed only once it has shown a history that reaches its term. And a partner that
@@ -15,6 +17,7 @@
 //! A member that a majority of the voters contradicts is *foreign*. It stops for good, and its caller
 //! starts it again with nothing, which the rejoin rule allows for a minority. Without such a majority,
 //! neither side gives way. A history that has lost commits does not count (see `missing_commits.rs`).
+//! A peer that cannot tell yet counts if a sound one has committed all that it has.
 
 use raft::StateRole;
 use snapdex_planted_bugs::Bug;
@@ -23,6 +26,7 @@ use snapdex_protocol::status::RejoinObstacle;
 
 use super::Member;
 use super::history::{self, History, Lineage, TermStart};
+use super::peer_session::PeerSession;
 use super::rejoin::SILENCE_TICKS;
 use super::wire::{Greeting, HistoryStanding, MessageBody, RaftMessage};
 
@@ -222,13 +226,21 @@ impl Member {
         let members = self.deciding_members();
         let sessions = members.iter().filter_map(|&member| self.sessions.get(member));
         let heard = sessions.filter(|session| session.was_heard_within(SILENCE_TICKS));
-        let sound = heard.filter(|session| session.standing() == HistoryStanding::Sound);
-        let rivals: Vec<_> = sound
-            .filter_map(|session| {
-                session.history().filter(|it| own.conflicts_with(it) || session.contradicts(own))
-            })
-            .collect();
-        history::is_agreeing_majority(&rivals, members.len())
+        let rivals = Vec::from_iter(heard.filter_map(|session| {
+            let theirs = session.history()?;
+            (own.conflicts_with(theirs) || session.contradicts(own)).then_some((session, theirs))
+        }));
+        let is_sound = |session: &PeerSession| session.standing() == HistoryStanding::Sound;
+        let sound = Vec::from_iter(rivals.iter().filter(|(session, _)| is_sound(session)));
+        let counted = rivals.iter().filter(|(session, theirs)| {
+            is_sound(session)
+                || session.standing() == HistoryStanding::Unknown
+                    && sound.iter().any(|(_, other)| other.covers_commits_of(theirs))
+        });
+        let counted = Vec::from_iter(counted.map(|&(_, theirs)| theirs));
+        history::is_agreeing_majority(&counted, members.len())
+            || members.len() == 2
+                && sound.iter().any(|(peer, theirs)| peer.voting && own.predates_nonces_of(theirs))
     }
 }
 

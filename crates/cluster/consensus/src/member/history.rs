@@ -188,6 +188,11 @@ impl History {
             && (index == 0 || start.is_some() && start == other.lineage.start_of(index))
     }
 
+    /// Whether this log knows to be committed every entry that `other` does.
+    pub fn covers_commits_of(&self, other: &History) -> bool {
+        other.commit <= self.commit && !self.conflicts_with(other)
+    }
+
     /// Whether an honest member could show it.
     pub(super) fn is_well_formed(&self) -> bool {
         self.last.fits(MAX_NUMBER) && self.commit <= self.last.index && self.lineage.fits(self.last)

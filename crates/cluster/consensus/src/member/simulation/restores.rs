@@ -12,7 +12,11 @@ use crate::types::Completeness;
 
 /// A quiet group of three that joins as the stores do.
 fn stores() -> SimulatedGroup {
-    let mut world = settled(3);
+    stores_of(3)
+}
+
+fn stores_of(count: usize) -> SimulatedGroup {
+    let mut world = settled(count);
     world.is_irreplaceable = true;
     restart_all(&mut world);
     world.recover();
@@ -334,7 +338,7 @@ fn a_member_that_has_heard_nothing_since_a_restore_does_not_make_a_later_loss_an
 /// Starts every member on its disk as a release without nonces would have left it.
 fn upgrade(world: &mut SimulatedGroup) {
     world.run(1);
-    let disks = [A, B, C].map(|at| world.disk(at).without_nonces());
+    let disks = Vec::from_iter((0..world.size()).map(|at| world.disk(at).without_nonces()));
     disks.into_iter().enumerate().for_each(|(at, disk)| world.restart_with(at, disk));
 }
 
@@ -383,6 +387,84 @@ fn disks_from_before_there_were_nonces_outvote_no_later_one() {
     restart(&mut world, C);
     [A, B].iter().for_each(|&at| world.restart_with(at, older[at].clone()));
     all_wait(&mut world, &[A, B, C], RejoinObstacle::RivalHistories);
+}
+
+/// Two upgraded stores, and the disk that A had before the upgrade.
+fn two_upgraded_stores() -> (SimulatedGroup, Disk) {
+    let mut world = stores_of(2);
+    let older = world.disk(A).without_nonces();
+    upgrade(&mut world);
+    world.recover();
+    (world, older)
+}
+
+#[test]
+fn a_disk_from_before_there_were_nonces_gives_way_to_an_only_peer_that_has_run_on() {
+    let (mut world, older) = two_upgraded_stores();
+    world.put_back(A, &older);
+    world.run_until(|world| world.abandoned == 1);
+    world.recover();
+}
+
+/// This shows an open bug: see `journal/bugs/two-stores-wait-for-a-folder-without-nonces.md`.
+#[test]
+#[should_panic(expected = "they wait for an operator")]
+fn two_stores_go_on_when_both_restart_and_one_has_a_disk_without_nonces() {
+    let (mut world, older) = two_upgraded_stores();
+    world.put_back(A, &older);
+    restart(&mut world, B);
+    world.run(60);
+    assert!(world.obstacle(B) != Some(RejoinObstacle::RivalHistories), "they wait for an operator");
+    world.recover();
+}
+
+/// Why they must not. The upgrade was undone by a restore, and B comes to the next one with the
+/// disk of the first.
+#[test]
+fn a_disk_without_nonces_does_not_give_way_to_an_only_peer_that_has_just_started() {
+    let mut world = stores_of(2);
+    let backup = world.back_up();
+    work(&mut world, 1);
+    upgrade(&mut world);
+    world.recover();
+    let abandoned = world.disk(B);
+    world.restore(&backup);
+    world.recover();
+    world.restart_with(A, world.disk(A).without_nonces());
+    world.put_back(B, &abandoned);
+    all_wait(&mut world, &[A, B], RejoinObstacle::RivalHistories);
+    assert_eq!(world.abandoned, 0);
+}
+
+/// Restarts a store whose caller cannot replay its log, as when its checkpoint is damaged.
+fn restart_without_replaying(world: &mut SimulatedGroup, at: usize) {
+    restart(world, at);
+    world.member(at).unwrap().completeness = None;
+}
+
+#[test]
+fn a_member_that_cannot_replay_its_log_counts_if_a_sound_one_has_its_commits() {
+    let mut world = stores();
+    let abandoned = abandon(&mut world, 1, false);
+    work(&mut world, 1);
+    world.run(1);
+    world.put_back(A, &abandoned[A]);
+    restart_without_replaying(&mut world, B);
+    world.run_until(|world| world.abandoned == 1);
+    world.recover();
+}
+
+/// The entry that C lacks may be the one that notes a loss.
+#[test]
+fn a_member_that_cannot_replay_its_log_does_not_count_if_it_has_committed_more() {
+    let (mut world, latest, _) = rolled_back();
+    split(&mut world, &[&[A, B]]);
+    world.commit();
+    world.restart_with(A, latest);
+    restart_without_replaying(&mut world, B);
+    world.network = Box::new(|_| PacketFate::Arrives);
+    all_wait(&mut world, &[A], RejoinObstacle::RivalHistories);
+    assert_eq!(world.abandoned, 0);
 }
 
 /// A group that has been rolled back in place, and has committed since. Returns it with the latest
