@@ -185,6 +185,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Many waiters or many open snapshots stopped all commits](stand-in-long-queues-stopped-commits.md)
 - [An `INSERT` with many `DEFAULT`s kept its thread for minutes](stand-in-many-defaults.md)
 - [A short valid statement was parsed for ever, and a few stopped all SQL](stand-in-parsed-for-ever.md)
+- [Rolled-back stores did not give way to the latest folder if a table had an index](rebuild-kept-rolled-back-stores-from-giving-way.md)
 - [The stand-in had no limit on a transaction's rolled-back ranges](stand-in-rolled-back-ranges.md)
 - [One row could keep a thread for a minute, whatever its statement's timeout](stand-in-rows-ignored-timeouts.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)

@@ -233,7 +233,11 @@ impl LogOperation {
     /// Whether a log that has it must not be given up for one that lacks it.
     fn is_irreplaceable(&self) -> bool {
         use LogOperation::{AcceptLoss, Commit, CommitLarge, CommitLater};
-        matches!(self, Commit { .. } | CommitLater { .. } | CommitLarge { .. } | AcceptLoss { .. })
+        match self {
+            // A build's barrier is an empty commit, and a rollback sets off an automatic rebuild.
+            Commit { last_piece, for_feed, .. } => !last_piece.is_empty() || for_feed.is_some(),
+            _ => matches!(self, CommitLater { .. } | CommitLarge { .. } | AcceptLoss { .. }),
+        }
     }
 
     /// Its approximate size in a log entry.

@@ -112,6 +112,17 @@ fn a_new_incarnation_does_not_inherit_the_pieces_of_a_writer_with_the_same_id() 
     assert!(state.database().table("t").is_none());
 }
 
+#[test]
+fn the_barrier_of_a_build_is_no_reason_to_keep_a_log_that_lacks_commits() {
+    let state = with_table();
+    let needed = state.log_index();
+    apply(&state, vec![LogOperation::NoteLoss { since: 0 }]);
+    let barrier = LogOperation::Commit { writer: 1, last_piece: Bytes::new(), for_feed: None };
+    apply(&state, vec![barrier]);
+    let applied = state.log_index();
+    assert_eq!(state.completeness(), Completeness::LacksCommits { applied, needed });
+}
+
 /// A state with a table `t` of one text column, and no rows.
 fn with_table() -> ReplicatedState {
     let state = ReplicatedState::default();
