@@ -7,6 +7,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 ## Lost commits
 
 - [Stores that are rolled back by snapshots can lose commits silently](stores-rolled-back-by-snapshots.md) **(partly fixed)**
+- [`accept-loss` discarded the latest folder if its store was still starting](loss-accepted-before-a-store-had-started.md)
 - [A disk from a copy of the database could overwrite the original's last commit](a-copy-overwrites-the-last-commit.md)
 - [A disk from another history could rejoin through a partner that was behind](abandoned-disk-rejoined-through-a-partner.md)
 - [Two stores whose backups were copied over their folders lost commits silently](backup-copied-over-a-folder.md)

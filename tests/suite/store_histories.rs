@@ -223,6 +223,25 @@ fn the_latest_folder_of_one_store_undoes_a_rollback_of_two() -> Result<()> {
 }
 
 #[test]
+fn a_loss_is_not_accepted_before_the_store_with_the_latest_folder_has_started() -> Result<()> {
+    let cluster = start()?;
+    roll_back_two_and_keep_their_latest(&cluster)?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)?;
+    cluster.kill("store-1")?;
+    move_latest_back(&cluster, "store-1")?;
+    wait_for("the command to name the store", || {
+        let output = cluster.command(&["accept-loss"])?;
+        assert!(!output.status.success(), "the loss was accepted");
+        ensure!(String::from_utf8(output.stderr)?.contains("store-1 may have the missing commits"));
+        Ok(())
+    })?;
+    cluster.restart("store-1")?;
+    accept_loss(&cluster)?;
+    expect_keys(&cluster, "2")
+}
+
+#[test]
 fn a_latest_folder_that_was_set_aside_before_the_loss_was_found_can_be_moved_back() -> Result<()> {
     let cluster = start()?;
     roll_back_two_and_keep_their_latest(&cluster)?;

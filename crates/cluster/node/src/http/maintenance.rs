@@ -113,8 +113,18 @@ pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> Ha
         let advice = obstacle.advice_for_stores();
         Err(ErrorKind::Invalid.because(format!("this would give up the log of {name}. {advice}")))?;
     }
-    let waits = |it| matches!(it, RejoinObstacle::MajorityLost | RejoinObstacle::CommitsMissing);
-    if !reports.values().filter_map(|report| report.group.obstacle).any(waits) {
+    let reporter = |obstacle| reports.values().find(|it| it.group.obstacle == Some(obstacle));
+    if let Some(leader) = reporter(RejoinObstacle::CommitsMissing) {
+        // A store that is still starting has not yet compared its log with the leader's.
+        let follows = |it: &StoreReport| it.group.voting && it.group.term == leader.group.term;
+        let is_unknown = |store: &&Member| !reports.get(&store.id()).is_some_and(follows);
+        if let Some(Member { name, .. }) = stores.iter().find(is_unknown) {
+            Err(ErrorKind::Unavailable.because(format!(
+                "{name} may have the missing commits, since it is down or has not caught up. Try \
+                 again once it has. If its folder is lost, start it with an empty one"
+            )))?;
+        }
+    } else if reporter(RejoinObstacle::MajorityLost).is_none() {
         Err(ErrorKind::Invalid.because("no store is waiting for a loss to be accepted"))?;
     }
     let told = network.call_all(&stores, &AcceptLoss, TIMEOUT).await;
