@@ -191,6 +191,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [One row could keep a thread for a minute, whatever its statement's timeout](stand-in-rows-ignored-timeouts.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
 - [Comparisons of long values kept a thread of the store, and could not be cancelled](stand-in-uncounted-comparisons.md)
+- [A store that moved back to an earlier address stopped itself](store-that-moved-back-stopped-itself.md)
 - [A replica that was stuck at the very commit at which the others failed kept its index from being rebuilt](stuck-replica-at-the-failed-commit.md)
 - [After a restore, a replica that was stuck behind two failed ones kept its index from being rebuilt](stuck-replica-seemed-sound.md)
 - [One folder from an abandoned history stopped a shard of two copies for good](tied-histories-stopped-a-group-of-two.md)

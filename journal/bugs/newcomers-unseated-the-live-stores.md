@@ -10,8 +10,8 @@ With stale copies in place of the empty folders, the copies took over: the nodes
 **Cause.** A store that started in an empty folder, or in one last used elsewhere, recorded a move as soon as it had heard from a majority. It did not ask whether the store still ran where it had been.
 It then counted towards the majority of the next newcomer at once, although it had no data.
 
-**Fix.** A newcomer first calls every address that it would record as left (`protocol/identity/moves.rs`). If a store with its name and its id answers there and has caught up, the newcomer ends and writes `superseded`.
-It records a move only just after all those addresses were silent, and only once it has caught up. A store counts for another's majority only once it has caught up, too.
+**Fix.** A newcomer first calls every address that it would record as left (`protocol/identity/moves.rs`). If a store with its name and its id answers there and has data, the newcomer ends and writes `superseded`.
+It records a move only just after all those addresses were silent, and only once it has caught up. A store that started empty counts for another's majority only once it has caught up, too.
 A store that returns to an address which it has left cannot catch up before the move is recorded. So it must bring its folder, and an empty one waits for an operator.
 
 A store that is down, paused or cut off can still be replaced at another address, since that is what a move is. Its folder stays intact.

@@ -269,6 +269,83 @@ fn a_store_moves_back_to_an_address_that_it_has_left() -> Result<()> {
     expect_service(&cluster, 2)
 }
 
+#[test]
+fn a_store_moves_back_after_the_others_have_moved_together() -> Result<()> {
+    let (mut cluster, first) = start_and_move_first_store()?;
+    let others = &STORES[1..];
+    let addresses = cluster.process("store-1")?.flag("--stores")?.to_string();
+    for store in cluster.processes_mut().iter_mut().filter(|it| others.contains(&&*it.name)) {
+        store.set_flag("--stores", &addresses)?;
+    }
+    for store in others {
+        move_store(&mut cluster, store, |name| name.starts_with("store"))?;
+    }
+    restart(&cluster, others, |_| Ok(()))?;
+    cluster.wait_for_green()?;
+    let mut addresses = first;
+    for store in others {
+        let port = cluster.process(store)?.peer_port()?;
+        addresses = addresses.replace(&format!(":{}", port - MOVED_PORTS), &format!(":{port}"));
+    }
+    move_first_store_back(&mut cluster, &addresses)?;
+    cluster.wait_for_green()?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_store_moves_back_without_being_told_that_another_has_moved() -> Result<()> {
+    let (mut cluster, first) = start_and_move_first_store()?;
+    // The second store has the first one's new address, and so does not call it at the old one.
+    let addresses = cluster.process("store-1")?.flag("--stores")?.to_string();
+    let second = cluster.processes_mut().iter_mut().find(|process| process.name == "store-2");
+    second.context("there is such a store")?.set_flag("--stores", &addresses)?;
+    move_store(&mut cluster, "store-2", |name| name == "store-2")?;
+    restart(&cluster, &["store-2"], |_| Ok(()))?;
+    cluster.wait_for_green()?;
+    move_first_store_back(&mut cluster, &first)?;
+    cluster.wait_for_green()?;
+    expect_service(&cluster, 1)
+}
+
+#[test]
+fn a_store_that_moves_back_waits_for_one_that_is_down_and_may_restart_meanwhile() -> Result<()> {
+    let (mut cluster, first) = start_and_move_first_store()?;
+    cluster.kill("store-2")?;
+    move_first_store_back(&mut cluster, &first)?;
+    wait_for("the store to say that it waits", || {
+        let log = cluster.log("store-1")?;
+        ensure!(log.contains("waits for a majority of the other stores"), "{log}");
+        Ok(())
+    })?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    cluster.restart("store-2")?;
+    cluster.wait_for_green()?;
+    expect_service(&cluster, 1)
+}
+
+/// It also returns what the store had in `--stores` before.
+fn start_and_move_first_store() -> Result<(Cluster, String)> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    sample_table::create(&cluster, 0)?;
+    cluster.wait_for_green()?;
+    let store = cluster.process("store-1")?.clone();
+    move_store(&mut cluster, "store-1", |name| name == "store-1")?;
+    restart(&cluster, &["store-1"], |_| Ok(()))?;
+    let left = format!("127.0.0.1:{}\u{1}", store.peer_port()?);
+    wait_for("the store to save its move", || {
+        ensure!(String::from_utf8_lossy(&fs::read(store.dir.join("store-moves"))?).contains(&left));
+        Ok(())
+    })?;
+    cluster.wait_for_green()?;
+    Ok((cluster, store.flag("--stores")?.to_string()))
+}
+
+fn move_first_store_back(cluster: &mut Cluster, addresses: &str) -> Result<()> {
+    let store = cluster.processes_mut().iter_mut().find(|process| process.name == "store-1");
+    store.context("there is such a store")?.set_flag("--stores", addresses)?;
+    restart(cluster, &["store-1"], |_| Ok(()))
+}
+
 /// The old machines start their stores again, whose folders have been moved away.
 #[test]
 fn empty_stores_at_the_old_addresses_do_not_unseat_the_live_ones() -> Result<()> {

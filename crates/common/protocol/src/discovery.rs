@@ -33,6 +33,7 @@ use crate::{
 
 const FILE: &str = "known-map";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Announcements are this far apart, and further in a large cluster.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
@@ -206,6 +207,7 @@ impl NodeDiscovery {
             self.keep_saving(),
             self.store_addresses.keep_saving(),
             self.find_moved_stores(),
+            self.find_witnesses(),
             self.announce(&me)
         );
     }
@@ -223,6 +225,24 @@ impl NodeDiscovery {
                     self.learn_stores(&description.moved_stores);
                 }
             }
+        }
+    }
+
+    /// Nor does a store at an address that it has left, until it has met most of the others. It looks for
+    /// them where the record of moves has them.
+    async fn find_witnesses(&self) {
+        let Some(moves) = self.network.cluster().identity.moves() else { return };
+        let mut next_warning = Instant::now() + WARNING_INTERVAL;
+        while moves.is_at_left_address() {
+            self.present_stores().iter().for_each(|store| self.network.learn(store));
+            if Instant::now() >= next_warning {
+                tracing::warn!(
+                    "this store has once left this address, so it waits for a majority of the other \
+                     stores. To go on without them, start it at the address that it last had"
+                );
+                next_warning += WARNING_INTERVAL;
+            }
+            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -277,6 +277,9 @@ impl ClusterIdentity {
                 Choice::Wait(reason) => Some(reason.to_string()),
                 _ => None,
             };
+            // Until a store's return is saved, its folder must show where it was last used. After a
+            // crash it would otherwise pass for one that was left behind here.
+            let is_returning = member.moves.is_at_left_address();
             let mut has_failed = false;
             if member.moves.has_unsaved()
                 && let Err(error) = block_in_place(|| member.moves.save())
@@ -284,7 +287,7 @@ impl ClusterIdentity {
                 problem = Some(error.to_string());
                 has_failed = true;
             }
-            if let Some(state) = state.as_ref().filter(|_| state != saved) {
+            if let Some(state) = state.as_ref().filter(|_| state != saved && !is_returning) {
                 match block_in_place(|| state_file::write(&member.path, state)) {
                     Ok(()) => saved = Some(state.clone()),
                     Err(error) => problem = Some(error.to_string()),

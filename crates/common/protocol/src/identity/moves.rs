@@ -8,11 +8,12 @@
 //! Backups and stray processes can arrive somewhere too, and must not unseat the live stores. So an
 //! arrival is recorded only once all of these hold:
 //!
-//! - The newcomer has heard from a majority of *witnesses*: stores that have caught up and do not arrive.
+//! - The newcomer has heard from a majority of *witnesses*: stores that have data and do not arrive.
 //! - No *predecessor* answers, which is a store of its name at an address that it would record as left.
 //!   If a witness does, it is the newcomer that is superseded.
 //! - The newcomer has caught up. One that returns to an address which it has left cannot, since nothing
-//!   passes to it, so it must bring its folder.
+//!   passes to it, so it must bring its folder. It waits for its witnesses, among which it also counts
+//!   stores that have caught up while they still arrive, as two do that have moved together.
 //!
 //! A caller exchanges records with its callee before it uses a new connection, if either is a store.
 //! A store that finds its own address left is *superseded*: nothing more passes to it or from it, and
@@ -34,7 +35,8 @@ use tokio::time::{Instant, timeout};
 use crate::{Cluster, ClusterId, Member, requests, state_file};
 
 const FILE: &str = "store-moves";
-/// How long a store that returns to an address waits for a majority, once it has heard from any store.
+/// How long a store waits, once it has heard from any other, before it gives up a return that only an
+/// operator can allow. The first records that it hears may be out of date.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(10);
 const PREDECESSOR_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -54,6 +56,7 @@ pub(crate) struct ExchangeMoves {
     pub member: Member,
     record: MoveRecord,
     is_witness: bool,
+    has_caught_up: bool,
 }
 
 requests! {
@@ -192,12 +195,15 @@ impl StoreMoves {
         ExchangeMoves {
             member: self.me.clone(),
             record: state.known.record.clone(),
-            is_witness: state.standing == Standing::Settled && state.has_caught_up,
+            is_witness: state.standing == Standing::Settled
+                && (state.has_caught_up || !self.started_empty),
+            has_caught_up: state.has_caught_up,
         }
     }
 
     /// Merges a peer's record.
-    pub(crate) fn hear(&self, ExchangeMoves { member, record, is_witness }: &ExchangeMoves) {
+    pub(crate) fn hear(&self, theirs: &ExchangeMoves) {
+        let ExchangeMoves { member, record, is_witness, has_caught_up } = theirs;
         self.update(|State { known, standing, .. }| {
             if known.record.cluster != record.cluster {
                 return;
@@ -207,7 +213,8 @@ impl StoreMoves {
                 && self.stores.contains(&member.name)
                 && member.name != self.me.name
             {
-                arrival.heard.insert(member.name.clone(), (member.clone(), *is_witness));
+                let is_witness = *is_witness || (*has_caught_up && known.record.has_left(&self.me));
+                arrival.heard.insert(member.name.clone(), (member.clone(), is_witness));
                 arrival.first_heard_at.get_or_insert_with(Instant::now);
             }
         });
@@ -240,13 +247,15 @@ impl StoreMoves {
 
     fn hear_predecessors(&self, answers: impl Iterator<Item = (Member, Option<ExchangeMoves>)>) {
         let mut silent = Vec::new();
-        let mut witnesses = Vec::new();
+        let mut rivals = Vec::new();
         for (predecessor, answer) in answers {
             // The address may be another name for this store's own.
             match answer.filter(|answer| answer.member != self.me) {
                 Some(answer) => {
                     self.hear(&answer);
-                    witnesses.extend(answer.is_witness.then_some(answer.member));
+                    if answer.is_witness || self.is_at_left_address() {
+                        rivals.push(answer.member);
+                    }
                 }
                 None => silent.push(predecessor),
             }
@@ -259,7 +268,7 @@ impl StoreMoves {
                 known.record.has_left(store)
                     || (*has_caught_up && arrival.vacated.contains(&store.address))
             };
-            if !witnesses.iter().all(is_stray) {
+            if !rivals.iter().all(is_stray) {
                 known.record.leave(&self.me);
                 *standing = Standing::Superseded;
             }
@@ -307,8 +316,8 @@ impl StoreMoves {
         let is_witness =
             |(store, is_witness): &&(Member, bool)| *is_witness && !known.record.has_left(store);
         // Of two stores, the other has every commit.
-        let has_witnesses = arrival.heard.values().filter(is_witness).count()
-            >= majority.min(self.stores.len() - 1);
+        let needed = majority.min(self.stores.len() - 1);
+        let has_witnesses = arrival.heard.values().filter(is_witness).count() >= needed;
         let has_data = has_caught_up || (known.record.has_left(&self.me) && !self.started_empty);
         let is_alone = known.record.predecessors(&self.me).iter().all(|it| silent.contains(it));
         let may_arrive = is_alone && (known.is_return_allowed || (has_witnesses && has_data));
@@ -319,7 +328,16 @@ impl StoreMoves {
             return (arrival.heard.len() + 1 >= majority).then_some(Standing::Settled);
         }
         let has_waited = arrival.first_heard_at.is_some_and(|at| at.elapsed() >= RETURN_TIMEOUT);
-        (has_waited && known.record.has_left(&self.me)).then_some(Standing::Superseded)
+        let others_returning = arrival.heard.values().filter(|it| known.record.has_left(&it.0));
+        let can_have_witnesses = others_returning.count() + needed < self.stores.len();
+        let needs_operator = self.started_empty || !can_have_witnesses;
+        (has_waited && needs_operator && known.record.has_left(&self.me))
+            .then_some(Standing::Superseded)
+    }
+
+    /// Whether this is a store at an address that it has left, and has not been let back to.
+    pub(crate) fn is_at_left_address(&self) -> bool {
+        self.state.borrow().known.record.has_left(&self.me)
     }
 
     /// Where `store` has gone, if it has left the address that it is listed with.
@@ -515,6 +533,20 @@ mod tests {
         assert!(peers[0].admits(&live.me));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn stores_that_return_together_wait_for_an_operator() {
+        let peers = peers();
+        start("old", None, &peers);
+        start("new", None, &peers);
+        let [peer, third] = peers;
+        third.update(|state| state.known.record.leave(&third.me));
+        let peers = [peer, third];
+        let returned = start("old", Some("new"), &peers);
+        tokio::time::sleep(RETURN_TIMEOUT).await;
+        exchange(&returned, &peers);
+        assert!(returned.is_superseded());
+    }
+
     #[test]
     fn two_arrivals_that_know_nothing_of_each_other_supersede_neither() {
         let [left, right] = ["left", "right"].map(|address| start(address, None, &peers()));
@@ -524,7 +556,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_store_that_meets_no_settled_majority_neither_unseats_another_nor_returns() {
+    async fn a_store_that_has_not_met_a_majority_neither_unseats_another_nor_returns() {
         let peers = peers();
         start("old", None, &peers);
         let live = start("new", None, &peers);
@@ -535,7 +567,12 @@ mod tests {
 
         tokio::time::sleep(RETURN_TIMEOUT).await;
         [&elsewhere, &returned].iter().for_each(|store| exchange(store, &peers[..1]));
-        assert!(!elsewhere.is_superseded() && returned.is_superseded());
+        assert!(!elsewhere.is_superseded() && !returned.is_superseded());
+        assert!(peers[0].admits(&live.me) && !peers[0].admits(&returned.me));
+
+        exchange(&returned, &peers);
+        look(&returned, &[], &peers);
+        assert!(peers[0].admits(&returned.me));
     }
 
     #[test]
