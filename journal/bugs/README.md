@@ -35,6 +35,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md)
 - [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md) **(partly fixed)**
 - [A build missed a writer whose lock had gone with a failed cursor](postgres-build-missed-a-writer-without-a-lock.md)
+- [A node that knew of two running databases answered from the wrong one, through another node](twins-reached-through-another-node.md)
 - [Some bounds of days and seconds were wrong](bounds-of-days-and-seconds.md)
 - [A deleted row stayed in a `composite` over two arrays, and could make a search take gigabytes](deleted-row-in-a-composite-of-arrays.md)
 - [After a restore, a transaction's search returned a forgotten transaction's row](forgotten-writer-taken-for-a-new-one.md)

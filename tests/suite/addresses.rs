@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use snapdex_tests::{Cluster, Process, wait_for};
+use snapdex_tests::{Cluster, FaultShim, Process, wait_for};
 
 use crate::map_histories::{copy, expect_service, restart, restore};
 use crate::sample_table;
@@ -478,26 +478,7 @@ fn expect_backups_to_end_unused(cluster: &Cluster, backups: &[Process], node: us
 #[test]
 fn a_node_uses_no_store_while_backups_run_beside_the_live_ones() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).start()?;
-    sample_table::create(&cluster, 0)?;
-    let backups = back_up_and_move_stores(&mut cluster)?;
-    expect_service(&cluster, 1)?;
-    wait_for("the node to save the moves", || {
-        let saved = fs::read(cluster.process("node-1")?.dir.join("store-addresses"))?;
-        for store in cluster.stores() {
-            let address = format!("127.0.0.1:{}", store.peer_port()?);
-            ensure!(String::from_utf8_lossy(&saved).contains(&address));
-        }
-        Ok(())
-    })?;
-
-    cluster.kill("node-1")?;
-    restart(&cluster, &STORES, |name| {
-        Ok(fs::remove_file(cluster.process(name)?.dir.join("store-moves"))?)
-    })?;
-    for process in backups.iter().chain(cluster.nodes()) {
-        fs::remove_file(process.dir.join("store-moves"))?;
-    }
-    run_backups(&cluster, &backups)?;
+    let backups = run_backups_after_unrecorded_moves(&mut cluster)?;
     cluster.restart("node-1")?;
     let expect_refusal = || {
         wait_for("the node to name the twins", || {
@@ -517,6 +498,54 @@ fn a_node_uses_no_store_while_backups_run_beside_the_live_ones() -> Result<()> {
         kill(Pid::from_raw(backup.pid()?), Signal::SIGKILL)?;
     }
     expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_node_that_knows_of_twins_does_not_ask_one_that_reaches_only_the_backups() -> Result<()> {
+    const CLOSED_PORT: u16 = 1;
+    let machines = FaultShim::new()?;
+    let mut cluster = machines.host(Cluster::options().nodes(2)).start()?;
+    run_backups_after_unrecorded_moves(&mut cluster)?;
+    for store in cluster.stores() {
+        machines.divert("node-2", store.peer_port()?, CLOSED_PORT)?;
+    }
+    ["node-1", "node-2"].iter().try_for_each(|node| cluster.restart(node))?;
+    // Only a database can say that an index does not exist.
+    let search = |node| cluster.http(node).get("/missing/_search?timeout=5s");
+    wait_for("one node to name the twins, and the other to use the backups", || {
+        let status = cluster.http(0).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("runs both at"), "{status}");
+        ensure!(search(1)?.status == 404);
+        Ok(())
+    })?;
+    assert_eq!(search(0)?.status, 503);
+    Ok(())
+}
+
+/// Moves the stores, erases the records of that, and runs their backups at the old addresses. The
+/// nodes are left down.
+fn run_backups_after_unrecorded_moves(cluster: &mut Cluster) -> Result<Vec<Process>> {
+    sample_table::create(cluster, 0)?;
+    let backups = back_up_and_move_stores(cluster)?;
+    expect_service(cluster, 1)?;
+    wait_for("the node to save the moves", || {
+        let saved = fs::read(cluster.process("node-1")?.dir.join("store-addresses"))?;
+        for store in cluster.stores() {
+            let address = format!("127.0.0.1:{}", store.peer_port()?);
+            ensure!(String::from_utf8_lossy(&saved).contains(&address));
+        }
+        Ok(())
+    })?;
+
+    cluster.nodes().iter().try_for_each(|node| cluster.kill(&node.name))?;
+    restart(cluster, &STORES, |name| {
+        Ok(fs::remove_file(cluster.process(name)?.dir.join("store-moves"))?)
+    })?;
+    for process in backups.iter().chain(cluster.nodes()) {
+        fs::remove_file(process.dir.join("store-moves"))?;
+    }
+    run_backups(cluster, &backups)?;
+    Ok(backups)
 }
 
 /// Moves the stores one at a time, and tells no node. It returns how to start their backups at the

@@ -321,7 +321,9 @@ impl StoreClient {
         // The other node may still use a database that this one's seeds have left.
         let identity = &self.network.cluster().identity;
         identity.check_seeds(identity.id()).await.ok()?;
-        classify(self.network.on(channel).call(relay, request).await.ok()?).ok()
+        let reply = self.network.on(channel).call(relay, request).await.ok()?;
+        // Or it may reach only one of two databases that this node knows to be running.
+        classify(reply).ok().filter(|_| self.network.twin_stores().is_none())
     }
 
     /// Relays another node's call. It answers as a store that does not lead, if it gets no reply
