@@ -244,6 +244,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Small faults and suspicions that had no reproduction](small-things.md)
 - [A lone search from SQL failed when a rebuild with another mapping overtook it](sql-search-failed-during-a-rebuild.md)
 - [A dead client with a megabyte of unread input kept its locks](stand-in-dead-client-kept-locks.md)
+- [`snapdex rebuild` could rebuild another table's index](rebuild-took-another-table.md)
 - [asyncpg could not connect to the stand-in](stand-in-encoding-in-quotes.md)
 - [A reader that dropped its table behind another `DROP` got a needless 40P01](stand-in-false-deadlock.md)
 - [The `snapdex.*` functions ignored `lock_timeout` on the stand-in](stand-in-lock-timeout.md)

@@ -11,7 +11,10 @@ pub async fn is_postgres(session: &Client) -> bool {
 
 /// The name by which this session of PostgreSQL knows the table, if it has such an index.
 pub async fn find_in_postgres(session: &Client, index: &str) -> Result<Option<String>> {
-    let query = "SELECT relation::text FROM snapdex.indexes WHERE name = $1 LIMIT 1";
+    // A table that was renamed after a restore from a dump keeps its row under its former name.
+    let query =
+        "SELECT relation::text FROM snapdex.indexes JOIN pg_class ON pg_class.oid = relation
+                 WHERE name = $1 AND relname::text = name::text LIMIT 1";
     let row = session.query_opt(query, &[&index]).await?;
     Ok(row.map(|row| row.try_get(0)).transpose()?)
 }

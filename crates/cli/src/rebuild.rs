@@ -32,7 +32,9 @@ pub async fn run(Arguments { table, body, location }: Arguments) -> Result<()> {
     };
     let body = body.map(read).transpose()?;
     let session = location.client()?.session().await?;
-    let found = if indexed_table::is_postgres(&session).await {
+    // A name that may have a schema or quotes is left to SQL, so that no table called `shop.items`
+    // can stand in for the one in `shop`.
+    let found = if !table.contains(['.', '"']) && indexed_table::is_postgres(&session).await {
         let found = indexed_table::find_in_postgres(&session, &table).await;
         found.with_context(|| format!("cannot rebuild {table}"))?
     } else {

@@ -125,6 +125,19 @@ fn rebuild_and_verify_find_the_indexed_table_in_any_schema() -> Result<()> {
 }
 
 #[test]
+fn rebuild_takes_no_table_with_a_dot_in_its_name_for_one_in_a_schema() -> Result<()> {
+    let cluster = Cluster::options().postgres().nodes(1).start()?;
+    cluster.sql()?.run(
+        r#"CREATE SCHEMA shop;
+           CREATE TABLE "shop.items" (id bigint PRIMARY KEY, name text);
+           SELECT snapdex.create_index('"shop.items"',
+               '{"mappings": {"properties": {"name": {"type": "keyword"}}}}')"#,
+    )?;
+    assert!(!cluster.command(&["rebuild", "shop.items"])?.status.success());
+    printed(cluster.command(&["rebuild", r#""shop.items""#])?).map(drop)
+}
+
+#[test]
 fn verify_asks_for_fewer_rows_when_they_are_too_wide_for_a_node() -> Result<()> {
     let options = Cluster::options().postgres().env("SNAPDEX_REQUEST_MEMORY", "64");
     let cluster = options.start()?;
