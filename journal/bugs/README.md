@@ -32,7 +32,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
-- [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md)
+- [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md) **(partly fixed)**
 - [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md) **(partly fixed)**
 - [A build missed a writer whose lock had gone with a failed cursor](postgres-build-missed-a-writer-without-a-lock.md)
 - [A node that knew of two running databases answered from the wrong one, through another node](twins-reached-through-another-node.md)

@@ -1,7 +1,7 @@
 # A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover
 
 Harm: wrong answer
-State: fixed
+State: partly fixed
 Found by: an independent tester of the operator's tools
 
 **How it showed.** In two ways, with either database. Each time a node that was started with `--join` and three seeds counted 100 rows, of which 40 had been deleted.
@@ -14,9 +14,17 @@ Found by: an independent tester of the operator's tools
 **Fix.** The node asks all its seeds every second, and [one rule](../../docs/histories.md#a-node-that-has-joined) says whether it stays, follows or refuses to answer. No connection to a store is used before that,
 or kept against it. A plain majority would not do: with one founding node and several that have joined, each of those would wait for the others. So a seed that has joined has no vote for staying, and its own seeds are asked instead.
 
+An independent tester of that fix found that it had made four things worse. A copy at the former address of a seed that had moved took the node at once, or made it refuse searches even after the copy had stopped.
+Seeds that had been removed counted as silent for ever, so the node could not follow a switchover. And a seed that came back with a disk from before a failover took the node back to the old database.
+So a seed is now a member, not an address: it is asked where it is now, and has no vote once it is removed. A seed that is behind has none either, unless its database runs and the node's own does not.
+
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
+For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
-It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree. A member's description of the cluster has two more fields.
+It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 
 **What remains.** The node notices that its seeds have left only when it next asks them. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
+So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
+A copy that takes the name and the address of an only seed, which is down, is followed although the live store is up. The node sees the same as after a failover whose old primary has come back, where it must follow.
+`tests/known-issues/histories/a_joined_node_takes_a_copy_of_its_only_seed_for_a_move.py` shows that. If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted.

@@ -9,6 +9,7 @@ use nix::unistd::Pid;
 use snapdex_tests::{Cluster, FaultShim, Process, wait_for};
 
 use crate::map_histories::{copy, expect_service, restart, restore};
+use crate::nodes::operate;
 use crate::sample_table;
 
 /// What is added to a port to get one that no process uses.
@@ -787,11 +788,7 @@ fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<(
     sample_table::create(&cluster, 3)?;
     expect_service(&cluster, 1)?;
     let mut staging = cluster.process("store-1")?.clone();
-    wait_for("the store to save the roster", || {
-        let saved = fs::read(staging.dir.join("known-map"))?;
-        ensure!(String::from_utf8_lossy(&saved).contains(&joined));
-        Ok(())
-    })?;
+    wait_for_saved_roster(&cluster, "store-1", &joined)?;
     restart_with_backup(&cluster, &mut staging)?;
     expect_service(&cluster, 2)?;
     let id = saved_id(&cluster, &joined)?;
@@ -820,6 +817,86 @@ fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<(
     others.iter().try_for_each(|name| cluster.restart(name))?;
     sample_table::reprice(&cluster, 3)?;
     wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 3))
+}
+
+#[test]
+fn a_seed_that_has_moved_is_asked_at_its_new_address() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = cluster.spare_node(None)?;
+    join_with_seeds(&mut cluster, &joined, &["node-1", "node-2"])?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    cluster.readdress("node-1")?;
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    let moved = format!("127.0.0.1:{}", cluster.process("node-1")?.peer_port()?);
+    wait_for_saved_roster(&cluster, &joined, &moved)?;
+    restart(&cluster, &[&joined], |_| Ok(()))?;
+    expect_service(&cluster, 2)?;
+
+    move_and_run_the_old_database(&mut cluster)?;
+    restart(&cluster, &["node-1", "node-2", "node-3"], |_| Ok(()))?;
+    expect_service(&cluster, 3)
+}
+
+#[test]
+fn a_seed_that_was_removed_does_not_keep_a_joined_node_from_following() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = cluster.spare_node(None)?;
+    join_with_seeds(&mut cluster, &joined, &["node-1", "node-3"])?;
+    sample_table::create(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    operate(&cluster, &["drain", "node-3"])?;
+    cluster.kill("node-3")?;
+    wait_for("the node to be removed", || operate(&cluster, &["remove", "node-3"]))?;
+    wait_for("the joined node to hear of that", || {
+        let status = cluster.http(3).get("/_status")?.ok()?;
+        ensure!(status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 3), "{status}");
+        Ok(())
+    })?;
+
+    move_and_run_the_old_database(&mut cluster)?;
+    restart(&cluster, &["node-1", "node-2"], |_| Ok(()))?;
+    sample_table::reprice(&cluster, 2)?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 2))
+}
+
+#[test]
+fn a_seed_that_missed_a_move_does_not_take_a_joined_node_back() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    let stale = cluster.process("node-1")?.clone();
+    let image = cluster.dir().join("image");
+    move_and_run_the_old_database(&mut cluster)?;
+    restart(&cluster, &["node-1"], |_| copy(&stale.dir, &image))?;
+    restart(&cluster, &["node-2", "node-3"], |_| Ok(()))?;
+    expect_service(&cluster, 2)?;
+    let store = cluster.process("store-1")?.peer_port()?;
+    wait_for("the node to save the store's address", || {
+        let saved = fs::read(cluster.process(&joined)?.dir.join("known-stores"))?;
+        ensure!(String::from_utf8_lossy(&saved).contains(&format!(":{store}")));
+        Ok(())
+    })?;
+
+    let seed = cluster.processes_mut().iter_mut().find(|process| process.name == stale.name);
+    seed.context("there is no such node")?.command.clone_from(&stale.command);
+    restart(&cluster, &["node-1"], |_| {
+        fs::remove_dir_all(&stale.dir)?;
+        Ok(fs::rename(&image, &stale.dir)?)
+    })?;
+    wait_for("the seed to run", || cluster.http(0).get("/_status"))?;
+    // A node that starts asks its seeds before it answers.
+    restart(&cluster, &[&joined], |_| Ok(()))?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 2))
+}
+
+fn wait_for_saved_roster(cluster: &Cluster, name: &str, text: &str) -> Result<()> {
+    wait_for("a member to save the roster", || {
+        let saved = fs::read(cluster.process(name)?.dir.join("known-map"))?;
+        ensure!(String::from_utf8_lossy(&saved).contains(text));
+        Ok(())
+    })
 }
 
 #[test]

@@ -238,7 +238,7 @@ fn run(cluster: &Cluster, arguments: &[&str]) -> Result<Output> {
     Ok(command.args(["--http", &addresses.join(",")]).output()?)
 }
 
-fn operate(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
+pub fn operate(cluster: &Cluster, arguments: &[&str]) -> Result<String> {
     let Output { status, stdout, stderr } = run(cluster, arguments)?;
     ensure!(status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&stderr));
     Ok(String::from_utf8(stdout)?)

@@ -263,7 +263,7 @@ async fn serve(
             refounding.map_voter.refound_when_stuck(),
             refounding.map_voter.give_way_when_split(),
             map::stay_registered(&discovery, &info),
-            map::follow_seeds(&discovery, &info.member),
+            map::follow_seeds(&dir, &discovery, &info.member),
             map::forget_former_stores(&dir, &discovery.network)
         );
         Ok(())

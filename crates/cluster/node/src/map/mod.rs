@@ -17,6 +17,7 @@ mod changes;
 mod joining;
 mod pending_proposal;
 mod refounding;
+mod seed_members;
 mod seeds;
 mod stalled_copies;
 

@@ -9,21 +9,24 @@
 //! | more stay than have left | uses its database |
 //! | none stays, and most of the seeds, silent ones included, have left for one database | follows them |
 //! | some have left, but neither of these holds | uses no database, and says why |
-//! | there are none | goes on as before |
+//! | all the seeds are silent | goes on as before |
 //!
-//! A seed's address may have passed to a member of another cluster. That has no vote if its cluster
-//! has nothing to do with this node, or if it has the name of a node that was removed.
+//! A seed is a member, wherever that goes (`seed_members.rs`). While it is down, its address may pass
+//! to a member of another cluster. That has no vote if its cluster has nothing to do with this node, or
+//! if it has the name of a node that was removed. Nor has a seed that is still with the database that
+//! this node has left, unless that one runs and this node's own does not.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
-use futures::future::join_all;
-use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
+use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery};
 use snapdex_protocol::map::ClusterMap;
 use snapdex_protocol::{Cluster, ClusterId, Member, MemberId, Network};
 use tokio::time::timeout;
 
 use super::joining::ask_for_description;
+use super::seed_members::{Answer, SeedMembers};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,7 +60,7 @@ enum Verdict {
 impl Votes {
     fn verdict(&self) -> Verdict {
         let left = self.departures.len();
-        if self.staying > left {
+        if self.staying > left || left + self.silent == 0 {
             return Verdict::Stay;
         }
         let Some(first) = self.departures.first() else { return Verdict::Unchanged };
@@ -84,11 +87,12 @@ impl Votes {
 }
 
 /// Keeps a node that has joined with the database of its seeds. It returns only if it has none.
-pub async fn follow_seeds(discovery: &NodeDiscovery, me: &Member) {
+pub async fn follow_seeds(dir: &Path, discovery: &NodeDiscovery, me: &Member) {
     let cluster = discovery.network.cluster();
     let identity = &cluster.identity;
     let mut last_id = identity.id();
     let mut former_id = None;
+    let mut seeds = SeedMembers::open(dir, discovery);
     while !identity.seeds().is_empty() {
         let id = identity.id();
         if id != last_id {
@@ -96,7 +100,8 @@ pub async fn follow_seeds(discovery: &NodeDiscovery, me: &Member) {
         }
         match id {
             Some(id) => {
-                let votes = ask_seeds(cluster, &discovery.map.get(), me, id, former_id).await;
+                let map = discovery.map.get();
+                let votes = ask_seeds(&mut seeds, cluster, &map, me, id, former_id).await;
                 act_on(&votes, id, &discovery.network);
             }
             None => learn_stores(&discovery.network).await,
@@ -143,6 +148,7 @@ fn act_on(votes: &Votes, id: ClusterId, network: &Network) {
 
 /// Collects the votes for a node that has the id `own`, and had `former` before that.
 async fn ask_seeds(
+    seeds: &mut SeedMembers<'_>,
     cluster: &Cluster,
     map: &ClusterMap,
     me: &Member,
@@ -159,12 +165,23 @@ async fn ask_seeds(
     // One member may answer at several addresses.
     let mut heard = BTreeSet::from([(me.id(), Some(own))]);
     let mut addresses = cluster.identity.seeds().to_vec();
+    let mut unknown = 0;
     while !addresses.is_empty() {
         addresses.retain(|address| asked.insert(address.clone()));
-        let ask = async |address: String| (describe_at(cluster, &address).await, address);
-        for (reply, address) in join_all(std::mem::take(&mut addresses).into_iter().map(ask)).await
-        {
-            let Some((member, reply)) = reply.ok().and_then(|it| Some((it.member?, it))) else {
+        for answer in seeds.ask(std::mem::take(&mut addresses), own).await {
+            let (address, reply) = match answer {
+                Answer::Given { address, reply, .. } => (address, *reply),
+                Answer::Silent => {
+                    votes.silent += 1;
+                    continue;
+                }
+                Answer::Unknown => {
+                    unknown += 1;
+                    continue;
+                }
+                Answer::Removed => continue,
+            };
+            let Some(member) = reply.member else {
                 votes.silent += 1;
                 continue;
             };
@@ -176,6 +193,7 @@ async fn ask_seeds(
             match reply.id {
                 _ if may_lag && !reply.seeds.is_empty() => addresses.extend(reply.seeds),
                 Some(id) if id == own => votes.staying += 1,
+                Some(id) if may_lag && !seeds.has_gone_back(own, id, &reply.stores).await => {}
                 Some(id) if is_related(cluster, me, &reply) => {
                     let may_be_followed = is_member(member) && knows(cluster, me, &reply);
                     let stores = reply.stores;
@@ -184,6 +202,10 @@ async fn ask_seeds(
                 _ => votes.silent += 1,
             }
         }
+    }
+    // These were probably retired before this node joined. But if it knows no seed, it cannot tell.
+    if !seeds.has_member() {
+        votes.silent += unknown;
     }
     votes
 }
@@ -221,10 +243,10 @@ mod tests {
     #[test]
     fn a_node_follows_most_of_its_seeds_only_if_none_contradicts_them() {
         for (expected, cases) in [
-            (Verdict::Stay, &["=", "=??", "==Y"][..]),
+            (Verdict::Stay, &["", "=", "=??", "==Y"][..]),
             (Verdict::Follow, &["Y", "YY?", "YYy"]),
             (Verdict::Refuse, &["Y?", "Y??", "=Y?", "=YY", "YYZ", "y", "Yy?"]),
-            (Verdict::Unchanged, &["", "???"]),
+            (Verdict::Unchanged, &["???"]),
         ] {
             cases.iter().for_each(|seeds| assert_eq!(verdict(seeds), expected, "{seeds}"));
         }

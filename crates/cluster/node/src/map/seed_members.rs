@@ -1,0 +1,159 @@
+//! Which member each seed is, so that its vote goes with it and not with its address.
+//!
+//! An address in `--join` stands for the member that last had it in this node's cluster. If that member
+//! moves, it is asked at its new address. If it is removed, it has no vote.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use futures::future::{OptionFuture, join_all};
+use serde::{Deserialize, Serialize};
+use snapdex_protocol::discovery::{ClusterDescription, NodeDiscovery, describe_at};
+use snapdex_protocol::{ClusterId, Member, MemberId, state_file};
+use tokio::task::block_in_place;
+
+const FILE: &str = "known-seeds";
+
+/// What came of asking a seed.
+pub(super) enum Answer {
+    Given {
+        address: String,
+        reply: Box<ClusterDescription>,
+    },
+    /// Its member does not answer.
+    Silent,
+    /// Nothing answers, and no member has been seen there.
+    Unknown,
+    /// Its member was removed.
+    Removed,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Record {
+    /// The addresses that were in `--join`.
+    seeds: Vec<String>,
+    /// The member at each address, as it was listed then. A host name or a tunnel may differ from that.
+    members: BTreeMap<String, Member>,
+}
+
+pub(super) struct SeedMembers<'a> {
+    discovery: &'a NodeDiscovery,
+    path: PathBuf,
+    record: Record,
+    saved: Record,
+}
+
+impl<'a> SeedMembers<'a> {
+    /// Starts from the record in `dir`, if it has an intact one.
+    pub fn open(dir: &Path, discovery: &'a NodeDiscovery) -> Self {
+        let path = dir.join(FILE);
+        let saved: Record = state_file::read(&path).ok().flatten().unwrap_or_default();
+        let seeds = discovery.network.cluster().identity.seeds().to_vec();
+        let mut members = saved.members.clone();
+        // An operator who adds an address means whatever is there now.
+        members.retain(|address, _| saved.seeds.contains(address) || !seeds.contains(address));
+        SeedMembers { discovery, path, record: Record { seeds, members }, saved }
+    }
+
+    /// Asks the seeds that have these addresses, for a node that has the id `own`.
+    pub async fn ask(&mut self, addresses: Vec<String>, own: ClusterId) -> Vec<Answer> {
+        let listed = [self.discovery.map.get().nodes(), self.discovery.present_stores()].concat();
+        for member in listed.iter().filter(|member| addresses.contains(&member.address)) {
+            self.record.members.entry(member.address.clone()).or_insert_with(|| member.clone());
+        }
+        let answers = join_all(addresses.iter().map(|it| self.ask_one(it, &listed, own))).await;
+        for (seed, answer) in addresses.iter().zip(&answers) {
+            if let Answer::Given { address, reply } = answer
+                && address == seed
+                && reply.id == Some(own)
+                && let Some(member) = listed.iter().find(|it| Some(it.id()) == reply.member)
+            {
+                self.record.members.insert(seed.clone(), member.clone());
+            }
+        }
+        if self.record != self.saved {
+            match block_in_place(|| state_file::write(&self.path, &self.record)) {
+                Ok(()) => self.saved = self.record.clone(),
+                Err(error) => tracing::warn!("{error}"),
+            }
+        }
+        answers
+    }
+
+    /// Whether any address in `--join` is known to stand for a member that is still in the cluster.
+    pub fn has_member(&self) -> bool {
+        let mut members = self.record.seeds.iter().filter_map(|seed| self.record.members.get(seed));
+        members.any(|member| !self.was_removed(member))
+    }
+
+    /// Whether the database with the id `former` runs at `stores` again, in place of this node's own.
+    pub async fn has_gone_back(
+        &self,
+        own: ClusterId,
+        former: ClusterId,
+        stores: &[Member],
+    ) -> bool {
+        let runs = async |id, stores: &[Member]| {
+            let cluster = self.discovery.network.cluster();
+            let replies = join_all(stores.iter().map(|it| describe_at(cluster, &it.address))).await;
+            2 * replies.iter().flatten().filter(|it| it.id == Some(id)).count() > stores.len()
+        };
+        !runs(own, &self.discovery.present_stores()).await && runs(former, stores).await
+    }
+
+    async fn ask_one(&self, seed: &str, listed: &[Member], own: ClusterId) -> Answer {
+        let is_own = |answer: &Answer| matches!(answer, Answer::Given { reply, .. } if reply.id == Some(own));
+        let listing = |id: MemberId| listed.iter().find(|member| member.id() == id);
+        let Some(member) = self.record.members.get(seed) else {
+            let Some(there) = self.ask_at(seed).await else { return Answer::Unknown };
+            // Its member may have left before this node first asked.
+            let namesake = match &there {
+                Answer::Given { reply, .. } if !is_own(&there) => reply.member.and_then(listing),
+                _ => None,
+            };
+            let elsewhere = namesake.and_then(|member| match self.is_store(member) {
+                true => self.later_address(member, seed),
+                false => Some(member.address.clone()),
+            });
+            let elsewhere = OptionFuture::from(elsewhere.as_ref().map(|it| self.ask_at(it))).await;
+            return elsewhere.flatten().filter(is_own).unwrap_or(there);
+        };
+        let present = listing(member.id()).filter(|now| now.address != member.address);
+        let moved_to = self.later_address(member, seed).or(present.map(|it| it.address.clone()));
+        let elsewhere = OptionFuture::from(moved_to.as_ref().map(|it| self.ask_at(it)));
+        let answer = match tokio::join!(self.ask_at(seed), elsewhere) {
+            (Some(there), _) if is_own(&there) => Some(there),
+            _ if self.was_removed(member) => Some(Answer::Removed),
+            (there, None) => there,
+            // The whole database may have gone back to its first addresses.
+            (there, Some(None)) if self.is_store(member) && self.are_stores_down() => there,
+            (_, Some(elsewhere)) => elsewhere,
+        };
+        answer.unwrap_or(Answer::Silent)
+    }
+
+    async fn ask_at(&self, address: &str) -> Option<Answer> {
+        let reply = describe_at(self.discovery.network.cluster(), address).await.ok()?;
+        Some(Answer::Given { address: address.to_owned(), reply: Box::new(reply) })
+    }
+
+    /// Where `store` has gone, if it is recorded to have left `address`.
+    fn later_address(&self, store: &Member, address: &str) -> Option<String> {
+        let moves = self.discovery.network.cluster().identity.moves()?;
+        moves.later_address(&Member { name: store.name.clone(), address: address.to_owned() })
+    }
+
+    fn is_store(&self, member: &Member) -> bool {
+        self.discovery.network.cluster().stores.iter().any(|store| store.name == member.name)
+    }
+
+    fn was_removed(&self, member: &Member) -> bool {
+        let map = self.discovery.map.get();
+        !self.is_store(member) && !map.is_placeholder() && !map.roster.contains_key(&member.id())
+    }
+
+    fn are_stores_down(&self) -> bool {
+        let network = &self.discovery.network;
+        network.cluster().stores.iter().all(|store| network.is_down(store.id()))
+    }
+}
