@@ -566,7 +566,7 @@ mod tests {
         assert!(!peers[0].admits(&returned.me));
 
         tokio::time::sleep(RETURN_TIMEOUT).await;
-        [&elsewhere, &returned].iter().for_each(|store| exchange(store, &peers[..1]));
+        [&elsewhere, &returned].iter().for_each(|store| look(store, &[], &peers[..1]));
         assert!(!elsewhere.is_superseded() && !returned.is_superseded());
         assert!(peers[0].admits(&live.me) && !peers[0].admits(&returned.me));
 
