@@ -124,6 +124,7 @@ their harm, worst first. A bug is fixed unless it is marked. A name such as `two
 - [A store with a damaged checkpoint did not help to outvote an abandoned folder](damaged-checkpoint-outvoted-nobody.md) **(partly fixed)**
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md) **(partly fixed)**
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
+- [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
 - [A change that was cancelled forked the map, and its leader never changed it again](cancelled-change-forked-the-map.md)

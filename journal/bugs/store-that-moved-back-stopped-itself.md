@@ -16,3 +16,4 @@ It still ends if its name answers elsewhere, or if so many stores return at once
 **Test.** In `tests/suite/addresses.rs`: `a_store_moves_back_after_the_others_have_moved_together`, `a_store_moves_back_without_being_told_that_another_has_moved` and `a_store_that_moves_back_waits_for_one_that_is_down_and_may_restart_meanwhile`.
 
 **Cost.** The exchange of records has one more field. While another of three stores is down, the store that moves back does not vote, so nothing commits until that one is up or this one is started at another address.
+If that one comes back empty or at another address, [the two wait for each other](store-that-moves-back-waits-for-one-that-needs-it.md).
