@@ -29,10 +29,11 @@ Since then frames are encrypted, and nodes save a bookmark twice a second. The s
 | a node's heap per version at the end, bytes | 80 (73 to 83) | 175 (168 to 176) |
 
 So a commit takes 1.2 ms longer, and searches show no steady change. With `e1ed9017`, on a less steady machine, searches had been 8% slower and a commit 1.6 ms longer.
+The fixes after `83680a9c` have not been timed. Beside PostgreSQL, a build now [reads its table twice](bugs/postgres-copy-newer-than-its-wal.md).
 
 ## Availability
 
-- Stores that may have lost commits wait for `snapdex accept-loss`, where they used to go on in silence.
+- Stores that may have lost commits wait for `snapdex accept-loss`, where they used to go on in silence. That command [needs every store to be up](bugs/loss-accepted-before-a-store-had-started.md).
 - The first commit after the stores have started waits for half of the nodes, for up to 5 s.
 - Five stores [can wait](bugs/stores-wait-for-a-third.md) when a partition moves.
 - After the only store, or all of them at once, has moved, the nodes [must be given the new addresses](bugs/moved-store-is-not-found.md).

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `aborted_side_records_stay_on_disk`, a shard of 5 MiB took 57 MiB after aborted deletes, while cleanup said that all had gone.
 

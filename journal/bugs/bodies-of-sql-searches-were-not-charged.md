@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Three sessions with a short `statement_timeout` took a node with `--request-memory 128` to 1,500 MiB in 5 s (`sql_search_bodies_escape_the_budget`).
 

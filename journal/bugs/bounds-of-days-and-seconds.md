@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `"lte": "2024-03-30"` in America/Nuuk matched a row of 31 March, and `lte` in `epoch_second` left out the rest of its second (`last_second_and_last_hour_of_a_bound`). `9999-12-31||/d` was refused. Reading the code also showed that a day began half an hour late if its midnight was in the middle of a gap, as in Toronto in 1919, in a `date_histogram` and in the oracle too.
 

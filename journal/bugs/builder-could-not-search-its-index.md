@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** If somebody wrote the table between the transaction's snapshot and its `create_index`, its search got 42P01, which no client retries (`repeatable_read_cannot_search_its_own_index`).
 A first fix made that 40001. Its token still got 404.

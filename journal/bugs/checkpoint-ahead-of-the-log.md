@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Two stores lost their logs and kept their checkpoints. The third, which was behind, led and used the same indexes again. The two skipped those entries as
 applied, and the next failover lost them (`stores_diverge_after_two_logs_are_lost`).

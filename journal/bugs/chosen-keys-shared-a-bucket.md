@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One client inserted 400,000 such rows and deleted 60,000 of them. Other clients' commits to the shard then failed (`chosen_keys_stop_commits`).
 

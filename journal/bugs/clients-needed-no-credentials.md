@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Rows that PostgreSQL refused to a role were served over HTTP (`http_port_ignores_grants`). Any client could release pins, drain, remove and vouch, and a GET changed
 the settings (`stranger_acts_as_operator`). On a public address a stranger read the rows and dropped the table (`ports_off_loopback_need_no_password`).

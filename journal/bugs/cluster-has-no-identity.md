@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A node of a cluster with the same names got a dead node's address, and the live nodes adopted its map and deleted their
 replicas (`namesake_cluster_deletes_an_index`). A copy of PostgreSQL with other settings found the original's nodes in its saved map, and wrote to their shards

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Requests for a pin timed out there (`pins_at_a_node_cut_from_the_database`). Cleanup overtook every search of several rounds, which started again until its timeout
 (`long_search_through_a_relay_never_ends`). With two such nodes, a shard took commits that most of its replicas could not apply, so the feed and their heaps grew (`feed_grows_behind_followers_that_are_cut_off`).

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One store was down, and another restarted with a damaged log. The database stayed down (`damaged_store_log_while_another_store_is_down`).
 

@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Another user found a row's text in a node's Raft log (`local_user_reads_data_folders`).
 

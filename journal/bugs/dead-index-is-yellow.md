@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Two of a shard's nodes lost their disks while the third was behind, and the database's leader changed. Every search then failed, while health was yellow with no problem listed (`a_dead_index_is_yellow_and_takes_commits`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After one row was deleted, a cached page still listed buckets that only that row had (`composite_of_arrays_counts_a_deleted_row`). A deleted row with two long arrays made one small page take 2 GB (`composite_over_a_deleted_wide_row_takes_gigabytes`).
 

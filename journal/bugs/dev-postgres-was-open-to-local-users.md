@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Another user logged in as the superuser and ran a program (`local_user_runs_commands_as_developer`). The server went on running after its terminal was closed
 (`closed_terminal_leaves_postgres_running`). A binary one folder below `/tmp` loaded a library that another user had left there (`dev_loads_a_strangers_extension`).

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After its only node's folder was emptied, `snapdex dev` never became ready, and `snapdex rebuild` said that no cluster was running (`dev_cannot_rebuild_a_red_cluster`).
 

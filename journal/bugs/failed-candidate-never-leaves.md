@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `failed_disk_in_an_election_never_leaves`, moves stayed at `retiring`, and health stayed yellow.
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One bit of a key was wrong while one replica applied a commit. It stayed failed across restarts, beside two sound copies (`wrong_bytes_fail_a_replica_for_good`).
 

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `feed_grows_behind_followers_that_are_cut_off`, commits went on, and the database kept the record of every one.
 

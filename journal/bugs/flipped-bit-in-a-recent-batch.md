@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `damage_to_the_last_seconds_of_a_log`, the store started and served without ten acknowledged commits.
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** SQL had the row `mine`, and `snapdex.search` returned `forgotten` (`restored_database_sees_forgotten_writes`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Every cluster of four nodes has a map of four. With one down, a restart of another left the map without a leader until an operator vouched
 (`a_map_of_four_cannot_restart_while_one_is_down`, `map_of_four_stops_when_one_is_down_and_one_restarts`). So it was with four stores (`four_stores_cannot_restart_while_one_is_down`),

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** The cluster was emptied and loaded again, and one node then came back with its earlier disk. A search gave a sum of 12,695 where the table had 60 (`a_disk_from_an_earlier_life_corrupts_its_peers`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After some 200,000 updates of one row in one transaction, other commits to the shard failed (`hot_row_stops_commits`), and searches of other indexes timed out (`hot_row_stops_other_indexes`).
 

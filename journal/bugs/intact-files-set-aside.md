@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `intact_logs_are_discarded_after_an_os_error` every node discarded its log. In `store_checkpoints_are_discarded_after_an_os_error` all three stores replaced the only copies of the tables with empty ones.
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Commits stopped until `snapdex vouch` after two nodes crashed and one returned (`two_nodes_crash_and_one_returns`, `a_majority_that_restarts_waits_for_the_rest`),
 after one was paused and another then died (`a_pause_and_later_a_crash_stop_commits`), after a move was given up (`given_up_move_and_vouch_is_refused`), and beside a

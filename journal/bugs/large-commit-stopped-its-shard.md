@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** While a replica applied an `UPDATE` of five million rows, which took 10 s, other commits to the shard failed (`large_commit_stops_its_shard`). After a first fix small commits went on, but one of 20,000 rows still waited for the whole replay.
 

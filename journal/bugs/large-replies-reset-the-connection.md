@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Of 16 pages of 80 MB through a node that lacked the shard, half failed after 30 s, saying that the replica was behind (`large_responses_reset_each_other`).
 

@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** The stores were put back to Monday, and later one was given its Tuesday backup. It won the next election, with health green
 (`store_disk_from_before_a_restore`, `a_store_from_an_abandoned_history_loses_commits`). A shard's log from another history spread in the same way.

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After the loss of a shard's only copy (`a_lost_shard_is_not_rebuilt`), of two of its three nodes (`lost_shard_is_never_rebuilt`) or of every node's folder (`lost_index_is_never_rebuilt`), every commit that touched the index failed. On PostgreSQL, `COMMIT PREPARED` and the rebuild could wait for each other (`prepared_transaction_blocks_rebuild`).
 

@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With one store behind, the other two came back empty. The database served without the commits, and health was green
 (`two_emptied_stores_lose_commits_silently`, `two_empty_stores_lose_commits`). Older copies did the same.

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Two nodes that moved together each reached the stores, but never each other (`nodes_at_new_addresses_never_meet`). The other stores went on
 calling a moved store's old address (`a_store_at_a_new_address`). A joined node kept the stores' old addresses (`joined_node_learns_old_addresses_of_the_stores`).

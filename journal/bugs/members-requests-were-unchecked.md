@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Two generations whose Raft groups had the same id were logged in the map, and every node then exited at every start (`stranger_stops_every_node_for_good`). A frame of 48 MiB took 1.2 GB to
 decode (`stranger_fills_postgres_memory`). Connections that had completed the handshake were not limited (`stranger_takes_a_nodes_files`). The secret keeps strangers out, but a faulty member could still do the same.

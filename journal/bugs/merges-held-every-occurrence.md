@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** 130 rows that each repeated one word two million times took a node past 2 GiB in a merge (`merge_of_long_texts_exhausts_memory`). Long arrays did the same.
 

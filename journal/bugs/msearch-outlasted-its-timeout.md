@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With the database down, 200 searches with a timeout of 1 s waited for 25 s (`msearch_outlasts_its_timeout`).
 

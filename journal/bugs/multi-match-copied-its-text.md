@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A text of 4 MB on an index of 400 keywords took 1.6 GB while it was parsed (`multi_match_copies_its_text_for_each_field`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With `"format": "strict_date_optional_time||epoch_second"`, a bound of 1700000000 meant January 1970, so a range matched every row or none (`number_date_ignores_later_formats`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: partly fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Two of a shard's three nodes came back with folders from before the third was replaced, and so did the node that had been replaced. The others were paused for 6 s.
 The old three formed the shard again, and it took no commit even after the intact replica was back (`backups_from_before_a_move`). No answer was wrong.

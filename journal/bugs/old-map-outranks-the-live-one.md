@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After the database was restored and the nodes emptied, the running database kept the old map, so every
 rebuild and commit timed out (`rebuild_fails_after_the_remedy_for_a_restore`). One node that came back with a folder from before

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One address opened 10,000 pins for a day, and every other address then got 429, for other indexes too
 (`one_client_uses_up_pins`).

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A loop that deleted 10 MB of keys and rolled back to a savepoint took a node to gigabytes (`open_transaction_fills_the_nodes_memory`). So did one very large `UPDATE` on PostgreSQL. A follower that had lost the feed grew in the same way.
 

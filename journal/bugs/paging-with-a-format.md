@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A sort in `strict_date_time` over times with microseconds gave the same page for ever when ascending, and skipped rows when descending. A `composite` by day with an `offset` did not end (`paging_with_a_format_repeats_and_skips`). Number formats did the same, and years outside 0 to 9999 could not be read back at all.
 

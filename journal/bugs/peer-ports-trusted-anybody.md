@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A stranger echoed the server's greeting, and was then taken for a member. It read every row (`stranger_reads_rows_at_peer_port`), forged a row under an
 acknowledged commit (`stranger_forges_a_row`), dropped an index (`stranger_drops_an_index`), made every node exit at every start (`stranger_stops_every_node_for_good`),

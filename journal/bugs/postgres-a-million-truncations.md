@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Each build or truncation takes a generation, even if it is rolled back. When an incarnation's 20 bits
 of them had run out, all of those failed until an operator restarted the relay (`a_million_truncations`).

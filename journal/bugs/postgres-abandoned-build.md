@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A rewrite under a savepoint timed out while the nodes were paused. Every session's writes then failed
 with 22023 until that transaction ended (`abandoned_build_stops_writers`).

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A REPEATABLE READ transaction searched and then built an index. An older writer committed during the
 scan, and the build ended with 72000 (`build_after_a_search_is_too_old`).

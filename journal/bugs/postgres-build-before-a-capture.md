@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A table had only the triggers of a failed first build. Another trigger's condition inserted while a
 delete was yet to be captured, and an SQL index's expression then built the index. It lacked one row and had another

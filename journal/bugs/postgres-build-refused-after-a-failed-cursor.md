@@ -8,7 +8,7 @@ Found by: an independent tester of the extension
 
 **Cause.** The check for [tables that are newer than the WAL](postgres-copy-newer-than-its-wal.md) took the builder's own id in a row for corruption unless it held a write lock. PostgreSQL releases all the locks of a cursor that fails, though the changes of its earlier fetches stay.
 
-**Fix.** The builder's id is also accepted if PostgreSQL's statistics count a change to the table in this transaction. A session that has turned `track_counts` off, and has written no indexed table, has no such count. Its build succeeds in the next transaction.
+**Fix.** The builder's id is also accepted if PostgreSQL's statistics count a change to the table in this transaction. A session that has turned `track_counts` off, and has written no indexed table, has no such count. Its build succeeds in the next transaction. So does a table's first build, which such a transaction is refused with 0A000.
 
 **Test.** `a_builder_that_has_written_the_table_and_lost_its_lock_is_not_refused` in `postgres::newer_tables`.
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After `pg_resetwal`, or in a plain copy of a running server, the WAL ended before the checkpoint's
 position. The relay read nothing, and confirmed deletes never reached the index (`wal_reset_behind_the_relay`,

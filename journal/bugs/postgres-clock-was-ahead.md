@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A server's clock was a day ahead when its feed began. The server that replaced it, with the right time, had every build refused for a day, even after `start_over` (`clock_that_was_ahead_refuses_every_build`).
 

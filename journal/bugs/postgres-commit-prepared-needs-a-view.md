@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Even on tables with no index, it was refused if `pg_prepared_xacts` had been revoked, and waited for
 ever in a session whose default is `SERIALIZABLE READ ONLY DEFERRABLE` (`commit_prepared_needs_a_view`).

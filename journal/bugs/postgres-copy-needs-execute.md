@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Where new functions are not executable by every role, `INSERT` into an indexed table worked and
 `COPY` failed with 42501 (`copy_without_execute`).

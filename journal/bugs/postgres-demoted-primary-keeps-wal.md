@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** The old primary followed the new one as a standby, and its WAL grew without limit
 (`demoted_primary_keeps_all_wal`).

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After the served database was dropped or renamed, the server's WAL grew without limit
 (`dropped_database_keeps_all_wal`).

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A column was added to two tables, with a default in only one. Rows from before that were then copied
 from the other table. SQL showed the default, and the index had NULL (`insert_select_with_a_fast_default`).

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After `CREATE EXTENSION` or `GRANT` in the same transaction, `create_index` failed with "the table
 was never free of writers", on an idle database (`first_build_in_a_migration`).

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: partly fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With a few entries free, plain tables were written, but indexed writes and searches failed and pins
 were lost (`full_lock_table_stops_commits`).

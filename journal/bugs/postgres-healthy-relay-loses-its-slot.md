@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With `max_slot_wal_keep_size` set as the documents advise, a burst of writes to any table made every
 index stale, although the relay had read all the WAL (`healthy_relay_loses_its_slot`).

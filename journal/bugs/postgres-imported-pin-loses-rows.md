@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A backend was delayed after the relay had answered its `SET TRANSACTION SNAPSHOT`. The relay
 restarted and `VACUUM` ran. The import succeeded, and SQL counted 60 of the pin's 100 rows

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After `BEGIN; CREATE EXTENSION snapdex; SELECT snapdex.create_index(…); COMMIT`, the first search was sometimes refused as stale (`first_build_in_a_migration`, on a busy machine).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A role indexed four empty tables with about 1,024 shards each. A superuser's `TRUNCATE` and `rebuild_index` of another table were then refused (`one_role_uses_up_replicas`).
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A role with no privileges took all the memory for tokens in a few idle sessions. Every other
 transaction then got only 16 (`one_role_uses_up_tokens`).

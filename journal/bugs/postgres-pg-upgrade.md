@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With the default `snapdex.database`, it stopped with "database is being accessed by other users"
 (`pg_upgrade_fails`).

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After a restart of PostgreSQL and the loss of the nodes' disks, `COMMIT PREPARED` failed at each try, while `rebuild_index` and `drop_index` waited for its lock (`prepared_transaction_blocks_rebuild`).
 

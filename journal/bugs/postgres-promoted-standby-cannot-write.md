@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** The standby had its primary's settings, so its relay could not bind its address and exited each
 second. Every write to an indexed table failed (`promoted_standby_cannot_write`).

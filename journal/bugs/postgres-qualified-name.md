@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A role that could create a table on another's search path made one with a dot in its name. Even a
 superuser's search of the qualified name then returned its rows (`qualified_name_is_hijacked`).

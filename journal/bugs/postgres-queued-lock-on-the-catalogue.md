@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A role without privileges queued a `CREATE RULE` behind its own reader, and truncated a table of its own. Every search then failed, and all DDL waited (`queued_rule_stops_searches`). A relay that started behind a queued `VACUUM FULL` never served (`relay_start_waits_for_a_lock`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After a restart of the relay, nothing was searched or written while a commit waited for a standby
 (`relay_start_waits_for_a_standby`), while any role blocked its own commit on a lock

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With the triggers of a failed first build, `INSERT`, `TRUNCATE` and `create_index` in one transaction
 got 0A000 (`reload_after_a_failed_first_build`).

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With `max_prepared_transactions` above 0, a large transaction that was never prepared filled the data
 directory. PostgreSQL panicked, and the file stayed, because the relay could not start on a full disk

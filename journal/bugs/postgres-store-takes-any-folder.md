@@ -2,6 +2,7 @@
 
 Harm: lost commit
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `postgres_store_takes_any_folder`, a wrong `--dir` lost its folders `extension` and `data.new`.
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A two-phase subscription committed while the synchronous standby was away, and the relay restarted.
 One statement then counted no rows in SQL and one in a search (`subscribed_commit_is_seen_early`).

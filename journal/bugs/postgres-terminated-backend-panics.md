@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A backend that was terminated while it waited for the relay logged "RefCell already borrowed", and
 left its temporary tables (`terminated_backend_panics_as_it_exits`).

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Beside an idle transaction that had taken one token, 20 updates of 1,000 rows left 20,000 dead versions, against 1,000 under REPEATABLE READ (`read_committed_token_holds_cleanup`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With the setting turned off in the middle of an insert, a search from an SQL index's expression
 missed the new row (`track_counts_off_search_misses_a_row`). A rebuild from there indexed it twice, and a lost `ON

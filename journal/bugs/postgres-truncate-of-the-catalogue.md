@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A role that had `ALL` on that table, as from `ALTER DEFAULT PRIVILEGES`, removed every owner's index
 and its definition (`truncate_of_the_catalogue`).

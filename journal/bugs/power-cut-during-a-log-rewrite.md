@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `power_cut_while_the_log_is_rewritten`, one unsynced page was lost, and the store refused its log although the old file was intact.
 

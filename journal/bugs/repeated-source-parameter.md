@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One request for each core, with 6,000 `_source=` in its URL and a large `_source` in its body, kept a node from answering counts and health checks (`repeated_source_parameter_hangs_a_node`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After the restore the table had 1 row and the index counted 2, for good, with green health (`backup_during_a_large_commit_leaves_a_wrong_index`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** An older copy of PostgreSQL ran for a while, and then the real one again. The table had 69 rows, and a node that had been behind counted 83 (`older_copy_and_back`).
 

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A search of a one-row table took gigabytes of a node (`small_search_prints_gigabytes`). A reply of over 256 MiB was computed again and again for 30 s, and the error then blamed the replica (`response_over_256_mib_is_retried_until_timeout`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** One node was dead, its replicas were being recreated, and a survivor restarted with its disk intact, just after every replica had shown
 `holds_promise`. Some shard then waited for the dead node until an operator vouched (`a_restart_while_a_dead_node_is_replaced`).

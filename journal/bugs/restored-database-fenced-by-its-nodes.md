@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Commits and `snapdex rebuild` were refused after a restore (`restored_database_cannot_use_its_nodes`, `rebuild_fails_after_the_remedy_for_a_restore`). A new PostgreSQL was refused for a day if its predecessor's clock had been a day ahead (`clock_that_was_ahead_refuses_every_build`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A cancelled search from SQL always ran on (`cancelled_sql_search_runs_on`). So did a leaf whose root died, or whose cancellation arrived with the request (`abandoned_leaves_run_on`). Over HTTP, any byte after the request hid the hang-up (`hang_up_after_extra_bytes_is_missed`), and departed clients kept their places in the line for an operators' endpoint (`departed_clients_block_operators`).
 

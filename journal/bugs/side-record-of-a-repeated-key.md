@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** After a change of collation, PostgreSQL's primary key admitted a second row for a key. A `DELETE` of one of the two left the deleted row in the index and removed the live one (`collation_change_repeats_a_key`). The writer's own search did the same (`collation_change_and_own_search`).
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A `SELECT snapdex.search(…)` that was sent during the rebuild got 42P01 if the rebuild committed before it was answered (`sql_search_fails_during_rebuild`).
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `a_build_beside_a_large_commit_stops_other_commits`.
 

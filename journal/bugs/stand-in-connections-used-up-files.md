@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `sql_connections_use_up_the_files` and `sessions_use_up_a_stores_files`.
 

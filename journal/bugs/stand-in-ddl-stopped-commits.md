@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A one-row commit waited for seconds behind a load that had also created a table (`a_commit_with_ddl_stops_other_commits`), and behind `CREATE INDEX` on another table (`create_index_stops_other_commits`).
 

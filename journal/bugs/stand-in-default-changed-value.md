@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `a_default_changes_its_value`: adjacent quotes became one, and a timestamp was read in the zone of the session that inserted.
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `expressions_differ_silently_from_postgres`, such as `CET` in summer and `ORDER BY (1)`. A comparison of more statements found others: numbers in `jsonb`, a subscript of a scalar `jsonb`, NULL in a JSON path, `real` with `IN`, `ORDER BY -(-1)`, very long intervals, and `GROUP BY` taking `x + 1.00` for `x + 1.0`.
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `for_update_after_brackets_locks_nothing`. A review then found other clauses that were parsed and ignored, such as `WITH (UPDLOCK)`, `PRIMARY KEY DEFERRABLE`, `ON COMMIT` and a second `FOR UPDATE`. A clause after brackets was also applied after a `LIMIT` within them, where PostgreSQL applies it before.
 

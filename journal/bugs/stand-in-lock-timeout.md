@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `lock_timeout_is_ignored_by_snapdex_functions`.
 

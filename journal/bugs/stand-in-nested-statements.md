@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `nested_statements_overflow_the_stack`: the word `DESCRIBE`, 150 times.
 

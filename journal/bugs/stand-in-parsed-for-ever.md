@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `a_short_statement_is_parsed_for_ever`: nested calls of `pg_catalog.floor`.
 

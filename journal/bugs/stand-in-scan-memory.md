@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `a_scan_exhausts_memory`.
 

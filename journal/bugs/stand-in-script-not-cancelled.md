@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `a_script_cannot_be_cancelled`.
 

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `tokens_exhaust_memory`, `row_locks_are_not_charged` and `uncommitted_ddl_is_not_charged`.
 

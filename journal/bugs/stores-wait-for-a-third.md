@@ -2,6 +2,7 @@
 
 Harm: hang
 State: open
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** Everything stops and one store never returns (`power_cut_and_one_store_never_returns`). Or one store is paused for 15 s, a second dies, and the first resumes
 (`long_pause_and_then_a_crash`). The database takes no session until `snapdex vouch`.

@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** About 50,000 tokens took a node with an empty index of 1,024 shards from 240 to 1,770 MiB (`tokens_fill_the_nodes_memory`).
 

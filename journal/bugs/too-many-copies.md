@@ -2,6 +2,7 @@
 
 Harm: crash
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In a cluster of 65 nodes, one `create_index` with `number_of_replicas` 100 ended them all (`many_copies_crash_every_node`).
 

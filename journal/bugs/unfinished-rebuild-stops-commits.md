@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A shard of the new generation lost its majority while the rebuild's transaction was open. Every other commit failed, although the serving index was sound (`an_unfinished_rebuild_stops_commits`).
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `restarted_follower_ends_every_session` every disk was equally slow, and a follower's restart ended every SQL session. It also failed tests by chance on a busy disk.
 

@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** `unreadable_file_restarts_a_node_for_ever` and `unreadable_log_restarts_a_process_for_ever` never turned green.
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `verify_cannot_reach_other_schemas` neither name of the table worked. If `public` had a table of the same name, the index was compared with that.
 

@@ -2,6 +2,7 @@
 
 Harm: broken promise
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `verify_fails_on_large_rows`, rows of 8 kB were refused by a node with `--request-memory 256`.
 

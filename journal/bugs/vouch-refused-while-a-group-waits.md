@@ -2,6 +2,7 @@
 
 Harm: hang
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** In `given_up_move_and_vouch_is_refused`, `index_built_beside_a_full_disk_and_then_a_restart` and `full_disk_holds_up_an_intact_majority`, commits stopped and the documented remedy was refused.
 

@@ -2,6 +2,7 @@
 
 Harm: security
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** A cross-site POST pinned snapshots and vouched, and a request under a rebound DNS name read every row (`web_page_reaches_a_dev_cluster`).
 

@@ -2,6 +2,7 @@
 
 Harm: wrong answer
 State: fixed
+Found by: the independent reviews of `160fd60`
 
 **How it showed.** With one wrong bit in a segment, a search returned a keyword that the table never had (`wrong_bytes_give_a_wrong_answer`). The scrubber never found a page that was misread only once
 (`misread_page_outlasts_the_scrubber`). The keyword stayed in the global ordinals (`wrong_bytes_stay_in_a_cache`), and was merged into a new segment with a good checksum (`wrong_bytes_are_merged`).
