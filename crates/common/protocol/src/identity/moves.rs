@@ -214,7 +214,16 @@ impl StoreMoves {
                 && member.name != self.me.name
             {
                 let is_witness = *is_witness || (*has_caught_up && known.record.has_left(&self.me));
-                arrival.heard.insert(member.name.clone(), (member.clone(), is_witness));
+                // A witness that has stopped still counts, and its successor must not take that away.
+                // Otherwise two stores that move in quick succession would each wait for the other.
+                let keeps_witness = !is_witness
+                    && !known.record.has_left(&self.me)
+                    && arrival.heard.get(&member.name).is_some_and(|(earlier, was_witness)| {
+                        *was_witness && earlier != member && !known.record.has_left(earlier)
+                    });
+                if !keeps_witness {
+                    arrival.heard.insert(member.name.clone(), (member.clone(), is_witness));
+                }
                 arrival.first_heard_at.get_or_insert_with(Instant::now);
             }
         });
@@ -545,6 +554,19 @@ mod tests {
         tokio::time::sleep(RETURN_TIMEOUT).await;
         exchange(&returned, &peers);
         assert!(returned.is_superseded());
+    }
+
+    #[test]
+    fn a_move_is_recorded_although_a_witness_has_begun_to_move_too() {
+        let peers = peers();
+        let first = start("old", None, &peers);
+        let moved = launch("new", None, &peers);
+        moved.note_caught_up();
+        let successor = open(&TempDir::new().unwrap(), member("peer", "later"), None);
+        assert!(successor.enter(ID));
+        exchange(&moved, &[successor]);
+        look(&moved, &[], &peers[1..]);
+        assert!(!peers[1].admits(&first.me));
     }
 
     #[test]
