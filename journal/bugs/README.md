@@ -32,6 +32,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 - [Backups at the old addresses of moved stores took the nodes from the live ones](backups-at-old-addresses-took-the-nodes.md) **(partly fixed)**
 - [Empty stores and stale copies unseated the live stores](newcomers-unseated-the-live-stores.md)
+- [Stores that moved in quick succession recorded none of their moves](quick-moves-were-not-recorded.md)
 - [Searches differ from a table that was copied after its WAL](postgres-copy-newer-than-its-wal.md) **(partly fixed)**
 - [A node that had joined followed one recycled seed address to a copy, and did not follow all its seeds after a failover](joined-node-and-its-seeds.md) **(partly fixed)**
 - [A copy of a running PostgreSQL was not noticed if it was put back over its folder](postgres-copy-put-back-over-its-folder.md) **(partly fixed)**
@@ -126,6 +127,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Two stores waited for an operator when one came back with a backup from before the upgrade](two-stores-wait-for-a-folder-without-nonces.md) **(partly fixed)**
 - [Two intact stores of three wait for the third, or for an operator](stores-wait-for-a-third.md) **(open)**
 - [A store that moves back waits for another, which cannot catch up without it](store-that-moves-back-waits-for-one-that-needs-it.md) **(open)**
+- [Backups from before the stores moved back do not start at the present addresses](backups-from-before-a-move-back-do-not-start.md) **(open)**
 - [One row that was written while an index was stale made every rebuild fail](a-row-kept-a-lost-index-from-being-rebuilt.md)
 - [A shard whose replicas had all lost their Raft logs was never rebuilt](a-shard-without-logs-was-never-rebuilt.md)
 - [A change that was cancelled forked the map, and its leader never changed it again](cancelled-change-forked-the-map.md)

@@ -24,7 +24,7 @@ That left a node which could not reach the live stores, or had not heard of the 
 [every member saves that record](../../docs/histories.md#the-clusters-id). The two ends of a new connection merge their records before it is used, if either is a store, and a node first asks the other nodes.
 So a node that knows of the moves, or reaches one that does, takes no snapshot from the backups. They cannot commit through it or change its map either, so the index and the live stores' commits are untouched. They end, and write `superseded`.
 
-The record counts how often a store has left each address and come back, so a store may move back, and a restore at the present addresses needs no step.
+The record counts how often a store has left each address and come back, so a store may move back, and a restore at the present addresses needs no step, with [one exception](backups-from-before-a-move-back-do-not-start.md).
 A single counter of moves was rejected, since backups that had moved more often would have unseated the live stores.
 
 These cases remain:
