@@ -13,7 +13,7 @@ The same happened in an empty folder, if the server had been shut down before th
 A clean shutdown is recorded in the marker. If the control file disagrees at the next start, the folder is a copy. A missing marker still shows nothing, so an upgrade after a crash rebuilds no index.
 
 A marker that was copied in a crashed server's last 0.1 s of writing, or afterwards, is still left in place by `rsync`. So is one from its last 10 s, by a tool that overwrites every file in place.
-Only the relay renews the marker, so those windows also cover any time before the crash in which it was paused. The tester's first script kills the server within the 0.1 s, and so still fails with `rsync`.
+Only the relay renews the marker, so those windows also cover any time before the crash in which it was paused. The script that first showed the bug kills the server within the 0.1 s, and so still fails with `rsync`.
 Nothing then tells the folder from one that crashed, except the times of the inodes' last changes, which `chown` alters too. This is the same open issue as that of disk snapshots, and [docs/postgres.md](../../docs/postgres.md#copies-of-a-running-server) lists the cases. Only the snapshots have a test that is expected to fail.
 
 **Test.** In `postgres::newer_tables`: those named `a_copy_is_noticed_if_…`, `the_marker_looks_changed_to_rsync_once_the_wal_has_grown` and `no_way_of_stopping_a_server_is_taken_for_a_copy`.

@@ -11,6 +11,6 @@ Found by: an independent tester of [the fix that let it take an index's name](ve
 
 **Fix.** A name with a dot or a quote is left to SQL's rules. Any other must also be the table's present name.
 
-**Test.** `rebuild_takes_no_table_with_a_dot_in_its_name_for_one_in_a_schema` in `tests/suite/postgres/dev.rs`. The renamed table was checked only with the tester's script.
+**Test.** `rebuild_takes_no_table_with_a_dot_in_its_name_for_one_in_a_schema` in `tests/suite/postgres/dev.rs`. The renamed table was checked only by hand.
 
 **Cost.** None.
