@@ -119,7 +119,7 @@ pub async fn accept_loss(State(node): State<Arc<Node>>, call: HttpRequest) -> Ha
         let follows = |it: &StoreReport| it.group.voting && it.group.term == leader.group.term;
         let is_unknown = |store: &&Member| !reports.get(&store.id()).is_some_and(follows);
         if let Some(Member { name, .. }) = stores.iter().find(is_unknown) {
-            Err(ErrorKind::Unavailable.because(format!(
+            Err(ErrorKind::Invalid.because(format!(
                 "{name} may have the missing commits, since it is down or has not caught up. Try \
                  again once it has. If its folder is lost, start it with an empty one"
             )))?;
