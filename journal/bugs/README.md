@@ -150,7 +150,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The map took a shard's membership from a disk of an abandoned history](map-took-an-abandoned-membership.md)
 - [The map was not made again when no voter had a usable copy](map-without-a-usable-copy.md)
 - [Nodes with maps of several histories never agreed on one](maps-of-several-histories-never-agreed.md)
-- [An abandoned map from the middle of a drain neither wins nor gives way](map-from-a-drain-neither-wins-nor-gives-way.md) **(open)**
+- [An abandoned map from the middle of a drain neither won nor gave way](map-from-a-drain-neither-wins-nor-gives-way.md)
 - [A replica of another history held up a majority that could attest](member-of-another-history-held-up-a-majority.md)
 - [Members that came back at new addresses were never found, and a reused address kept other nodes from starting](members-at-new-addresses.md)
 - [A node could not join after half of the stores had moved](node-could-not-join-after-stores-moved.md)

@@ -1,24 +1,24 @@
-# An abandoned map from the middle of a drain neither wins nor gives way
+# An abandoned map from the middle of a drain neither won nor gave way
 
 Harm: hang
-State: open
+State: fixed
 Found by: an independent tester of the fixes to the stores' histories
 
 **How it showed.** After a restore, all five nodes came back with old folders, one of them from the middle of a drain. Every member was up, yet the map had no leader for the remaining 100 s of the run.
 Health was red and named no problem. One node logged every 16 s that "the map's voters can elect no leader, so they begin a new log". No answer was wrong.
 Three nodes are enough: one with such a folder, one with an empty one, and one that is sound.
 
-**Cause.** Two of the [rules that choose between maps](../../docs/histories.md#which-map-wins) count different voters while a node is leaving the map.
+**Cause.** Two of the [rules that choose between maps](../../docs/histories.md#which-map-wins) counted different voters while a node was leaving the map.
 
-- A node keeps its map against the store's if most of `member_nodes` hold it, and those include the node that is leaving (`stores_rival_of` in `refounding.rs`). Two of three do, so they never give way.
-- A node takes another history's map if most of its `map_voters` hold it, and those do not include that node (`consider_offers` in `cached_map.rs`). One of two does, so the sound node never takes it. Nor does it give way, since the store agrees with it.
+- A node kept its map against the store's if most of `member_nodes` held it, and those include the node that is leaving (`stores_rival_of` in `refounding.rs`). Two of three did, so they never gave way.
+- A node takes another history's map if most of its `map_voters` hold it, and those do not include that node (`consider_offers` in `cached_map.rs`). One of two did, so the sound node never took it. Nor did it give way, since the store agreed with it.
 
-If the old group elects nobody, the abandoned map is refounded. But a first election needs every voter, and the sound node never joins. The live map is not refounded, since its first voter holds the other.
-This was read from the code and from the test below. The first run's logs fit it, but do not show which map its store held.
+If the old group elects nobody, the abandoned map is refounded. But a first election needs every voter, and the sound node never joined. The live map was not refounded, since its first voter held the other.
+This was read from the code and from the test below. The first run's logs fit it, but do not show which map its store held, and that run was not repeated.
 
-**Remedy.** Stop the node that logs that message for 30 s, and start it again. The other holders then lack a majority, and take the store's map. In the test, health was green about 20 s after the start, and `snapdex verify` passed.
-Emptying the folders of all the nodes at once ends it too, at the price of a rebuild. Restarting them all does not, and neither does emptying only that node's folder.
+**Fix.** `stores_rival_of` counts `map_voters` too. A map that has such a majority spreads, and one that has none gives way. Who may vote is unchanged, and the model of refounding already lets a node take any map at any time.
 
-**A fix that has not been tried.** Count `map_voters` in `stores_rival_of` too. A map that has such a majority then spreads, and one that has none gives way. No fix was attempted, because this changes when a node gives up its map, and needs fault runs of its own.
+**Test.** `an_abandoned_map_from_the_middle_of_a_drain_gives_way` in `tests/suite/map_histories.rs`.
 
-**Test.** `tests/known-issues/histories/a_map_from_the_middle_of_a_drain_neither_wins_nor_gives_way.py`, which is expected to fail. It fails at `f207b460` too.
+**Cost.** In the middle of a move, a map that only half of its voters and the moving node hold now gives way to the store's, as it would with those voters and no move. That can be the map that was live before the store was restored.
+It must have been unconfirmed for 15 s, the store's map must be of another history and not just earlier, and a voter of either map must hold another history too. This was read from the code, and has no test.

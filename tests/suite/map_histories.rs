@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
+use snapdex_protocol::{MemberId, state_file};
 use snapdex_tests::{Cluster, wait_for};
 
+use crate::nodes::operate;
 use crate::sample_table::{self, expect_prices, expect_state, reprice};
 
 const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -266,6 +268,61 @@ fn a_map_whose_other_voters_no_longer_exist_gives_way() -> Result<()> {
     reprice(&cluster, 1)?;
     wait_for("an answer", || expect_prices(&cluster.http(0), 1))?;
     cluster.wait_for_green_at(2)
+}
+
+/// Two of three nodes hold the abandoned map, but it lists only one of them among its two voters.
+#[test]
+fn an_abandoned_map_from_the_middle_of_a_drain_gives_way() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    sample_table::create(&cluster, 1)?;
+    cluster.wait_for_green()?;
+    // The node with the lowest id is the one that refounds.
+    let mut nodes = NODES;
+    nodes.sort_by_key(|name| MemberId::of(name));
+    let [drained, emptied, sound] = nodes;
+    let all = ["store-1", drained, emptied, sound];
+    restart(&cluster, &all, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    cluster.wait_for_green()?;
+    // The abandoned map's membership gets a higher index than the live log will reach.
+    for _ in 0..2 {
+        operate(&cluster, &["drain", drained])?;
+        operate(&cluster, &["drain", drained, "--undo"])?;
+        wait_for_voters(&cluster, 3)?;
+        cluster.wait_for_green()?;
+    }
+    let wait_for_saved_drain = |name: &str| {
+        wait_for("a saved map from the middle of the drain", || {
+            let path = cluster.process(name)?.dir.join("known-map");
+            let map = state_file::read::<ClusterMap>(&path)?;
+            let stage = map.and_then(|map| map.stage(ReplicaGroup::Map));
+            ensure!(stage == Some(MoveStage::Retiring(MemberId::of(drained))), "{stage:?}");
+            Ok(())
+        })
+    };
+
+    // Without this node, the drain cannot end.
+    cluster.kill(sound)?;
+    operate(&cluster, &["drain", drained, "--no-wait"])?;
+    wait_for_saved_drain(drained)?;
+    let abandoned = cluster.dir().join("abandoned");
+    restore(&cluster, sound, &backup(&cluster, sound))?;
+    restart(&cluster, &["store-1", drained, emptied], |name| {
+        if name == drained {
+            copy(&cluster.process(name)?.dir, &abandoned)?;
+        }
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    cluster.restart(sound)?;
+    expect_service(&cluster, 1)?;
+
+    cluster.kill(sound)?;
+    restart(&cluster, &[drained, emptied], |name| match name == drained {
+        true => restore(&cluster, name, &abandoned),
+        false => cluster.wipe(name),
+    })?;
+    wait_for_saved_drain(emptied)?;
+    cluster.restart(sound)?;
+    expect_service(&cluster, 2)
 }
 
 /// The second node's map says that a shard has moved to the third, and none of its replicas knows.

@@ -151,13 +151,17 @@ impl MapVoter {
 
     /// The stores' map, if that is of another history than `map`, and so is that of some voter of
     /// either. It is no rival if most voters of `map` answer and agree with it, unless it has only one.
+    ///
+    /// A moving node does not count towards that majority, since it does not count when the other
+    /// nodes decide whether to take `map`. A map that is kept must be one that can spread.
     async fn stores_rival_of(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
         let network = &self.discovery.network;
         let rival = self.stores_map().await.filter(|rival| rival.conflicts_with(map))?;
         // This node may never have heard of them.
         rival.nodes().iter().for_each(|node| network.learn_unless_told(node));
-        let voters = map.member_nodes(ReplicaGroup::Map);
-        let asked = self.members(&[&voters[..], &rival.member_nodes(ReplicaGroup::Map)].concat());
+        let asked =
+            self.members(&[map, &rival].map(|it| it.member_nodes(ReplicaGroup::Map)).concat());
+        let voters = &map.map_voters;
         let copies = network.call_all(&asked, &GetMapCopy, POLL_TIMEOUT).await;
         let agrees =
             |voter: &&MemberId| copies.get(voter).is_some_and(|it| !it.conflicts_with(map));
