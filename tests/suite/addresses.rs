@@ -765,6 +765,42 @@ fn a_joined_node_refuses_searches_while_its_seeds_disagree() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    move_and_run_the_old_database(&mut cluster)?;
+
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    wait_for("the node to say why it refuses", || {
+        let status = cluster.http(3).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("2 are still with its own"), "{status}");
+        Ok(())
+    })?;
+    restart(&cluster, &["node-2", "node-3"], |_| Ok(()))?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
+fn a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let port = cluster.process("store-1")?.peer_port()?;
+    let joined = cluster.spare_node(None)?;
+    let seeds = format!("127.0.0.1:{port},127.0.0.1:{}", port + MOVED_PORTS);
+    let process = cluster.processes_mut().iter_mut().find(|process| process.name == joined);
+    process.context("there is no such node")?.set_flag("--join", &seeds)?;
+    cluster.restart(&joined)?;
+    sample_table::create(&cluster, 1)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_roster(&cluster, "store-1", &joined)?;
+
+    move_store(&mut cluster, "store-1", |name| name != joined)?;
+    restart(&cluster, &["store-1", "node-1"], |_| Ok(()))?;
+    expect_service(&cluster, 2)
+}
+
 /// Has the only store go on in a copy of its folder, at another address. The nodes are told of that
 /// when they next start.
 fn move_and_run_the_old_database(cluster: &mut Cluster) -> Result<()> {

@@ -21,7 +21,7 @@ pub(super) enum Answer {
         reply: Box<ClusterDescription>,
     },
     /// Its member does not answer.
-    Silent,
+    Silent(MemberId),
     /// Nothing answers, and no member has been seen there.
     Unknown,
     /// Its member was removed.
@@ -93,12 +93,28 @@ impl<'a> SeedMembers<'a> {
         former: ClusterId,
         stores: &[Member],
     ) -> bool {
-        let runs = async |id, stores: &[Member]| {
-            let cluster = self.discovery.network.cluster();
-            let replies = join_all(stores.iter().map(|it| describe_at(cluster, &it.address))).await;
-            2 * replies.iter().flatten().filter(|it| it.id == Some(id)).count() > stores.len()
-        };
-        !runs(own, &self.discovery.present_stores()).await && runs(former, stores).await
+        !self.runs(own, &self.discovery.present_stores()).await && self.runs(former, stores).await
+    }
+
+    /// How many founding nodes are with this node's database, or 0 if that does not run.
+    pub async fn count_founders_of_running_database(&self, own: ClusterId) -> usize {
+        if !self.runs(own, &self.discovery.present_stores()).await {
+            return 0;
+        }
+        let nodes = self.describe_all(&self.discovery.map.get().nodes()).await;
+        nodes.iter().filter(|node| node.id == Some(own) && node.seeds.is_empty()).count()
+    }
+
+    /// Whether most of `stores` answer with this id.
+    async fn runs(&self, id: ClusterId, stores: &[Member]) -> bool {
+        let replies = self.describe_all(stores).await;
+        2 * replies.iter().filter(|it| it.id == Some(id)).count() > stores.len()
+    }
+
+    async fn describe_all(&self, members: &[Member]) -> Vec<ClusterDescription> {
+        let cluster = self.discovery.network.cluster();
+        let replies = join_all(members.iter().map(|it| describe_at(cluster, &it.address))).await;
+        replies.into_iter().flatten().collect()
     }
 
     async fn ask_one(&self, seed: &str, listed: &[Member], own: ClusterId) -> Answer {
@@ -129,7 +145,7 @@ impl<'a> SeedMembers<'a> {
             (there, Some(None)) if self.is_store(member) && self.are_stores_down() => there,
             (_, Some(elsewhere)) => elsewhere,
         };
-        answer.unwrap_or(Answer::Silent)
+        answer.unwrap_or(Answer::Silent(member.id()))
     }
 
     async fn ask_at(&self, address: &str) -> Option<Answer> {

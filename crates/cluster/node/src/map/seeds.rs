@@ -15,6 +15,9 @@
 //! to a member of another cluster. That has no vote if its cluster has nothing to do with this node, or
 //! if it has the name of a node that was removed. Nor has a seed that is still with the database that
 //! this node has left, unless that one runs and this node's own does not.
+//!
+//! The seeds alone cannot take a node from a database that runs. While any founding node is still with
+//! that database, even one that is no seed, the node uses neither.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -35,6 +38,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 struct Votes {
     /// How many are in this node's cluster.
     staying: usize,
+    /// How many founding nodes are still with its running database, if the seeds have left that.
+    objecting_founders: usize,
     /// How many gave no answer that counts.
     silent: usize,
     departures: Vec<Departure>,
@@ -66,7 +71,7 @@ impl Votes {
         let Some(first) = self.departures.first() else { return Verdict::Unchanged };
         let is_unanimous = self.staying == 0 && self.departures.iter().all(|it| it.id == first.id);
         let leaders = self.departures.iter().filter(|it| it.may_be_followed).count();
-        if is_unanimous && 2 * leaders > left + self.silent {
+        if is_unanimous && 2 * leaders > left + self.silent && self.objecting_founders == 0 {
             Verdict::Follow
         } else {
             Verdict::Refuse
@@ -76,11 +81,11 @@ impl Votes {
     fn objection(&self) -> String {
         let addresses: Vec<_> = self.departures.iter().map(|it| it.address.as_str()).collect();
         format!(
-            "this node uses no database, because its seeds at {} belong to another one. Of its other \
-             seeds, {} are still with its own and {} do not say. It goes on once the seeds agree. If \
-             they will not, restart it with the addresses of the live stores in --join",
+            "this node uses no database, because its seeds at {} belong to another one. Of the other \
+             members that it asks, {} are still with its own and {} do not say. It goes on once they \
+             agree. If they will not, restart it with the addresses of the live stores in --join",
             addresses.join(", "),
-            self.staying,
+            self.staying + self.objecting_founders,
             self.silent
         )
     }
@@ -166,13 +171,14 @@ async fn ask_seeds(
     let mut heard = BTreeSet::from([(me.id(), Some(own))]);
     let mut addresses = cluster.identity.seeds().to_vec();
     let mut unknown = 0;
+    let mut silent = BTreeSet::new();
     while !addresses.is_empty() {
         addresses.retain(|address| asked.insert(address.clone()));
         for answer in seeds.ask(std::mem::take(&mut addresses), own).await {
             let (address, reply) = match answer {
                 Answer::Given { address, reply, .. } => (address, *reply),
-                Answer::Silent => {
-                    votes.silent += 1;
+                Answer::Silent(member) => {
+                    silent.insert(member);
                     continue;
                 }
                 Answer::Unknown => {
@@ -203,9 +209,14 @@ async fn ask_seeds(
             }
         }
     }
+    votes.silent +=
+        silent.iter().filter(|it| heard.iter().all(|(member, _)| member != *it)).count();
     // These were probably retired before this node joined. But if it knows no seed, it cannot tell.
     if !seeds.has_member() {
         votes.silent += unknown;
+    }
+    if votes.verdict() == Verdict::Follow {
+        votes.objecting_founders = seeds.count_founders_of_running_database(own).await;
     }
     votes
 }
@@ -237,7 +248,8 @@ mod tests {
         };
         let departures = seeds.bytes().filter(u8::is_ascii_alphabetic).map(departure).collect();
         let staying = seeds.matches('=').count();
-        Votes { staying, silent: seeds.matches('?').count(), departures }.verdict()
+        let silent = seeds.matches('?').count();
+        Votes { staying, objecting_founders: 0, silent, departures }.verdict()
     }
 
     #[test]
