@@ -18,13 +18,18 @@ An independent tester of that fix found that it had made four things worse. A co
 Seeds that had been removed counted as silent for ever, so the node could not follow a switchover. And a seed that came back with a disk from before a failover took the node back to the old database.
 So a seed is now a member, not an address: it is asked where it is now, and has no vote once it is removed. A seed that is behind has none either, unless its database runs and the node's own does not.
 
+A tester of the second fix found three more regressions. A node that had been down while its seed moved followed a copy at the former address. A seed with a disk from two moves ago took it back to the first database.
+And a store that was a seed at both its old and its new address counted as silent and as having left, so the node refused searches after a switchover.
+So the seeds no longer take a node from a running database while any founding node is still with it, and each member has one vote.
+
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
+For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
-It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
+It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 
 **What remains.** The node notices that its seeds have left only when it next asks them. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
-A copy that takes the name and the address of an only seed, which is down, is followed although the live store is up. The node sees the same as after a failover whose old primary has come back, where it must follow.
+A copy or an old database that has the name and the address of an only seed is followed if the node's own database is down, or every founding node is. The node sees the same as after a failover, where it must follow.
 `tests/known-issues/histories/a_joined_node_takes_a_copy_of_its_only_seed_for_a_move.py` shows that. If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.

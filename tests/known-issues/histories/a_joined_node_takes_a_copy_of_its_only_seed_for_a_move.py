@@ -1,26 +1,17 @@
 #!/usr/bin/python3
-"""A node has joined through one seed. That seed stops, and a staging copy's node takes its name and its address.
+"""A node has joined through one seed. Every founding node stops, and a staging copy's node takes the seed's name and address.
 This looks like a move of the database, so the joined node follows it, although the live store is up."""
 import time
 
-from harness import run, wait_for
-
-
-def edited(process, name, replacements):
-    def edit(word):
-        for old, new in replacements.items():
-            word = word.replace(old, new)
-        return word
-    return {**process, "name": name, "dir": edit(process["dir"]), "command": list(map(edit, process["command"]))}
+from harness import edited, run, wait_for
 
 
 def check(c):
     seed = c.nodes[0]
     c.create_indexed_table(replicas=2)
     c.execute("INSERT INTO t VALUES (1), (2) ON CONFLICT DO NOTHING")
-    joined = edited(seed, "node-4", {"node-1": "node-4", ":9200": ":9203"})
+    joined = edited(seed, {"node-1": "node-4", ":9200": ":9203"})
     joined["command"][joined["command"].index("--nodes"):] = ["--address", "127.0.0.1:9403", "--join", "127.0.0.1:9400"]
-    joined["http"] = "127.0.0.1:9203"
     c.start(joined)
     c.nodes.insert(0, joined)
     wait_for("the node to join", lambda: c.http("GET", "/t/_count")[0] == 200)
@@ -29,10 +20,11 @@ def check(c):
     c.execute("DELETE FROM t WHERE id = 2")
     c.wait_green()
 
-    c.kill(seed)
+    for founder in c.nodes[1:]:
+        c.kill(founder)
     elsewhere = {":9650": ":10650", ":9401": ":10401", ":9402": ":10402", ":920": ":1020", "/node-": "/staging-node-"}
     for process in backup, *c.nodes[1:]:
-        c.start(edited(process, f"staging-{process['name']}", elsewhere))
+        c.start({**edited(process, elsewhere), "name": f"staging-{process['name']}"})
     c.expect_no_count_but(1, seconds=40)
 
 
