@@ -1,21 +1,13 @@
 #!/usr/bin/python3
 """A node has joined through one seed. Every founding node stops, and a staging copy's node takes the seed's name and address.
 This looks like a move of the database, so the joined node follows it, although the live store is up."""
-import time
-
-from harness import edited, run, wait_for
+from harness import edited, join, run
 
 
 def check(c):
-    seed = c.nodes[0]
     c.create_indexed_table(replicas=2)
     c.execute("INSERT INTO t VALUES (1), (2) ON CONFLICT DO NOTHING")
-    joined = edited(seed, {"node-1": "node-4", ":9200": ":9203"})
-    joined["command"][joined["command"].index("--nodes"):] = ["--address", "127.0.0.1:9403", "--join", "127.0.0.1:9400"]
-    c.start(joined)
-    c.nodes.insert(0, joined)
-    wait_for("the node to join", lambda: c.http("GET", "/t/_count")[0] == 200)
-    time.sleep(3)  # The store saves the roster.
+    join(c, "127.0.0.1:9400")
     [backup] = c.back_up_stores()
     c.execute("DELETE FROM t WHERE id = 2")
     c.wait_green()
