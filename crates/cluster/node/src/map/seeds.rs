@@ -209,8 +209,13 @@ async fn ask_seeds(
             }
         }
     }
-    votes.silent +=
-        silent.iter().filter(|it| heard.iter().all(|(member, _)| member != *it)).count();
+    // A store may be a seed at its old and its new address. A node's namesake may be a copy's.
+    for store in cluster.stores.iter().map(Member::id) {
+        if heard.iter().any(|&(member, _)| member == store) {
+            silent.remove(&store);
+        }
+    }
+    votes.silent += silent.len();
     // These were probably retired before this node joined. But if it knows no seed, it cannot tell.
     if !seeds.has_member() {
         votes.silent += unknown;
