@@ -32,5 +32,6 @@ It follows a move only if most of its seeds are up, where one was enough, and it
 
 **What remains.** The node notices that its seeds have left only when it next asks them. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
-A copy or an old database that has the name and the address of an only seed is followed if the node's own database is down, or every founding node is. The node sees the same as after a failover, where it must follow.
+A copy or an old database that has the name and the address of an only seed is followed if the node's own database, or every founding node, is down or out of reach for one round of questions. The node sees the same as after a failover, where it must follow, and it does not come back.
+Before these fixes it took an outage of the database; a cut from the founding nodes is a new way.
 `tests/known-issues/histories/a_joined_node_takes_a_copy_of_its_only_seed_for_a_move.py` shows that. If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.
