@@ -274,6 +274,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The tests of the promise checker falsified a run that differed every time](test-falsified-a-run-that-varied.md)
 - [A property test met a panic in the sampler of floats](test-float-sampler-panic.md)
 - [The promise checker took a lagging node to have missed commits of every shard](test-lagging-node-missed-every-shard.md)
+- [Tests paused the relay while it held PostgreSQL's lock on the WAL](test-paused-the-relay-within-a-lock.md)
 - [The benchmark of dead versions could wait for ever](test-released-pins-before-cleanup-was-off.md)
 - [A test could restart PostgreSQL before its shared memory was free](test-restarted-postgres-too-soon.md)
 - [Two scenarios required a restored database's index to refuse, although it may now repair itself](test-restored-index-had-to-refuse.md)

@@ -6,8 +6,6 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use snapdex_tests::{Cluster, Database, Http, Sql, wait_for};
 
 use crate::command::Fault;
@@ -54,7 +52,7 @@ impl ScenarioCluster {
             Fault::Pause(victim) if victim == "relay" => {
                 // Resuming PostgreSQL resumes all its children.
                 self.paused.insert("store-1".into());
-                Ok(kill(Pid::from_raw(self.cluster.relay_pid()?), Signal::SIGSTOP)?)
+                self.cluster.pause_relay().map(drop)
             }
             Fault::Kill(victims) => self.victims(victims)?.into_iter().try_for_each(|name| {
                 self.killed.insert(name.clone());

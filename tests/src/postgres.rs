@@ -1,12 +1,14 @@
 //! What is different about a cluster whose store is PostgreSQL: it is a family of processes, any of
 //! which can be killed.
 
-use std::fs;
+use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use nix::libc::{FUTEX_PRIVATE_FLAG, FUTEX_WAIT_BITSET, SYS_futex};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::faults::wait_until_stopped;
 use crate::{Cluster, Process, wait_for};
 
 /// What a statement's error says if the relay ends while it runs.
@@ -90,6 +92,21 @@ impl Cluster {
         })
     }
 
+    /// Stops the relay with SIGSTOP while it holds none of PostgreSQL's internal locks, and returns it.
+    /// Any process that is stopped with one, as while it flushes the WAL, stops the whole server.
+    pub fn pause_relay(&self) -> Result<Pid> {
+        let relay = Pid::from_raw(self.relay_pid()?);
+        wait_for("the relay to be stopped while it is idle", || {
+            kill(relay, Signal::SIGSTOP)?;
+            wait_until_stopped(relay.as_raw())?;
+            if is_known_to_be_busy(relay)? {
+                kill(relay, Signal::SIGCONT)?;
+                bail!("it was busy");
+            }
+            Ok(relay)
+        })
+    }
+
     /// Kills the children of a postmaster that is about to be killed. It is stopped first, so that it
     /// neither starts nor mourns any meanwhile.
     pub(crate) fn kill_backends(&self) {
@@ -112,4 +129,19 @@ impl Cluster {
             Ok(())
         })
     }
+}
+
+/// Whether a relay's main thread was stopped anywhere but in a wait for its other threads. PostgreSQL's
+/// own waits are between processes, so their futexes are not private. Only a user who may trace the
+/// relay can tell.
+fn is_known_to_be_busy(relay: Pid) -> Result<bool> {
+    let call = match fs::read_to_string(format!("/proc/{relay}/syscall")) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
+        call => call?,
+    };
+    let private_wait = format!("{:#x}", FUTEX_WAIT_BITSET | FUTEX_PRIVATE_FLAG);
+    Ok(match Vec::from_iter(call.split_whitespace())[..] {
+        [number, _, operation, ..] => number != SYS_futex.to_string() || operation != private_wait,
+        _ => true,
+    })
 }

@@ -103,8 +103,7 @@ fn a_pin_is_not_imported_if_the_relay_exits_during_the_import() -> Result<()> {
     importer.run("SET snapdex.timeout = '10min'")?;
     importer.run("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
 
-    let relay = Pid::from_raw(cluster.relay_pid()?);
-    kill(relay, Signal::SIGSTOP)?;
+    let relay = cluster.pause_relay()?;
     let import = thread::spawn(move || importer.run(&format!("SET TRANSACTION SNAPSHOT '{pin}'")));
     let activity = format!("FROM pg_stat_activity WHERE pid = {backend}");
     wait_until(
