@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::slice;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -739,7 +740,7 @@ fn a_joined_node_follows_its_seeds_although_the_old_database_runs() -> Result<()
     move_and_run_the_old_database(&mut cluster)?;
     wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 1))?;
 
-    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    tell_of_the_move(&cluster, &["node-1"], &joined)?;
     expect_service(&cluster, 2)
 }
 
@@ -816,6 +817,19 @@ fn move_and_run_the_old_database(cluster: &mut Cluster) -> Result<()> {
     run_backups(cluster, &[old])
 }
 
+/// Restarts these founding nodes, and waits until the `joined` ones have followed them. Until those
+/// next ask their seeds they answer from the old database, like any node that has not been told.
+fn tell_of_the_move(cluster: &Cluster, founders: &[&str], joined: &[String]) -> Result<()> {
+    let old = saved_id(cluster, &joined[0])?;
+    restart(cluster, founders, |_| Ok(()))?;
+    joined.iter().try_for_each(|name| {
+        wait_for("a joined node to follow", || {
+            ensure!(saved_id(cluster, name)? != old, "{name} has the old id");
+            Ok(())
+        })
+    })
+}
+
 #[test]
 fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<()> {
     let mut cluster = Cluster::options().stores(1).start()?;
@@ -870,7 +884,7 @@ fn a_seed_that_has_moved_is_asked_at_its_new_address() -> Result<()> {
     expect_service(&cluster, 2)?;
 
     move_and_run_the_old_database(&mut cluster)?;
-    restart(&cluster, &["node-1", "node-2", "node-3"], |_| Ok(()))?;
+    tell_of_the_move(&cluster, &["node-1", "node-2", "node-3"], &[joined])?;
     expect_service(&cluster, 3)
 }
 
@@ -891,7 +905,7 @@ fn a_seed_that_was_removed_does_not_keep_a_joined_node_from_following() -> Resul
     })?;
 
     move_and_run_the_old_database(&mut cluster)?;
-    restart(&cluster, &["node-1", "node-2"], |_| Ok(()))?;
+    tell_of_the_move(&cluster, &["node-1", "node-2"], &[joined])?;
     sample_table::reprice(&cluster, 2)?;
     wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 2))
 }
@@ -906,7 +920,7 @@ fn a_seed_that_missed_a_move_does_not_take_a_joined_node_back() -> Result<()> {
     let image = cluster.dir().join("image");
     move_and_run_the_old_database(&mut cluster)?;
     restart(&cluster, &["node-1"], |_| copy(&stale.dir, &image))?;
-    restart(&cluster, &["node-2", "node-3"], |_| Ok(()))?;
+    tell_of_the_move(&cluster, &["node-2", "node-3"], slice::from_ref(&joined))?;
     expect_service(&cluster, 2)?;
     let store = cluster.process("store-1")?.peer_port()?;
     wait_for("the node to save the store's address", || {

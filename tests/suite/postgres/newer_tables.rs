@@ -110,6 +110,8 @@ fn no_way_of_stopping_a_server_is_taken_for_a_copy() -> Result<()> {
     let (cluster, mut sql) = with_items(10)?;
     let cluster = cluster.forbidding_rebuilds();
     create_index(&mut sql)?;
+    // Each recovery would first sync every file, which can take minutes on a busy disk.
+    sql.run("ALTER SYSTEM SET fsync = off")?;
     let marker = cluster.process("store-1")?.dir.join("data").join(MARKER);
     let stops: [&dyn Fn() -> Result<()>; 4] = [
         &|| shut_down(&cluster, Signal::SIGINT),

@@ -218,8 +218,9 @@ async fn an_acceptance_that_a_follower_remembers_covers_no_later_loss() {
     let (mut rig, session) = TestCluster::with_rows().await;
     let network = Network::new(&rig.cluster);
 
-    // It is told while it has no leader. It is behind, so another store leads first.
-    let told = (rig.leader().await.0 + 1) % STORES;
+    // It is told while it has no leader. It is behind, so another store leads first. It must lead
+    // later, and elections favour the first two stores.
+    let told = usize::from(rig.leader().await.0 == 0);
     rig.stores[told] = None;
     drop(session);
     rig.connect().await.run("DELETE FROM t").await;
@@ -236,7 +237,9 @@ async fn an_acceptance_that_a_follower_remembers_covers_no_later_loss() {
     let mut bookmark = rig.ask(ExchangeBookmark { node, bookmark: None }).await.unwrap().unwrap();
     bookmark.cursor.position.0 += 1_000_000;
     rig.ask(ExchangeBookmark { node, bookmark: Some(bookmark) }).await.unwrap();
+    let began = std::time::Instant::now();
     loop {
+        assert!(began.elapsed() < TIMEOUT, "the store that was told never leads");
         let (leader, session) = rig.leader().await;
         assert_eq!(session.refusal("INSERT INTO t VALUES (3, 30)").await, "25006");
         if leader == told {
