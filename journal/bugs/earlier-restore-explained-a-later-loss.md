@@ -15,4 +15,4 @@ A node that never saw the first restore has no trace of which came first. If no 
 **Test.** `a_node_shows_that_a_store_has_gone_back_to_the_earlier_of_two_restores` in `tests/suite/store_histories.rs`.
 What remains is shown by `tests/known-issues/histories/snapshots_go_back_to_a_restore_that_no_node_has_seen.py`, which is expected to fail.
 
-**Cost.** A bookmark has one more field. A node cannot read one that lacks it, logs a warning, and gets a new one.
+**Cost.** A bookmark has one more field. A node [also reads](upgrade-dropped-the-nodes-bookmarks.md) one that lacks it.

@@ -5,7 +5,8 @@
 //! one from a leader that has checked it. Nothing else depends on the file, which may be old, damaged
 //! or missing.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,7 +65,7 @@ impl BookmarkKeeper {
         database: DatabaseClient,
         read: watch::Receiver<FeedCursor>,
     ) {
-        let found = state_file::read(&path).inspect_err(|error| tracing::warn!("{error}"));
+        let found = read_bookmark(&path).inspect_err(|error| tracing::warn!("{error}"));
         let mut saved = found.ok().flatten();
         let mut latest = saved.clone();
         *self.0.lock() = Some(BookmarkFile { path, latest: latest.clone(), read });
@@ -84,10 +85,50 @@ impl BookmarkKeeper {
         }
     }
 
-    fn save(&self, bookmark: &FeedBookmark) -> std::io::Result<()> {
+    fn save(&self, bookmark: &FeedBookmark) -> io::Result<()> {
         let mut file = self.0.lock();
         let Some(file) = file.as_mut() else { return Ok(()) };
         file.latest = Some(bookmark.clone());
         state_file::write(&file.path, bookmark)
+    }
+}
+
+/// Reads either format. After an upgrade, the earlier one may be the only trace of the last commits.
+fn read_bookmark(path: &Path) -> io::Result<Option<FeedBookmark>> {
+    state_file::read(path).or_else(|error| {
+        if error.kind() != io::ErrorKind::InvalidData {
+            return Err(error);
+        }
+        let Ok(Some((cluster, accepted_losses, cursor))) = state_file::read(path) else {
+            return Err(error);
+        };
+        let abandoned_acceptances = Vec::new();
+        Ok(Some(FeedBookmark { cluster, accepted_losses, cursor, abandoned_acceptances }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdex_mvcc::Position;
+
+    use super::*;
+
+    #[test]
+    fn a_bookmark_from_before_abandoned_acceptances_is_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(FILE);
+        let cursor = FeedCursor { position: Position(7), ..Default::default() };
+        let mut bookmark = FeedBookmark {
+            cluster: None,
+            accepted_losses: vec![3],
+            cursor,
+            abandoned_acceptances: Vec::new(),
+        };
+        state_file::write(&path, &(bookmark.cluster, &bookmark.accepted_losses, cursor)).unwrap();
+        assert_eq!(read_bookmark(&path).unwrap().as_ref(), Some(&bookmark));
+
+        bookmark.abandoned_acceptances.push(2);
+        state_file::write(&path, &bookmark).unwrap();
+        assert_eq!(read_bookmark(&path).unwrap(), Some(bookmark));
     }
 }
