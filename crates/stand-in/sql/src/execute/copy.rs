@@ -11,7 +11,7 @@ use snapdex_rows::{Row, Table};
 use tokio::task::JoinHandle;
 
 use super::StatementExecutor;
-use super::copy_lines::{LineSplitter, bad_format, take_field};
+use super::copy_lines::{LineSplitter, bad_format, expect_no_bare_return, take_field};
 use super::write::{StatementWriteProgress, new_row};
 use crate::error::{Result, SqlState};
 use crate::expr::EvalContext;
@@ -103,6 +103,7 @@ impl CopyLoader {
             && let Some(line) = self.lines.next(&self.reader.plan.format, is_at_end)
         {
             self.line_number += 1;
+            expect_no_bare_return(&line, self.line_number == 1, &self.reader.plan.format)?;
             self.has_met_end_marker = line == END_MARKER;
             let is_header = self.line_number == 1 && self.reader.plan.format.has_header;
             if !self.has_met_end_marker && !is_header {

@@ -40,7 +40,7 @@ impl LineSplitter {
 
     /// The next complete line, without its ending. The last line of the input needs no ending.
     pub fn next(&mut self, format: &CopyFormat, is_at_end: bool) -> Option<BytesMut> {
-        let (length, ending) = match self.find_end(format.csv) {
+        let (length, ending) = match self.find_bare(b'\n', format.csv) {
             Some(end) => (end, 1),
             None if is_at_end && !self.pending.is_empty() => (self.pending.len(), 0),
             None => return None,
@@ -51,11 +51,12 @@ impl LineSplitter {
         Some(line)
     }
 
-    fn find_end(&mut self, csv: Option<CsvOptions>) -> Option<usize> {
+    /// The next `wanted` byte that is neither quoted nor escaped.
+    fn find_bare(&mut self, wanted: u8, csv: Option<CsvOptions>) -> Option<usize> {
         let (quote, escape) = csv.map_or((b'\\', b'\\'), |csv| (csv.quote, csv.escape));
         loop {
             let rest = self.pending.get(self.examined..)?;
-            let Some(found) = memchr::memchr3(b'\n', quote, escape, rest) else {
+            let Some(found) = memchr::memchr3(wanted, quote, escape, rest) else {
                 self.examined = self.pending.len();
                 return None;
             };
@@ -64,12 +65,31 @@ impl LineSplitter {
             let escapes =
                 byte == escape && (csv.is_none() || (self.is_in_quotes && escape != quote));
             self.examined = at + 1 + usize::from(escapes);
-            if byte == b'\n' && !self.is_in_quotes {
+            if byte == wanted && !self.is_in_quotes {
                 return Some(at);
             }
             self.is_in_quotes ^= byte == quote && !escapes;
         }
     }
+}
+
+/// Fails if a line has a carriage return that is neither quoted nor escaped. In the first line,
+/// PostgreSQL would take that for the ending of every line.
+pub(super) fn expect_no_bare_return(
+    line: &[u8],
+    is_first: bool,
+    format: &CopyFormat,
+) -> Result<()> {
+    let splitter = || LineSplitter { pending: line.into(), ..LineSplitter::default() };
+    if memchr::memchr(b'\r', line).is_none() || splitter().find_bare(b'\r', format.csv).is_none() {
+        return Ok(());
+    }
+    Err(match is_first {
+        true => SqlState::FEATURE_NOT_SUPPORTED.because(
+            "the lines of COPY must end in a line feed, and not in a carriage return alone",
+        ),
+        false => bad_format("a carriage return in COPY's data must be quoted or escaped"),
+    })
 }
 
 /// Takes the first field off `line`, which becomes `None` after its last.

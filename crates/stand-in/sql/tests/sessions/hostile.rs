@@ -582,6 +582,17 @@ async fn a_batch_of_copy_whose_rows_are_large_is_loaded_in_parts() {
 }
 
 #[tokio::test]
+async fn a_copy_whose_lines_end_in_carriage_returns_is_refused() {
+    let session = Server::start().await.session().await;
+    session.run("CREATE TABLE u (id text PRIMARY KEY)").await;
+    for copy in ["COPY u FROM STDIN", "COPY u FROM STDIN (FORMAT csv, HEADER)"] {
+        let mut sink = std::pin::pin!(session.0.copy_in(copy).await.unwrap());
+        futures::SinkExt::send(&mut sink, bytes::Bytes::from("id\ra\rb\r")).await.unwrap();
+        assert_eq!(sink.finish().await.unwrap_err().code().unwrap().code(), "0A000", "{copy}");
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_dies_with_much_unread_input_frees_its_locks() {
     let server = Server::start().await;
     let holder = server.session().await;
