@@ -18,7 +18,9 @@ use super::{expect_named, record_catalogue_change, record_write, trigger_install
 use crate::catalogue::{self, CatalogueRow, IndexDescriptor};
 use crate::error::{OrRaise, no_index, raise, refuse};
 use crate::pg::triggers::{self, TriggerState};
-use crate::pg::{self, LockMode, Snapshot, Table, TableId, TableIdentity, transaction};
+use crate::pg::{
+    self, ChangedRowCounts, LockMode, Snapshot, Table, TableId, TableIdentity, transaction,
+};
 use crate::projection::Projection;
 
 pub fn create(name: &str, body: &str) {
@@ -34,7 +36,7 @@ pub fn create(name: &str, body: &str) {
 /// stale.
 pub fn rebuild(name: &str, body: Option<&str>) {
     let id = find_own(name, "snapdex.rebuild_index");
-    let is_untouched = !id.is_locked(LockMode::Write);
+    let is_untouched = !id.is_locked(LockMode::Write) && !ChangedRowCounts::has_any(id);
     let entry = || catalogue::find(id).unwrap_or_else(|| raise(no_index(name)));
     let body = || body.map_or_else(|| catalogue::body(id), str::to_owned);
     let table = lock_for_build(id, name, |table| {

@@ -41,10 +41,8 @@ impl RunningTransactions {
     /// what it has that this server cannot have written.
     pub fn find(table: &Table) -> Result<RunningTransactions, String> {
         let snapshot = Snapshot::latest();
-        // A cursor that fails in a subtransaction releases the locks of its earlier fetches too,
-        // though their changes stay.
-        let may_have_written = table.id().is_locked_for_writing()
-            || ChangedRowCounts::of(table.id()) != ChangedRowCounts::default();
+        let may_have_written =
+            table.id().is_locked_for_writing() || ChangedRowCounts::has_any(table.id());
         // SAFETY: it only allocates, in the current memory context.
         let strategy =
             unsafe { pg_sys::GetAccessStrategy(pg_sys::BufferAccessStrategyType::BAS_BULKREAD) };

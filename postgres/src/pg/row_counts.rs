@@ -57,6 +57,12 @@ impl ChangedRowCounts {
         counts
     }
 
+    /// Whether any change to the table is counted. A lock would not tell: a cursor that fails in a
+    /// subtransaction releases the locks of its earlier fetches too, though their changes stay.
+    pub fn has_any(table: TableId) -> bool {
+        ChangedRowCounts::of(table) != ChangedRowCounts::default()
+    }
+
     /// The tables whose rows the committing transaction has changed, apart from system catalogues.
     pub fn written_tables() -> Vec<TableId> {
         assert!(!transaction::is_in_subtransaction(), "each subtransaction has its own list");

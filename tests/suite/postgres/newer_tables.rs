@@ -227,7 +227,7 @@ fn a_healthy_table_is_not_refused() -> Result<()> {
 /// The failed cursor releases the lock under which its first row was written.
 #[test]
 fn a_builder_that_has_written_the_table_and_lost_its_lock_is_not_refused() -> Result<()> {
-    let (_cluster, mut sql) = with_items(10)?;
+    let (cluster, mut sql) = with_items(10)?;
     create_index(&mut sql)?;
     sql.run(
         "CREATE FUNCTION add_item() RETURNS int LANGUAGE plpgsql
@@ -237,8 +237,13 @@ fn a_builder_that_has_written_the_table_and_lost_its_lock_is_not_refused() -> Re
     sql.run("FETCH twice; SAVEPOINT s")?;
     assert_fails(sql.run("FETCH twice"), "23505", "duplicate key");
     sql.run("ROLLBACK TO s")?;
-    sql.run("SELECT snapdex.rebuild_index('items'); COMMIT")?;
+    sql.run("SELECT snapdex.rebuild_index('items')")?;
+    let mut earlier = cluster.sql()?;
+    earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")?;
+    sql.run("COMMIT")?;
     assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 11);
+    // The new index has the builder's row, so it cannot answer for an earlier snapshot.
+    assert_fails(earlier.search("items", "{}"), "42P01", "");
     Ok(())
 }
 
