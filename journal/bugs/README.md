@@ -27,6 +27,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A store that remembered `snapdex accept-loss` applied it to a later loss](remembered-acceptance-covered-a-later-loss.md)
 - [`snapdex store --postgres` deleted and took over files in a folder that was not its own](postgres-store-takes-any-folder.md)
 - [A node that survived SIGTERM saved no more bookmarks, and one that ended could spoil an emptied folder](sigterm-left-a-node-without-bookmarks.md)
+- [The upgrade threw away the nodes' bookmarks, so a rollback at that moment went unnoticed](upgrade-dropped-the-nodes-bookmarks.md)
 
 ## Wrong answers
 
@@ -66,6 +67,9 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A script that was cancelled went on, and committed](stand-in-script-not-cancelled.md)
 - [One statement read at two snapshots while a table was reloaded](stand-in-two-snapshots.md)
 - [Wrong bytes from a disk reached answers, caches and merged segments, and aborted a node](wrong-bytes-from-a-disk.md)
+- [The token of a terminated writer went on showing its aborted rows](postgres-token-outlived-a-terminated-writer.md)
+- [A rebuild showed its builder's writes to earlier snapshots after a cursor had failed](postgres-rebuild-showed-a-failed-cursors-writes.md)
+- [The stand-in's COPY took a file whose lines end in carriage returns for one line](copy-took-a-file-of-carriage-returns-for-one-line.md)
 
 ## Open doors
 

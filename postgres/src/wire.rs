@@ -24,7 +24,6 @@ pub enum Request {
     /// Comes first. A relay of another incarnation disconnects.
     Hello {
         incarnation: Incarnation,
-        pid: i32,
     },
     /// The changes that follow are this writer's.
     Begin(Xid),
@@ -63,6 +62,7 @@ pub enum Call {
     /// Opens a token: `Token`.
     Export {
         view: StatementSnapshot,
+        backend: BackendTransaction,
         role: RoleId,
         own_indexes: Vec<IndexCatalogueEntry>,
         own_drops: Vec<Generation>,

@@ -116,7 +116,7 @@ impl Connection {
             last_call: 0,
             is_broken: false,
         };
-        connection.queue(&Request::Hello { incarnation, pid: std::process::id() as i32 });
+        connection.queue(&Request::Hello { incarnation });
         Some(connection)
     }
 

@@ -90,8 +90,9 @@ pub fn export() -> String {
         let unseen = view.command;
         session.transaction.has_holds = true;
         let role = transaction::session_role();
-        let token =
-            session.connection()?.call(Call::Export { view, role, own_indexes, own_drops })?;
+        let backend = BackendTransaction::current();
+        let export = Call::Export { view, backend, role, own_indexes, own_drops };
+        let token = session.connection()?.call(export)?;
         session.transaction.tokens.push((unseen, token));
         Ok(token)
     });

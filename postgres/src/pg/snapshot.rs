@@ -64,6 +64,24 @@ impl BackendTransaction {
             BackendTransaction { pid: pg_sys::MyProcPid, transaction: (*pg_sys::MyProc).lxid }
         }
     }
+
+    /// Whether the process is still in this transaction.
+    pub fn is_running(self) -> bool {
+        // SAFETY: the array's entries are never freed, and each field is read in one piece. The pid is
+        // read last, in case the entry has passed to another process.
+        unsafe {
+            let process = pg_sys::BackendPidGetProc(self.pid);
+            if process.is_null() {
+                return false;
+            }
+            let transaction = (&raw const (*process).lxid).read_volatile();
+            fence(SeqCst);
+            self == BackendTransaction {
+                pid: (&raw const (*process).pid).read_volatile(),
+                transaction,
+            }
+        }
+    }
 }
 
 impl SnapshotGuard {

@@ -15,6 +15,7 @@ use snapdex_protocol::status::{OpenSnapshot, PinStatus};
 use snapdex_protocol::to_database::{IndexCatalogueEntry, PinSnapshot};
 use snapdex_schema::{ErrorKind, Result};
 
+use crate::pg::BackendTransaction;
 use crate::pg::transaction::RoleId;
 use crate::xid::{PgSnapshot, Xid};
 
@@ -53,7 +54,7 @@ pub enum SnapshotOwner {
     /// A transaction's token, with the indexes that the transaction has built or dropped and not
     /// committed.
     Transaction {
-        pid: i32,
+        backend: BackendTransaction,
         role: RoleId,
         own_indexes: Vec<IndexCatalogueEntry>,
         own_drops: Vec<Generation>,
@@ -109,8 +110,12 @@ impl HeldSnapshots {
     pub fn find(&self, token: &str, keep_alive: Duration) -> Result<&HeldSnapshot> {
         let found = Token::parse(token).and_then(|token| self.holds.get_key_value(&token));
         let (token, hold) = found.ok_or_else(Token::not_open_error)?;
-        let is_open = !matches!(hold.holder, SnapshotOwner::Pin { .. })
-            || self.deadlines.extend(*token, keep_alive)?;
+        let is_open = match hold.holder {
+            SnapshotOwner::Pin { .. } => self.deadlines.extend(*token, keep_alive)?,
+            SnapshotOwner::Importer { .. } => true,
+            // A backend that is terminated may not close its tokens, and its connection may be stuck.
+            SnapshotOwner::Transaction { backend, .. } => backend.is_running(),
+        };
         if is_open { Ok(hold) } else { Err(Token::not_open_error()) }
     }
 
@@ -183,7 +188,8 @@ impl HeldSnapshot {
     pub fn describe(&self) -> OpenSnapshot {
         let holder = match &self.holder {
             SnapshotOwner::Pin { id, index } => format!("pin {id} of [{index}]"),
-            SnapshotOwner::Importer { pid } | SnapshotOwner::Transaction { pid, .. } => {
+            SnapshotOwner::Importer { pid }
+            | SnapshotOwner::Transaction { backend: BackendTransaction { pid, .. }, .. } => {
                 format!("a token of backend {pid}")
             }
         };

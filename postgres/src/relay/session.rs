@@ -40,7 +40,6 @@ const MAX_UNREAD_BYTES: usize = 1 << 20;
 
 struct RelaySession {
     relay: Arc<Relay>,
-    pid: i32,
     /// Its tokens, each with the first command that it does not see.
     tokens: Vec<(Command, Token)>,
     xid: Xid,
@@ -55,17 +54,13 @@ struct RelaySession {
 pub async fn serve(relay: Arc<Relay>, socket: UnixStream) {
     let (requests, mut replies) = socket.into_split();
     let mut requests = FrameReader::new(requests);
-    let pid = match requests.next().await {
-        Ok(Some(Request::Hello { incarnation, pid }))
-            if incarnation.number() == relay.incarnation_start.incarnation.number() =>
-        {
-            pid
-        }
+    match requests.next().await {
+        Ok(Some(Request::Hello { incarnation }))
+            if incarnation.number() == relay.incarnation_start.incarnation.number() => {}
         _ => return,
-    };
+    }
     let mut session = RelaySession {
         relay,
-        pid,
         tokens: Vec::new(),
         xid: Xid(0),
         builder: None,
@@ -153,9 +148,8 @@ impl RelaySession {
                 let answer = self.search(number, target, view, body.into()).await;
                 answer.unwrap_or_else(|error| frame::<()>(number, Err(error)))
             }
-            Call::Export { view, role, own_indexes, own_drops } => {
-                let holder =
-                    SnapshotOwner::Transaction { pid: self.pid, role, own_indexes, own_drops };
+            Call::Export { view, backend, role, own_indexes, own_drops } => {
+                let holder = SnapshotOwner::Transaction { backend, role, own_indexes, own_drops };
                 frame(number, self.export(view, role, holder).await)
             }
             Call::Import(token, backend) => frame(number, self.import(token, backend).await),
@@ -305,8 +299,8 @@ impl RelaySession {
             let pg_snapshot = pg_snapshot.clone();
             let feed_snapshot = Snapshot { own: None, ..feed_snapshot.clone() };
             main_thread.backends.register(backend, &pg_snapshot, &feed_snapshot);
-            if let SnapshotOwner::Transaction { pid, .. } = holder {
-                return Ok((pg_snapshot, Some(*pid)));
+            if let SnapshotOwner::Transaction { backend: exporter, .. } = holder {
+                return Ok((pg_snapshot, Some(exporter.pid)));
             }
             // The pin could be released before the importer has set its own `xmin`.
             main_thread.holds.add(

@@ -12,6 +12,7 @@ mod relay_start;
 mod standbys_and_copies;
 mod subscriber;
 mod switchover;
+mod tokens;
 mod vacuum;
 mod wal;
 mod wraparound;
