@@ -70,6 +70,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [The token of a terminated writer went on showing its aborted rows](postgres-token-outlived-a-terminated-writer.md)
 - [A rebuild showed its builder's writes to earlier snapshots after a cursor had failed](postgres-rebuild-showed-a-failed-cursors-writes.md)
 - [The stand-in's COPY took a file whose lines end in carriage returns for one line](copy-took-a-file-of-carriage-returns-for-one-line.md)
+- [A build lost its locks when the cursor that had run it failed](postgres-build-lost-its-locks.md)
 
 ## Open doors
 

@@ -81,6 +81,7 @@ impl IndexChanges {
         retired: Option<Generation>,
         built: Option<BuiltGeneration>,
     ) {
+        table.keep_locks();
         self.index_changes.push(IndexChange {
             subtransaction: transaction::subtransaction(),
             table,
@@ -123,6 +124,7 @@ impl IndexChanges {
     }
 
     pub fn record_moved(&mut self, table: TableId, from: TableStorage, to: TableStorage) {
+        table.keep_locks();
         self.moves.push(TableStorageMove {
             subtransaction: transaction::subtransaction(),
             table,

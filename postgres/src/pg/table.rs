@@ -115,6 +115,22 @@ impl TableId {
         self.holds(LockMode::Write as u32) || self.holds(LockMode::Exclusive as u32)
     }
 
+    /// Makes the locks that keep others from changing it last as long as the current subtransaction.
+    /// Those of a cursor would go if a later fetch failed, although the work of this one stays.
+    pub fn keep_locks(self) {
+        let modes = LockMode::ShareUpdateExclusive as u32..=LockMode::Exclusive as u32;
+        // SAFETY: taking a lock that is held only adds an owner. An abort resets the current owner.
+        unsafe {
+            let owner = pg_sys::CurrentResourceOwner;
+            pg_sys::CurrentResourceOwner = pg_sys::CurTransactionResourceOwner;
+            for mode in modes.filter(|&mode| self.holds(mode)) {
+                let (is_for_session, does_not_wait) = (false, false);
+                pg_sys::LockAcquire(&self.tag(), mode as _, is_for_session, does_not_wait);
+            }
+            pg_sys::CurrentResourceOwner = owner;
+        }
+    }
+
     fn holds(self, mode: u32) -> bool {
         // SAFETY: it only looks the tag up.
         unsafe { pg_sys::LockHeldByMe(&self.tag(), mode as _) }

@@ -282,6 +282,30 @@ fn a_build_waits_for_a_writer_that_has_lost_its_lock() -> Result<()> {
     Ok(())
 }
 
+/// A builder that has written the table adds the triggers itself, so only its lock keeps other writers out.
+#[test]
+fn a_build_keeps_its_locks_although_the_cursor_that_ran_it_fails() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    sql.run(&format!(
+        "CREATE FUNCTION build() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+             INSERT INTO items VALUES (11);
+             PERFORM snapdex.create_index('items', '{BODY}');
+             RETURN 1;
+         END $$"
+    ))?;
+    sql.run("BEGIN; DECLARE twice CURSOR FOR SELECT build() FROM generate_series(1, 2)")?;
+    sql.run("FETCH twice; SAVEPOINT s")?;
+    assert_fails(sql.run("FETCH twice"), "23505", "duplicate key");
+    sql.run("ROLLBACK TO s")?;
+
+    let mut writer = cluster.sql()?;
+    assert_fails(writer.run("SET LOCAL lock_timeout = '100ms'; DELETE FROM items"), "55P03", "");
+    sql.run("COMMIT")?;
+    writer.run("DELETE FROM items WHERE id = 1")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
 /// No autovacuum takes an id or changes a page.
 fn with_quiet_items() -> Result<(Cluster, Sql)> {
     let (cluster, _) = with_items(10)?;
