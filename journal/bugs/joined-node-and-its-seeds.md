@@ -21,11 +21,11 @@ So a seed is now a member, not an address: it is asked where it is now, and has 
 A tester of the second fix found three more regressions. A node that had been down while its seed moved followed a copy at the former address. A seed with a disk from two moves ago took it back to the first database.
 And a store that was a seed at both its old and its new address counted as silent and as having left, so the node refused searches after a switchover.
 So the seeds no longer take a node from a running database while any founding node is still with it, and a store has one vote.
-At first that went for nodes too, and another tester showed that a copy's node could then cancel its silent namesake, and take the node. That was put right, and checked with the tester's script only.
+At first that went for nodes too, and another tester showed that a copy's node could then cancel its silent namesake, and take the node. That was put right.
 
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
-For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`.
+For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`, and the unit test `a_namesake_at_another_address_answers_for_a_silent_store_but_not_for_a_silent_node`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.

@@ -209,13 +209,8 @@ async fn ask_seeds(
             }
         }
     }
-    // A store may be a seed at its old and its new address. A node's namesake may be a copy's.
-    for store in cluster.stores.iter().map(Member::id) {
-        if heard.iter().any(|&(member, _)| member == store) {
-            silent.remove(&store);
-        }
-    }
-    votes.silent += silent.len();
+    let heard: Vec<_> = heard.into_iter().map(|(member, _)| member).collect();
+    votes.silent += count_silent(&silent, &heard, &cluster.stores);
     // These were probably retired before this node joined. But if it knows no seed, it cannot tell.
     if !seeds.has_member() {
         votes.silent += unknown;
@@ -224,6 +219,13 @@ async fn ask_seeds(
         votes.objecting_founders = seeds.count_founders_of_running_database(own).await;
     }
     votes
+}
+
+/// How many of the `silent` seeds count as such, given the names that were `heard` at other addresses.
+/// A store may be a seed at its old and its new address. A node's namesake may be a copy's.
+fn count_silent(silent: &BTreeSet<MemberId>, heard: &[MemberId], stores: &[Member]) -> usize {
+    let is_store = |seed: MemberId| stores.iter().any(|store| store.id() == seed);
+    silent.iter().filter(|&&seed| !(is_store(seed) && heard.contains(&seed))).count()
 }
 
 /// Whether the `other` cluster may be this node's own before or after a move, or a copy of it.
@@ -267,5 +269,16 @@ mod tests {
         ] {
             cases.iter().for_each(|seeds| assert_eq!(verdict(seeds), expected, "{seeds}"));
         }
+    }
+
+    #[test]
+    fn a_namesake_at_another_address_answers_for_a_silent_store_but_not_for_a_silent_node() {
+        let stores = [Member { name: "store-1".into(), address: String::new() }];
+        let count = |silent, heard| {
+            count_silent(&[MemberId::of(silent)].into(), &[MemberId::of(heard)], &stores)
+        };
+        assert_eq!(count("store-1", "store-1"), 0);
+        assert_eq!(count("store-1", "node-1"), 1);
+        assert_eq!(count("node-1", "node-1"), 1);
     }
 }
