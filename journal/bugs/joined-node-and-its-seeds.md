@@ -23,15 +23,25 @@ And a store that was a seed at both its old and its new address counted as silen
 So the seeds no longer take a node from a running database while any founding node is still with it, and a store has one vote.
 At first that went for nodes too, and another tester showed that a copy's node could then cancel its silent namesake, and take the node. That was put right.
 
+That tester also showed that a cut of 8 s from the other founding nodes, or a pause of the store, still let a copy of an only seed take the node, since nobody objected during that round of questions.
+So silence is no longer consent. Unless a second seed or founding node has made the same move, the node follows only if no founding node stays, and if all the nodes answer, or most of them while its database is down.
+
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
 For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`, and the unit test `a_namesake_at_another_address_answers_for_a_silent_store_but_not_for_a_silent_node`.
+For the fourth, `a_copy_of_an_only_seed_does_not_take_a_joined_node_that_reaches_no_other_node`, and the unit test `a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
+While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
 
-**What remains.** The node notices that its seeds have left only when it next asks them. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
+**What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
-A copy or an old database that has the name and the address of an only seed is followed if the node's own database, or every founding node, is down or out of reach for one round of questions. The node sees the same as after a failover, where it must follow, and it does not come back.
-Before these fixes it took an outage of the database; a cut from the founding nodes is a new way.
-`tests/known-issues/histories/a_joined_node_takes_a_copy_of_its_only_seed_for_a_move.py` shows that. If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.
+A copy or an old database that has the names and the addresses of most of the seeds is still followed in these cases, and the node does not come back:
+
+- It has those of the only founding node. The node then gets the same answers as in `a_joined_node_follows_its_seeds_although_the_old_database_runs`, where it must follow, so no rule can tell the two apart.
+  `tests/known-issues/histories/a_joined_node_takes_a_copy_of_its_only_seed_for_a_move.py` shows that.
+- It has those of two seeds or two founding nodes, and the node's own database or every other founding node is down or out of reach. So it is after a failover in which the rest have died.
+- The database and the other founding nodes are all down or out of reach, while most of the nodes, which have joined, still answer. The map does not say which nodes are founding ones, so the silent ones could as well have joined.
+
+If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.

@@ -835,22 +835,7 @@ fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<(
     let mut cluster = Cluster::options().stores(1).start()?;
     let joined = cluster.spare_node(None)?;
     join_with_seeds(&mut cluster, &joined, &["node-1", "node-2", "node-3"])?;
-    sample_table::create(&cluster, 3)?;
-    expect_service(&cluster, 1)?;
-    let mut staging = cluster.process("store-1")?.clone();
-    wait_for_saved_roster(&cluster, "store-1", &joined)?;
-    restart_with_backup(&cluster, &mut staging)?;
-    expect_service(&cluster, 2)?;
-    let id = saved_id(&cluster, &joined)?;
-
-    // The copy's only node has the name and the address of one seed.
-    cluster.kill("node-1")?;
-    let nodes = format!("node-1=127.0.0.1:{}", cluster.process("node-1")?.peer_port()?);
-    let stores = format!("store-1=127.0.0.1:{}", staging.peer_port()? + MOVED_PORTS);
-    staging.set_flag("--nodes", &nodes)?;
-    staging.set_flag("--stores", &stores)?;
-    run_backups(&cluster, &[staging])?;
-    cluster.start_twin("node-1", &nodes, &stores)?;
+    let id = start_copy_at_the_first_nodes_address(&mut cluster, &joined)?;
 
     // Nothing contradicts that seed now, but it is only one of three.
     let others = ["store-1", "node-2", "node-3"];
@@ -867,6 +852,44 @@ fn one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy() -> Result<(
     others.iter().try_for_each(|name| cluster.restart(name))?;
     sample_table::reprice(&cluster, 3)?;
     wait_for("an answer", || sample_table::expect_prices(&cluster.http(3), 3))
+}
+
+/// To the joined node, founding nodes that are down look the same as a cut from them.
+#[test]
+fn a_copy_of_an_only_seed_does_not_take_a_joined_node_that_reaches_no_other_node() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    let id = start_copy_at_the_first_nodes_address(&mut cluster, &joined)?;
+
+    ["node-2", "node-3"].iter().try_for_each(|name| cluster.kill(name))?;
+    wait_for("the node to say why it refuses", || {
+        let status = cluster.http(3).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("and 2 do not say"), "{status}");
+        Ok(())
+    })?;
+    ensure!(saved_id(&cluster, &joined)? == id, "the node has followed the copy");
+    Ok(())
+}
+
+/// Starts a copy of the only store, whose only node has the name and the address of `node-1`. It
+/// returns the id that the `joined` node had before.
+fn start_copy_at_the_first_nodes_address(cluster: &mut Cluster, joined: &str) -> Result<Vec<u8>> {
+    sample_table::create(cluster, 3)?;
+    expect_service(cluster, 1)?;
+    let mut staging = cluster.process("store-1")?.clone();
+    wait_for_saved_roster(cluster, "store-1", joined)?;
+    restart_with_backup(cluster, &mut staging)?;
+    expect_service(cluster, 2)?;
+    let id = saved_id(cluster, joined)?;
+
+    cluster.kill("node-1")?;
+    let nodes = format!("node-1=127.0.0.1:{}", cluster.process("node-1")?.peer_port()?);
+    let stores = format!("store-1=127.0.0.1:{}", staging.peer_port()? + MOVED_PORTS);
+    staging.set_flag("--nodes", &nodes)?;
+    staging.set_flag("--stores", &stores)?;
+    run_backups(cluster, &[staging])?;
+    cluster.start_twin("node-1", &nodes, &stores)?;
+    Ok(id)
 }
 
 #[test]

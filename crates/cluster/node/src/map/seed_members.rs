@@ -28,6 +28,21 @@ pub(super) enum Answer {
     Removed,
 }
 
+/// What the rest of a node's cluster says of a move that its seeds have made.
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// Whether most of the node's own stores answer.
+    pub is_database_running: bool,
+    /// How many founding nodes are still with that database.
+    pub staying: usize,
+    /// How many founding nodes have made the same move.
+    pub left: usize,
+    /// How many of the other nodes answer, but have joined too and so cannot tell.
+    pub joined: usize,
+    /// How many nodes give no answer that counts. Any of them may be a founding node that stays.
+    pub silent: usize,
+}
+
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
     /// The addresses that were in `--join`.
@@ -96,25 +111,32 @@ impl<'a> SeedMembers<'a> {
         !self.runs(own, &self.discovery.present_stores()).await && self.runs(former, stores).await
     }
 
-    /// How many founding nodes are with this node's database, or 0 if that does not run.
-    pub async fn count_founders_of_running_database(&self, own: ClusterId) -> usize {
-        if !self.runs(own, &self.discovery.present_stores()).await {
-            return 0;
+    /// Asks the stores and the other nodes whether the database has gone from the id `own` to `other`.
+    pub async fn ask_witnesses(&self, me: &Member, own: ClusterId, other: ClusterId) -> Witnesses {
+        let cluster = self.discovery.network.cluster();
+        let stores = self.discovery.present_stores();
+        let mut nodes = self.discovery.map.get().nodes();
+        nodes.retain(|node| node.name != me.name);
+        let asking = join_all(nodes.iter().map(|node| describe_at(cluster, &node.address)));
+        let (is_database_running, replies) = tokio::join!(self.runs(own, &stores), asking);
+        let mut witnesses = Witnesses { is_database_running, ..Witnesses::default() };
+        for (node, reply) in nodes.iter().zip(replies) {
+            match reply {
+                Ok(it) if it.seeds.is_empty() && it.id == Some(own) => witnesses.staying += 1,
+                Ok(it) if it.member != Some(node.id()) => witnesses.silent += 1,
+                Ok(it) if !it.seeds.is_empty() => witnesses.joined += 1,
+                Ok(it) if it.id == Some(other) => witnesses.left += 1,
+                _ => witnesses.silent += 1,
+            }
         }
-        let nodes = self.describe_all(&self.discovery.map.get().nodes()).await;
-        nodes.iter().filter(|node| node.id == Some(own) && node.seeds.is_empty()).count()
+        witnesses
     }
 
     /// Whether most of `stores` answer with this id.
     async fn runs(&self, id: ClusterId, stores: &[Member]) -> bool {
-        let replies = self.describe_all(stores).await;
-        2 * replies.iter().filter(|it| it.id == Some(id)).count() > stores.len()
-    }
-
-    async fn describe_all(&self, members: &[Member]) -> Vec<ClusterDescription> {
         let cluster = self.discovery.network.cluster();
-        let replies = join_all(members.iter().map(|it| describe_at(cluster, &it.address))).await;
-        replies.into_iter().flatten().collect()
+        let replies = join_all(stores.iter().map(|it| describe_at(cluster, &it.address))).await;
+        2 * replies.iter().flatten().filter(|it| it.id == Some(id)).count() > stores.len()
     }
 
     async fn ask_one(&self, seed: &str, listed: &[Member], own: ClusterId) -> Answer {

@@ -18,6 +18,10 @@
 //!
 //! The seeds alone cannot take a node from a database that runs. While any founding node is still with
 //! that database, even one that is no seed, the node uses neither.
+//!
+//! One member that has left may be a copy's namesake at a recycled address. Until a second one has, the
+//! node follows it only if no founding node stays, and if it hears enough of the nodes to know that:
+//! all of them while its database runs, and otherwise a majority.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -29,7 +33,7 @@ use snapdex_protocol::{Cluster, ClusterId, Member, MemberId, Network};
 use tokio::time::timeout;
 
 use super::joining::ask_for_description;
-use super::seed_members::{Answer, SeedMembers};
+use super::seed_members::{Answer, SeedMembers, Witnesses};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -38,11 +42,11 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 struct Votes {
     /// How many are in this node's cluster.
     staying: usize,
-    /// How many founding nodes are still with its running database, if the seeds have left that.
-    objecting_founders: usize,
     /// How many gave no answer that counts.
     silent: usize,
     departures: Vec<Departure>,
+    /// They are asked only if the seeds alone would be followed.
+    witnesses: Witnesses,
 }
 
 /// A seed that belongs to another database.
@@ -71,10 +75,22 @@ impl Votes {
         let Some(first) = self.departures.first() else { return Verdict::Unchanged };
         let is_unanimous = self.staying == 0 && self.departures.iter().all(|it| it.id == first.id);
         let leaders = self.departures.iter().filter(|it| it.may_be_followed).count();
-        if is_unanimous && 2 * leaders > left + self.silent && self.objecting_founders == 0 {
+        if is_unanimous && 2 * leaders > left + self.silent && self.witnesses_allow(leaders) {
             Verdict::Follow
         } else {
             Verdict::Refuse
+        }
+    }
+
+    /// Whether the rest of the cluster lets the node follow this many seeds.
+    fn witnesses_allow(&self, leaders: usize) -> bool {
+        let Witnesses { is_database_running, staying, left, joined, silent } = self.witnesses;
+        let is_confirmed = leaders.max(left) > 1;
+        if is_database_running {
+            staying == 0 && (is_confirmed || silent == 0)
+        } else {
+            // With this node, those that answer are then a majority.
+            is_confirmed || (staying == 0 && silent <= left + joined)
         }
     }
 
@@ -85,8 +101,8 @@ impl Votes {
              members that it asks, {} are still with its own and {} do not say. It goes on once they \
              agree. If they will not, restart it with the addresses of the live stores in --join",
             addresses.join(", "),
-            self.staying + self.objecting_founders,
-            self.silent
+            self.staying + self.witnesses.staying,
+            self.silent.max(self.witnesses.silent)
         )
     }
 }
@@ -216,7 +232,7 @@ async fn ask_seeds(
         votes.silent += unknown;
     }
     if votes.verdict() == Verdict::Follow {
-        votes.objecting_founders = seeds.count_founders_of_running_database(own).await;
+        votes.witnesses = seeds.ask_witnesses(me, own, votes.departures[0].id).await;
     }
     votes
 }
@@ -246,7 +262,7 @@ mod tests {
 
     /// Each seed is a letter: `=` if it stays, `?` if it is silent, and otherwise the id that it has left
     /// for, in lower case if it may not be followed.
-    fn verdict(seeds: &str) -> Verdict {
+    fn votes(seeds: &str) -> Votes {
         let departure = |letter: u8| Departure {
             address: String::new(),
             id: postcard::from_bytes(&[letter.to_ascii_uppercase(); 16]).unwrap(),
@@ -256,7 +272,7 @@ mod tests {
         let departures = seeds.bytes().filter(u8::is_ascii_alphabetic).map(departure).collect();
         let staying = seeds.matches('=').count();
         let silent = seeds.matches('?').count();
-        Votes { staying, objecting_founders: 0, silent, departures }.verdict()
+        Votes { staying, silent, departures, witnesses: Witnesses::default() }
     }
 
     #[test]
@@ -267,7 +283,35 @@ mod tests {
             (Verdict::Refuse, &["Y?", "Y??", "=Y?", "=YY", "YYZ", "y", "Yy?"]),
             (Verdict::Unchanged, &["???"]),
         ] {
-            cases.iter().for_each(|seeds| assert_eq!(verdict(seeds), expected, "{seeds}"));
+            cases.iter().for_each(|seeds| assert_eq!(votes(seeds).verdict(), expected, "{seeds}"));
+        }
+    }
+
+    /// Each other node is a letter, as a seed is, or `j` if it has joined too.
+    #[test]
+    fn a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays() {
+        use Verdict::{Follow, Refuse};
+        for (seeds, nodes, while_database_runs, while_it_is_down) in [
+            ("Y", "Y", Follow, Follow),
+            ("Y", "Yjj", Follow, Follow),
+            ("Y", "YY?", Follow, Follow),
+            ("Y", "YY????", Follow, Follow),
+            ("YY", "Y???", Follow, Follow),
+            ("Y", "YY=", Refuse, Follow),
+            ("Y", "Y?", Refuse, Follow),
+            ("Y", "Yj??", Refuse, Follow),
+            ("Y", "Y??", Refuse, Refuse),
+            ("Y", "Y=", Refuse, Refuse),
+            ("Y", "Y=?", Refuse, Refuse),
+            ("Y", "===", Refuse, Refuse),
+        ] {
+            let [staying, left, joined, silent] =
+                ['=', 'Y', 'j', '?'].map(|letter| nodes.matches(letter).count());
+            let verdicts = [true, false].map(|is_database_running| {
+                let witnesses = Witnesses { is_database_running, staying, left, joined, silent };
+                Votes { witnesses, ..votes(seeds) }.verdict()
+            });
+            assert_eq!(verdicts, [while_database_runs, while_it_is_down], "{seeds} {nodes}");
         }
     }
 
