@@ -785,6 +785,45 @@ fn an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes
 }
 
 #[test]
+fn a_joined_node_goes_back_with_its_seed_if_a_move_is_undone_before_it_has_followed() -> Result<()>
+{
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 1)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_roster(&cluster, "node-1", &joined)?;
+    let id = wait_for("the seed to save its id", || saved_id(&cluster, "node-1"))?;
+    wait_for("the store to save its id", || saved_id(&cluster, "store-1"))?;
+    let founders = ["store-1", "node-1"];
+    let before = cluster.processes().to_vec();
+    let image = |cluster: &Cluster, name: &str| cluster.dir().join(format!("image-{name}"));
+
+    // The new database is gone before the joined node hears of it.
+    cluster.pause(&joined)?;
+    move_store(&mut cluster, "store-1", |_| true)?;
+    restart(&cluster, &founders, |name| copy(&cluster.process(name)?.dir, &image(&cluster, name)))?;
+    wait_for("the seed to take the new id", || {
+        ensure!(saved_id(&cluster, "node-1")? != id);
+        Ok(())
+    })?;
+    cluster.kill("store-1")?;
+    cluster.resume(&joined)?;
+    wait_for("the node to leave its database", || {
+        let status = cluster.http(1).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("and 0 do not say"), "{status}");
+        Ok(())
+    })?;
+
+    cluster.kill("node-1")?;
+    for (process, before) in cluster.processes_mut().iter_mut().zip(before) {
+        process.command = before.command;
+    }
+    founders.iter().try_for_each(|name| restore(&cluster, name, &image(&cluster, name)))?;
+    founders.iter().try_for_each(|name| cluster.restart(name))?;
+    expect_service(&cluster, 2)
+}
+
+#[test]
 fn a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote() -> Result<()> {
     let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
     let port = cluster.process("store-1")?.peer_port()?;

@@ -42,6 +42,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 struct Votes {
     /// How many are in this node's cluster.
     staying: usize,
+    /// Where those say that its stores are.
+    own_stores: Vec<Member>,
     /// How many gave no answer that counts.
     silent: usize,
     departures: Vec<Departure>,
@@ -113,6 +115,8 @@ pub async fn follow_seeds(dir: &Path, discovery: &NodeDiscovery, me: &Member) {
     let identity = &cluster.identity;
     let mut last_id = identity.id();
     let mut former_id = None;
+    // The id that this node had when it last turned to the stores of another database.
+    let mut turned_from = None;
     let mut seeds = SeedMembers::open(dir, discovery);
     while !identity.seeds().is_empty() {
         let id = identity.id();
@@ -123,7 +127,7 @@ pub async fn follow_seeds(dir: &Path, discovery: &NodeDiscovery, me: &Member) {
             Some(id) => {
                 let map = discovery.map.get();
                 let votes = ask_seeds(&mut seeds, cluster, &map, me, id, former_id).await;
-                act_on(&votes, id, &discovery.network);
+                act_on(&votes, id, &mut turned_from, &discovery.network);
             }
             None => learn_stores(&discovery.network).await,
         }
@@ -141,8 +145,8 @@ async fn learn_stores(network: &Network) {
     described.stores.iter().filter(is_known).for_each(|store| network.learn(store));
 }
 
-fn act_on(votes: &Votes, id: ClusterId, network: &Network) {
-    let Cluster { identity, stores, .. } = network.cluster();
+fn act_on(votes: &Votes, id: ClusterId, turned_from: &mut Option<ClusterId>, network: &Network) {
+    let identity = &network.cluster().identity;
     let earlier = identity.seed_objection();
     let verdict = votes.verdict();
     let objection = match verdict {
@@ -159,11 +163,20 @@ fn act_on(votes: &Votes, id: ClusterId, network: &Network) {
     if verdict == Verdict::Follow {
         // The node takes the other id once it has seen it at these addresses (`identity/choice.rs`).
         let leaders = votes.departures.iter().filter(|it| it.may_be_followed);
-        let described: Vec<_> = leaders.flat_map(|it| &it.stores).collect();
-        for store in stores {
-            let places = described.iter().filter(|it| it.name == store.name);
-            network.redirect(store.id(), places.map(|it| it.address.clone()).collect());
-        }
+        let described: Vec<_> = leaders.flat_map(|it| &it.stores).cloned().collect();
+        redirect_stores(network, &described);
+        *turned_from = Some(id);
+    } else if verdict == Verdict::Stay && turned_from.take() == Some(id) {
+        // The move was undone before the node had reached the other database.
+        redirect_stores(network, &votes.own_stores);
+    }
+}
+
+/// Looks for the stores only where they are `described`.
+fn redirect_stores(network: &Network, described: &[Member]) {
+    for store in &network.cluster().stores {
+        let places = described.iter().filter(|it| it.name == store.name);
+        network.redirect(store.id(), places.map(|it| it.address.clone()).collect());
     }
 }
 
@@ -214,7 +227,10 @@ async fn ask_seeds(
             let may_lag = reply.id.is_some_and(|id| own.continues(id) || Some(id) == former);
             match reply.id {
                 _ if may_lag && !reply.seeds.is_empty() => addresses.extend(reply.seeds),
-                Some(id) if id == own => votes.staying += 1,
+                Some(id) if id == own => {
+                    votes.staying += 1;
+                    votes.own_stores.extend(reply.stores);
+                }
                 Some(id) if may_lag && !seeds.has_gone_back(own, id, &reply.stores).await => {}
                 Some(id) if is_related(cluster, me, &reply) => {
                     let may_be_followed = is_member(member) && knows(cluster, me, &reply);
@@ -272,7 +288,7 @@ mod tests {
         let departures = seeds.bytes().filter(u8::is_ascii_alphabetic).map(departure).collect();
         let staying = seeds.matches('=').count();
         let silent = seeds.matches('?').count();
-        Votes { staying, silent, departures, witnesses: Witnesses::default() }
+        Votes { staying, silent, departures, ..Votes::default() }
     }
 
     #[test]
