@@ -9,7 +9,14 @@ The node's status gives the remedy, which is to restart it with the live stores 
 
 **Cause.** One seed of two is not a majority, since it could be a copy at a recycled address. And the node cannot hear of a removal while it has the old id.
 
-**Fix.** None. Ignoring silent seeds would bring back the wrong answer that the rule prevents. The node could ask the other founding nodes in place of a silent seed, but that has not been tried.
+**Fix.** None. Ignoring silent seeds would bring back the wrong answer that the rule prevents.
+
+An attempt asked the other founding nodes in place of a silent seed. The node then followed if its own database was down, no founding node stayed, and two or more had left, which were more than the silent ones.
+That cured the stall, but gave a wrong answer where the node now refuses. The seeds were `node-1` and `node-2`, the founding nodes were down, and a staging copy had the names and the addresses of `node-2` and `node-3`.
+When the live store was paused for 10 s, the node went over to the copy and counted a deleted row. So the attempt was dropped.
+
+The node gets the same answers in both cases: its store and `node-1` are silent, and the other two have an id that continues its own. So any rule that follows the move also follows that copy.
+Nor can it go by a removal that the other cluster reports, since a copy's operator may remove nodes too. A node with three seeds outlasts the death of one.
 
 **Test.** `tests/known-issues/recovery/a_joined_node_does_not_follow_a_move_while_half_its_seeds_are_dead.py`, which is expected to fail.
 
