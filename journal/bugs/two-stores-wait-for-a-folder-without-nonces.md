@@ -13,7 +13,7 @@ Found by: an independent tester of the fixes to the stores' histories
 **Still open.** If the peer has restarted too, both wait. Move the older folder away, and start that store with an empty one.
 Giving way to any peer that has nonces would lose commits. Let an upgrade be undone by a restore, and let one store come to the next upgrade with its folder from the first. The log without nonces is then the only one with the latest commits, and nothing in either folder tells the two cases apart.
 
-**Test.** `a_disk_from_before_there_were_nonces_gives_way_to_an_only_peer_that_has_run_on` and `a_disk_without_nonces_does_not_give_way_to_an_only_peer_that_has_just_started` in `consensus`, and `a_restore_of_two` in the model.
+**Test.** `a_disk_from_before_there_were_nonces_gives_way_to_an_only_peer_that_has_run_on` and `a_disk_without_nonces_does_not_give_way_to_an_only_peer_that_has_just_started` in `consensus`. The model has no log without nonces, so its `a_restore_of_two`, in which the two logs conflict, is only an analogy.
 `two_stores_go_on_when_both_restart_and_one_has_a_disk_without_nonces` in `consensus` is expected to fail.
 
 **Cost.** None.

@@ -138,8 +138,10 @@ pub enum ProtocolSafeguard {
     /// A member that cannot tell whether it lacks commits counts only if a sound one has committed as
     /// much. It is not enough that the sound one has the entries.
     CoveredCommits,
-    /// One of two voters gives way to the other only if that has recovered. The product asks too that
-    /// the log which gives way has no nonces, so it does this less often than the model.
+    /// One of two voters gives way to the other only if that has recovered. This is only an analogy
+    /// of the product's rule. Here the two logs conflict. There the log that gives way has no nonces,
+    /// and need not conflict. Logs without nonces are not modelled at all, so neither that rule nor
+    /// the outvoting of such a log by a majority (`History::predates_nonces_of`) is checked here.
     RecoveredPeer,
 }
 
