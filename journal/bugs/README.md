@@ -205,6 +205,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [One row could keep a thread for a minute, whatever its statement's timeout](stand-in-rows-ignored-timeouts.md)
 - [`snapdex.scan` ran on long after it had been cancelled](stand-in-scan-ran-on.md)
 - [Comparisons of long values kept a thread of the store, and could not be cancelled](stand-in-uncounted-comparisons.md)
+- [A store that had not heard of a loss did not give way to the latest folder](store-that-missed-the-loss-did-not-give-way.md)
 - [A store that moved back to an earlier address stopped itself](store-that-moved-back-stopped-itself.md)
 - [A replica that was stuck at the very commit at which the others failed kept its index from being rebuilt](stuck-replica-at-the-failed-commit.md)
 - [After a restore, a replica that was stuck behind two failed ones kept its index from being rebuilt](stuck-replica-seemed-sound.md)

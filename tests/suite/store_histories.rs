@@ -223,6 +223,31 @@ fn the_latest_folder_of_one_store_undoes_a_rollback_of_two() -> Result<()> {
 }
 
 #[test]
+fn a_store_that_never_heard_of_the_loss_gives_way_to_the_latest_folder_too() -> Result<()> {
+    let cluster = start()?;
+    roll_back_two_and_keep_their_latest(&cluster)?;
+    cluster.kill("store-2")?;
+    cluster.restart("node-1")?;
+    expect_commits_to_be_refused(&cluster)?;
+
+    // No leader is left to tell the second store.
+    restart(&cluster, &["store-1", "store-3"], |name| match name {
+        "store-1" => move_latest_back(&cluster, name),
+        _ => Ok(()),
+    })?;
+    wait_for_the_first_store_to_claim_the_commits(&cluster)?;
+    cluster.restart("store-2")?;
+    let abandoned = |name| anyhow::Ok(cluster.process(name)?.dir.join("abandoned"));
+    for name in &STORES[1..] {
+        wait_for("the files to be set aside", || Ok(abandoned(name)?.metadata()?))?;
+    }
+    accept_loss(&cluster)?;
+    ensure!(!abandoned("store-1")?.exists());
+    insert(&cluster, 10)?;
+    expect_keys_after_failovers(&cluster, "2,10")
+}
+
+#[test]
 fn a_loss_is_not_accepted_before_the_store_with_the_latest_folder_has_started() -> Result<()> {
     let cluster = start()?;
     roll_back_two_and_keep_their_latest(&cluster)?;
@@ -269,11 +294,7 @@ fn an_operator_chooses_between_a_latest_folder_and_commits_since_the_rollback() 
     cluster.restart("node-1")?;
     expect_commits_to_be_refused(&cluster)?;
     restart(&cluster, &["store-1"], |name| move_latest_back(&cluster, name))?;
-    wait_for("the store to say what it may have", || {
-        let health = cluster.http(0).get("/_cluster/health")?.json()?.to_string();
-        ensure!(health.contains("Waiting: store-1. Its folder may have the commits"), "{health}");
-        Ok(())
-    })?;
+    wait_for_the_first_store_to_claim_the_commits(&cluster)?;
     let refusal = String::from_utf8(cluster.command(&["accept-loss"])?.stderr)?;
     ensure!(refusal.contains("would give up the log of store-1"), "{refusal}");
     expect_keys(&cluster, "3")?;
@@ -305,6 +326,14 @@ fn roll_back_two_and_keep_their_latest(cluster: &Cluster) -> Result<()> {
     cluster.wait_for_green()?;
     cluster.kill("node-1")?;
     Ok(fs::write(bookmark, evidence)?)
+}
+
+fn wait_for_the_first_store_to_claim_the_commits(cluster: &Cluster) -> Result<()> {
+    wait_for("the store to say what it may have", || {
+        let health = cluster.http(0).get("/_cluster/health")?.json()?.to_string();
+        ensure!(health.contains("Waiting: store-1. Its folder may have the commits"), "{health}");
+        Ok(())
+    })
 }
 
 fn move_latest_back(cluster: &Cluster, name: &str) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The transitions of a Raft group, and the global facts (ghost state) that the invariants need.
 
-use snapdex_consensus::rejoin_rule::{self, LogId};
+use snapdex_consensus::rejoin_rule::{self, History, LogId};
 
 use super::member::{
     Entry, HeldPartnerPromise, Log, MAX_MEMBERS, Member, MemberSet, PromiseSource, RaftRole,
@@ -115,6 +115,7 @@ impl Group {
                 term: u8::from(!log.is_empty()),
                 has_voted: true,
                 commit: log.len(),
+                saves_commits: scope.loss_note.is_some(),
                 log,
                 given: founding(scope),
                 part: if me == 0 {
@@ -155,15 +156,20 @@ impl Group {
             .members
             .iter()
             .filter(|m| matches!(m.part, RaftRole::Leader { .. }) && m.term >= *term);
-        !self.has_forked && later.all(|leader| leader.log.starts_with(log))
+        let is_on_a_disk =
+            scope.loss_note.is_none() || self.members.iter().any(|it| it.log.starts_with(log));
+        !self.has_forked && is_on_a_disk && later.all(|leader| leader.log.starts_with(log))
     }
 
     pub fn keeps_latest_log(&self, scope: &ModelBounds) -> bool {
-        if scope.notes_loss && self.members.iter().any(has_noted_loss) {
+        let furthest = self.members.iter().map(|it| new_proposals(&it.log[..it.commit])).max();
+        if scope.notes_loss && self.members.iter().any(has_noted_loss)
+            || scope.loss_note.is_some() && furthest == scope.loss_note
+        {
             let mut actions = Vec::new();
             let latest = self.members.iter().filter(|member| has_missing_commits(member));
             latest.for_each(|member| self.restoring(scope, member, &mut actions));
-            return !actions.iter().any(|action| matches!(action, Action::GiveWay(_)));
+            return !actions.iter().any(|it| matches!(it, Action::GiveWay(_) | Action::Yield(_)));
         }
         !scope.lacks_commits
             || self.restore != RestoreStage::PutBack
@@ -249,6 +255,10 @@ impl Group {
         let histories = Vec::from_iter(self.members.iter().map(|it| it.history(scope)));
         let is_sound = |peer: usize| match scope.notes_loss {
             true => !has_noted_loss(&self.members[peer]),
+            false if scope.loss_note.is_some() => {
+                let Member { log, commit, .. } = &self.members[peer];
+                Some(new_proposals(&log[..*commit])) != scope.loss_note
+            }
             false => !scope.lacks_commits || has_missing_commits(&self.members[peer]),
         };
         let supersedes = |peer: usize| {
@@ -264,8 +274,35 @@ impl Group {
         if scope.lacks_commits && !is_sound(at) && (0..histories.len()).any(supersedes) {
             actions.push(Action::Yield(at));
         }
+        // What `peer` says of itself at this commit index.
+        let is_superseded = |peer: usize, commit: usize| {
+            let committed = &self.members[peer].log[..commit];
+            let needed = irreplaceable_part(scope, committed).len() as u64;
+            Some(new_proposals(committed)) == scope.loss_note
+                && (0..histories.len()).filter(|&it| is_sound(it)).any(|sound| {
+                    histories[sound].conflicts_with(&histories[peer])
+                        && histories[sound].shares_entry(&histories[peer], needed)
+                })
+        };
+        // A peer's last greeting may be from any earlier commit index.
+        let follows = |peer: usize| {
+            (1..=self.members[peer].commit).filter(|&it| is_superseded(peer, it)).any(|commit| {
+                let shown = History { commit: commit as u64, ..histories[peer].clone() };
+                match scope.has(ProtocolSafeguard::SupersededPeerAhead) {
+                    true => shown.covers_commits_of(&histories[at]),
+                    false => !shown.conflicts_with(&histories[at]),
+                }
+            })
+        };
         let is_sound_rival =
             |&peer: &usize| is_sound(peer) && histories[peer].conflicts_with(&histories[at]);
+        if scope.loss_note.is_some()
+            && (0..histories.len()).any(|peer| is_sound_rival(&peer))
+            && (is_superseded(at, member.commit)
+                || is_sound(at) && (0..histories.len()).filter(|&peer| peer != at).any(follows))
+        {
+            actions.push(Action::Yield(at));
+        }
         let covers = |sound: usize, peer: usize| match scope.has(ProtocolSafeguard::CoveredCommits)
         {
             true => histories[sound].covers_commits_of(&histories[peer]),
@@ -631,6 +668,24 @@ impl Group {
             self.untouched += 1;
         }
         self.settle(scope);
+        if scope.loss_note.is_some() {
+            self.acknowledge_saved_commits(scope);
+        }
+    }
+
+    /// Acknowledges what a majority has saved as committed, if it cannot be replaced.
+    fn acknowledge_saved_commits(&mut self, scope: &ModelBounds) {
+        for member in &self.members {
+            let log = irreplaceable_part(scope, &member.log[..member.commit]);
+            let savers = self.members.iter().filter(|it| it.log[..it.commit].starts_with(log));
+            if 2 * savers.count() > self.members.len() {
+                let known = &self.committed.0;
+                self.has_forked |= !log.starts_with(known) && !known.starts_with(log);
+                if log.len() > known.len() {
+                    self.committed = (log.iter().copied().collect(), member.term);
+                }
+            }
+        }
     }
 
     /// A member that relies on nothing from a restarted peer hears of it at once. That leaves out no
@@ -748,6 +803,9 @@ impl Group {
         // Acknowledgements of what is committed can do no more.
         matched.iter_mut().filter(|held| usize::from(**held) <= index).for_each(|held| *held = 0);
         leader.commit = index;
+        if leader.saves_commits {
+            return;
+        }
         let leader = &self.members[at];
         let log = &leader.log[..index];
         // A disk that extends the backup may still win while no proposal has been committed since.
@@ -806,14 +864,33 @@ impl Group {
     }
 }
 
-/// Whether its log has a term from after the first state and before the restore.
 fn has_missing_commits(member: &Member) -> bool {
-    member.log.iter().any(|entry| entry.term > 1 && entry.nonce == 0)
+    member.log.iter().any(is_missing_commit)
+}
+
+/// Whether it is of a term from after the first state and before the restore.
+fn is_missing_commit(entry: &Entry) -> bool {
+    entry.term > 1 && entry.nonce == 0
 }
 
 /// Whether it has committed a proposal from after the restore.
 fn has_noted_loss(member: &Member) -> bool {
     through_last_proposal(&member.log[..member.commit]).last().is_some_and(|entry| entry.nonce > 0)
+}
+
+/// How many proposals the new history has made in `log`.
+fn new_proposals(log: &[Entry]) -> usize {
+    let is_new = !log.iter().any(is_missing_commit);
+    log.windows(2).filter(|pair| is_new && pair[0] == pair[1] && pair[0].nonce > 0).count()
+}
+
+/// The log up to its last proposal that is not the note of a loss.
+fn irreplaceable_part<'a>(scope: &ModelBounds, log: &'a [Entry]) -> &'a [Entry] {
+    let log = through_last_proposal(log);
+    match Some(new_proposals(log)) == scope.loss_note {
+        true => through_last_proposal(&log[..log.len() - 1]),
+        false => log,
+    }
 }
 
 /// A proposal's entry repeats the term and the membership of the entry before it.

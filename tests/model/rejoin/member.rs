@@ -37,6 +37,8 @@ pub struct Member {
     pub has_voted: bool,
     pub log: Log,
     pub commit: usize,
+    /// Whether it keeps all of its commit index as a follower.
+    pub saves_commits: bool,
     /// The membership that its caller gives it when it starts, and the index of its entry.
     pub given: (Entry, usize),
     pub part: RaftRole,
@@ -199,10 +201,12 @@ impl Member {
         }
     }
 
-    /// A follower's commit index matters only for the membership, so no more of it is kept.
+    /// A follower's commit index usually matters only for the membership, so no more of it is kept.
     pub fn follow(&mut self) {
         (self.part, self.barriers) = (RaftRole::Follower, Default::default());
-        self.commit = changes(&self.log).rfind(|&index| index <= self.commit).unwrap_or(0);
+        if !self.saves_commits {
+            self.commit = changes(&self.log).rfind(|&index| index <= self.commit).unwrap_or(0);
+        }
     }
 
     /// Whether it is counting on something that `peer` said.

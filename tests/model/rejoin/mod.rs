@@ -9,7 +9,9 @@
 //! it had before that. Members then compare their logs with the real `History`. A follower in the model knows
 //! of no commit but those of memberships, which is the worst that a lazily saved commit index can do.
 //! If the restore was a rollback, the new history knows that it lacks commits, and may give way to that disk.
-//! The operator then accepts the loss at once.
+//! The operator then accepts the loss at once. With `loss_note`, followers do save their commit indexes, as
+//! the stores do, and each learns of the loss from its own. A member gives way here without waiting for the
+//! rest of its history to agree, so the model does not show that they all do.
 //!
 //! A group may have a witness, which relies on every committed proposal. A member may then leave out any
 //! of its peers as silent, and break its pairing promises, at any time. A peer of another history is always silent.
@@ -69,6 +71,10 @@ pub struct ModelBounds {
     /// Whether the new history's first proposal notes a loss instead. A member knows of that once it
     /// has committed it, but may lack its checkpoint, and then cannot tell.
     notes_loss: bool,
+    /// If set, every member saves its commit index, and the new history's proposal with this number,
+    /// from 1, notes a loss. Those before it are commits, and the next accepts the loss. Each member
+    /// judges by its own commit index, so some may give way while others know of no loss.
+    loss_note: Option<usize>,
     /// The steps with which every history begins.
     opening: &'static [Action],
     without: Option<ProtocolSafeguard>,
@@ -138,6 +144,9 @@ pub enum ProtocolSafeguard {
     /// A member that cannot tell whether it lacks commits counts only if a sound one has committed as
     /// much. It is not enough that the sound one has the entries.
     CoveredCommits,
+    /// A member that knows of no loss gives way on the word of a superseded peer only if that peer has
+    /// committed as much. It is not enough that their logs agree.
+    SupersededPeerAhead,
     /// One of two voters gives way to the other only if that has recovered. This is only an analogy
     /// of the product's rule. Here the two logs conflict. There the log that gives way has no nonces,
     /// and need not conflict. Logs without nonces are not modelled at all, so neither that rule nor

@@ -264,6 +264,11 @@ fn a_rollback_that_some_know_of() -> ModelBounds {
     ModelBounds { terms: 3, notes_loss: true, ..a_restore(false) }
 }
 
+/// The new history makes two proposals, of which the one with this number notes the loss.
+fn a_rollback_that_each_learns_of(note: usize) -> ModelBounds {
+    ModelBounds { terms: 3, proposals: 2, loss_note: Some(note), ..a_restore(false) }
+}
+
 fn a_restore_of_two() -> ModelBounds {
     ModelBounds { voters: 2, restarts: 1, ..a_restore(false) }
 }
@@ -558,6 +563,12 @@ fn nor_does_a_rolled_back_group_that_meets_its_latest_disk() {
 }
 
 #[test]
+fn nor_does_one_in_which_a_member_gives_way_before_it_has_heard_of_the_loss() {
+    holds(a_rollback_that_each_learns_of(1));
+    holds(a_rollback_that_each_learns_of(2));
+}
+
+#[test]
 fn nor_is_anything_lost_that_a_witness_relies_on() {
     holds(a_forgotten_proposal());
     holds(a_broken_promise());
@@ -606,6 +617,7 @@ fn every_guard_is_needed() {
         (a_rollback(), SoundHistoriesDecide, LATEST_KEPT),
         (a_rollback(), NeededEntries, KEPT),
         (a_rollback_that_some_know_of(), CoveredCommits, LATEST_KEPT),
+        (a_rollback_that_each_learns_of(1), SupersededPeerAhead, KEPT),
         (a_restore_of_two(), RecoveredPeer, KEPT),
     ] {
         breaks(scope.without(guard), promise);

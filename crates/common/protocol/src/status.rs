@@ -341,10 +341,11 @@ impl RejoinObstacle {
             }
             Self::MayHoldMissingCommits => {
                 "Its folder may have the commits that the other stores have lost, and is kept as it \
-                 is. They give way to it within seconds, unless they have commits that it lacks. \
-                 Then the two histories cannot be merged. To go on from this folder, stop the other \
-                 stores, move their folders away, and start them with empty ones. To give it up, do \
-                 that to this store instead. Either way, then run `snapdex accept-loss`."
+                 is. Once all the stores run, they give way to it within seconds, unless they have \
+                 commits that it lacks. Then the two histories cannot be merged. To go on from this \
+                 folder, stop the other stores, move their folders away, and start them with empty \
+                 ones. To give it up, do that to this store instead. Either way, then run \
+                 `snapdex accept-loss`."
             }
         }
     }

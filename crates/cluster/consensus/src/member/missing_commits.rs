@@ -17,6 +17,11 @@
 //! A member judges only once its caller has applied all that it knows to be committed. Every
 //! acknowledged entry is within the commit index of a majority (see `saved_commits.rs`), and none of
 //! those gives way to a log that lacks it.
+//!
+//! **A member that is behind** may not have the note of the loss, and no leader is left to send it. It
+//! takes itself for sound. So it gives way on the word of a superseded peer that has committed at least
+//! as much, as it would after catching up with that peer. It goes first, and nobody goes until every
+//! member has shown its log, since otherwise the last who knew of the loss might be gone.
 
 use super::Member;
 use super::history::History;
@@ -48,15 +53,26 @@ impl Member {
     /// Whether this member gives way to a log that may have the commits that it lacks. All of its
     /// history must agree, or one that stays would refill it, and it would give way again and again.
     pub(super) fn is_ready_to_yield(&self) -> bool {
-        self.superseding_history().is_some_and(|superseding| {
-            self.heard_peers().all(|peer| match peer.standing() {
+        let have_all_agreed = |superseding: &History, ahead: Option<&History>| {
+            let agrees = |peer: &PeerSession| match peer.standing() {
                 HistoryStanding::Superseded => true,
-                HistoryStanding::Sound => {
-                    peer.history().is_some_and(|it| !it.conflicts_with(superseding))
-                }
+                HistoryStanding::Sound => peer.history().is_some_and(|theirs| {
+                    !theirs.conflicts_with(superseding)
+                        || ahead.is_some_and(|ahead| ahead.covers_commits_of(theirs))
+                }),
                 HistoryStanding::Unknown | HistoryStanding::LacksCommits => false,
-            })
-        })
+            };
+            // An old greeting may be from before the fork.
+            let has_greeted =
+                |id| self.sessions.get(id).is_some_and(|it| it.has_greeted_within(SILENCE_TICKS));
+            self.peers().all(has_greeted) && self.heard_peers().all(agrees)
+        };
+        if let Some(ahead) = self.superseded_history_ahead() {
+            // Other members that are behind the same peer are about to give way too.
+            let mut superseding = self.sound_rivals().filter(|it| it.conflicts_with(ahead));
+            return superseding.any(|it| have_all_agreed(it, Some(ahead)));
+        }
+        self.superseding_history().is_some_and(|it| have_all_agreed(it, None))
     }
 
     /// Whether a peer of another history lacks commits, which this member's log may then have.
@@ -76,10 +92,25 @@ impl Member {
             return None;
         }
         let own = self.history();
+        self.sound_rivals().find(|theirs| theirs.shares_entry(&own, needed))
+    }
+
+    /// The log of a superseded peer that has committed all that this member has, if the caller knows
+    /// of no loss. A caller that has committed more may have accepted the loss.
+    fn superseded_history_ahead(&self) -> Option<&History> {
+        self.heard_peers()
+            .filter(|_| self.completeness == Some(Completeness::Complete))
+            .filter(|peer| !peer.is_foreign() && peer.standing() == HistoryStanding::Superseded)
+            .filter_map(PeerSession::history)
+            .max_by_key(|theirs| theirs.commit)
+            .filter(|theirs| theirs.covers_commits_of(&self.history()))
+    }
+
+    /// The sound logs of other histories.
+    fn sound_rivals(&self) -> impl Iterator<Item = &History> {
         self.heard_peers()
             .filter(|peer| peer.is_foreign() && peer.standing() == HistoryStanding::Sound)
             .filter_map(PeerSession::history)
-            .find(|theirs| theirs.shares_entry(&own, needed))
     }
 
     fn heard_peers(&self) -> impl Iterator<Item = &PeerSession> {

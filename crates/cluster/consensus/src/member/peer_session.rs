@@ -44,6 +44,8 @@ pub struct PeerSession {
     /// The history in its last `Hello`.
     history: Option<History>,
     standing: HistoryStanding,
+    /// Ticks since that `Hello`.
+    greeting_age_ticks: u32,
     /// Whether that history conflicts with this member's.
     is_foreign: bool,
     /// Whether one of the two logs has predated the other's nonces ever since these boots met.
@@ -109,6 +111,7 @@ impl PeerSessions {
                 && (own.predates_nonces_of(theirs) || theirs.predates_nonces_of(own));
             session.history = Some(greeting.history.clone());
             session.standing = greeting.standing;
+            session.greeting_age_ticks = 0;
             session.is_foreign = is_foreign;
         }
     }
@@ -133,7 +136,10 @@ impl PeerSessions {
 
     /// Records that a tick has passed, and returns the peers that have long been silent.
     pub fn tick(&mut self) -> Vec<MemberId> {
-        self.all.iter_mut().for_each(|s| s.silent_ticks = s.silent_ticks.saturating_add(1));
+        for session in &mut self.all {
+            session.silent_ticks = session.silent_ticks.saturating_add(1);
+            session.greeting_age_ticks = session.greeting_age_ticks.saturating_add(1);
+        }
         self.iter().filter(|s| s.silent_ticks >= IDLE_TICKS).map(|s| s.peer).collect()
     }
 
@@ -154,6 +160,7 @@ impl PeerSession {
             silent_ticks: 0,
             history: None,
             standing: HistoryStanding::Unknown,
+            greeting_age_ticks: 0,
             is_foreign: false,
             is_incomparable: false,
             asked_after: None,
@@ -187,6 +194,10 @@ impl PeerSession {
 
     pub fn was_heard_within(&self, ticks: u32) -> bool {
         self.has_quoted && self.silent_ticks < ticks
+    }
+
+    pub fn has_greeted_within(&self, ticks: u32) -> bool {
+        self.history.is_some() && self.greeting_age_ticks < ticks
     }
 
     fn admit(&mut self, envelope: &MessageEnvelope, issued: &mut BootNonce) -> NonceCheck {

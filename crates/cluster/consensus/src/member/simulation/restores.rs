@@ -7,7 +7,7 @@ use super::machine::Disk;
 use super::scenarios::{A, B, C, nobody_leads, raft_message, restart, settled, split};
 use super::simulated_group::{GroupBackup, PacketFate, SimulatedGroup, id};
 use crate::member::CheckpointOrigin;
-use crate::member::wire::{LogId, MessageBody};
+use crate::member::wire::{HistoryStanding, LogId, MessageBody};
 use crate::types::Completeness;
 
 /// A quiet group of three that joins as the stores do.
@@ -470,10 +470,13 @@ fn a_member_that_cannot_replay_its_log_does_not_count_if_it_has_committed_more()
 /// A group that has been rolled back in place, and has committed since. Returns it with the latest
 /// disk of A, and with the commit index at the time of the snapshots.
 fn rolled_back() -> (SimulatedGroup, Disk, u64) {
-    let mut world = stores();
+    roll_back(stores())
+}
+
+fn roll_back(mut world: SimulatedGroup) -> (SimulatedGroup, Disk, u64) {
     world.run(1);
     let backup = world.back_up();
-    let snapshots = [A, B, C].map(|at| world.disk(at));
+    let snapshots = Vec::from_iter((0..world.size()).map(|at| world.disk(at)));
     work(&mut world, 1);
     let latest = world.disk(A);
     world.checker.restore(&backup.checker);
@@ -519,6 +522,76 @@ fn nobody_gives_way_while_one_that_lacks_commits_may_need_an_entry_of_its_own() 
         assert_eq!(world.abandoned, 0);
         assert_eq!(world.obstacle(A), Some(RejoinObstacle::MayHoldMissingCommits));
     }
+}
+
+/// Commits an entry while the members `behind` are down, and then stops A and starts those again.
+fn commit_without(world: &mut SimulatedGroup, behind: &[usize]) {
+    behind.iter().for_each(|&at| world.machines[at].crash(0));
+    world.commit();
+    // Until the last greetings of those members are too old to count.
+    world.run(5);
+    world.network = Box::new(|packet| match raft_message(packet) {
+        Some(_) => PacketFate::Lost,
+        None => PacketFate::Arrives,
+    });
+    world.machines[A].crash(0);
+    behind.iter().for_each(|&at| restart(world, at));
+}
+
+#[test]
+fn members_that_never_heard_of_the_loss_give_way_with_those_that_did() {
+    for (size, behind) in [(3, &[B][..]), (5, &[B, C])] {
+        let (mut world, latest, needed) = roll_back(stores_of(size));
+        commit_without(&mut world, behind);
+        let applied = world.checker.commit();
+        (behind.len() + 1..size).for_each(|at| find_loss(&mut world, at, applied, needed));
+        world.suspects.extend(0..size);
+        world.restart_with(A, latest.clone());
+        world.run_until(|world| world.abandoned as usize == size - 1);
+        world.network = Box::new(|_| PacketFate::Arrives);
+        all_wait(&mut world, &Vec::from_iter(0..size), RejoinObstacle::MajorityLost);
+        assert_eq!(world.disk(A).last_proposal(), latest.last_proposal());
+    }
+}
+
+#[test]
+fn nobody_gives_way_while_a_member_that_may_not_know_of_the_loss_is_down() {
+    let (mut world, latest, needed) = rolled_back();
+    commit_without(&mut world, &[B]);
+    world.machines[B].crash(0);
+    let applied = world.checker.commit();
+    find_loss(&mut world, C, applied, needed);
+    world.suspects.extend([B, C]);
+    world.restart_with(A, latest);
+    world.run(5);
+    assert_eq!(world.abandoned, 0);
+    restart(&mut world, B);
+    world.run_until(|world| world.abandoned == 2);
+}
+
+/// It may have accepted the loss, and taken commits since.
+#[test]
+fn a_sound_member_does_not_give_way_with_one_that_has_committed_less() {
+    let (mut world, latest, needed) = rolled_back();
+    let applied = world.checker.commit();
+    commit_without(&mut world, &[B]);
+    find_loss(&mut world, B, applied, needed);
+    world.restart_with(A, latest);
+    world.run(5);
+    assert_eq!(world.member(B).unwrap().history_standing(), HistoryStanding::Superseded);
+    assert_eq!(world.abandoned, 0);
+}
+
+#[test]
+fn a_member_that_never_heard_of_the_loss_stays_if_its_peer_needs_an_entry_of_its_own() {
+    let (mut world, latest, _) = rolled_back();
+    commit_without(&mut world, &[B]);
+    let commit = world.checker.commit();
+    find_loss(&mut world, C, commit, commit);
+    world.restart_with(A, latest);
+    world.run(5);
+    assert_eq!(world.abandoned, 0);
+    assert_eq!(world.obstacle(A), Some(RejoinObstacle::MayHoldMissingCommits));
 }
 
 #[test]
