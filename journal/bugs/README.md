@@ -120,8 +120,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 
 - [A member that is out of date does not find stores that have moved](members-do-not-pass-on-the-stores-addresses.md) **(partly fixed)**
 - [A node that has joined does not follow a move while half of its seeds are dead](joined-node-waits-for-dead-seeds.md) **(open)**
-- [A shard waits for a node that an abandoned map omits](shard-waits-for-a-node-that-the-map-omits.md) **(open)**
 - [A node that had joined forgot the primary of a failover that was undone](joined-node-forgets-an-undone-failover.md)
+- [A shard waited for a node that an abandoned map omitted](shard-waits-for-a-node-that-the-map-omits.md)
 - [The only store at a new address, or an emptied store at a new address, is not found](moved-store-is-not-found.md) **(partly fixed)**
 - [Two disks from before a move left their shard broken](old-disks-from-before-a-move.md) **(partly fixed)**
 - [Any role could stop the relay by filling PostgreSQL's lock table](postgres-full-lock-table.md) **(partly fixed)**

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use snapdex_protocol::map::{ClusterMap, MoveStage, ReplicaGroup};
 use snapdex_protocol::{MemberId, state_file};
 use snapdex_tests::{Cluster, wait_for};
@@ -348,6 +349,41 @@ fn a_shard_whose_replicas_have_all_forgotten_its_move_is_rebuilt() -> Result<()>
         _ => cluster.wipe(name),
     })?;
     expect_service(&cluster, 1)
+}
+
+/// The abandoned map wins. The only sound replica waits for the node that the shard has moved to since.
+#[test]
+fn a_shard_that_waits_for_a_node_which_the_map_omits_is_rebuilt() -> Result<()> {
+    let cluster = Cluster::options().stores(1).start()?;
+    // A second shard could be lost for another reason.
+    let settings = json!({"number_of_shards": 1, "number_of_replicas": 1});
+    let body = json!({"settings": settings, "mappings": {"properties": sample_table::fields()}});
+    sample_table::create(&cluster, 1)?
+        .run(&format!("SELECT snapdex.rebuild_index('shop', '{body}')"))?;
+    cluster.wait_for_green()?;
+    let all = ["store-1", "node-1", "node-2", "node-3"];
+    restart(&cluster, &all, |name| copy(&cluster.process(name)?.dir, &backup(&cluster, name)))?;
+    expect_service(&cluster, 666)?;
+    let abandoned = |name: &str| cluster.dir().join(format!("abandoned-{name}"));
+    restart(&cluster, &all, |name| {
+        copy(&cluster.process(name)?.dir, &abandoned(name))?;
+        restore(&cluster, name, &backup(&cluster, name))
+    })?;
+    expect_service(&cluster, 1)?;
+    let status = cluster.status()?;
+    let holder = |at: usize| status["indexes"][0]["shards"][0]["replicas"][at]["node"].as_str();
+    let drained = holder(0).context("no first replica")?;
+    let kept = holder(1).context("no second replica")?;
+    operate(&cluster, &["drain", drained])?;
+    operate(&cluster, &["drain", drained, "--undo"])?;
+    wait_for_voters(&cluster, 3)?;
+    expect_service(&cluster, 2)?;
+
+    restart(&cluster, &all, |name| match name == kept || name == "store-1" {
+        true => Ok(()),
+        false => restore(&cluster, name, &abandoned(name)),
+    })?;
+    expect_service(&cluster, 3)
 }
 
 fn grow_and_index(cluster: &mut Cluster, nodes: usize) -> Result<()> {

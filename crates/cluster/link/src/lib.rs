@@ -34,6 +34,8 @@ mod chunked_records;
 mod database;
 mod feed;
 mod feed_history;
+#[cfg(test)]
+mod fixtures;
 mod foreign_history;
 mod group_commit;
 mod index;

@@ -6,7 +6,7 @@
 //! - none of its replicas is sound, and either most have failed or none can become sound by itself;
 //! - it has no leader, and its sound replicas are stuck behind some that have failed;
 //! - it has no leader, and no replica has the latest change of its members;
-//! - it has no leader, and waits for nodes that the cluster map has given up.
+//! - it has no leader, and waits for nodes that the cluster map has given up, or gives no replica.
 //!
 //! A node that is merely silent may come back with a sound replica, so it is waited for until the
 //! map gives it up, and then for [`STALL_TIMEOUT`]. No answer depends on these decisions. A wrong one
@@ -16,9 +16,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use snapdex_mvcc::{Generation, Incarnation, Position, Serial, ShardId};
-use snapdex_protocol::MemberId;
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup, RosterEntry};
 use snapdex_protocol::status::{DiskState, NodeReport, RejoinObstacle, ReplicaReport};
+use snapdex_protocol::{MemberId, Membership};
 use tokio::time::Instant;
 
 use crate::Index;
@@ -151,6 +151,16 @@ impl<'a> NodePoll<'a> {
             ShardVerdict::MayServe if !has_leader && nodes.iter().any(has_lost_log) => {
                 ShardVerdict::Stalled("has lost the latest change of its members", 0)
             }
+            ShardVerdict::MayServe
+                if !has_leader
+                    && !replicas.contains(&ReplicaCondition::Unknown)
+                    && self.has_omitted_member(shard) =>
+            {
+                // The rest may still elect a leader, once one of them has copied a peer.
+                let reports = nodes.iter().filter_map(|node| self.reports.get(node));
+                let copied = reports.map(|report| report.copied_bytes).fold(0, u64::wrapping_add);
+                ShardVerdict::Stalled("waits for a node that the map gives no replica", copied)
+            }
             ShardVerdict::MayServe if !has_leader => {
                 let progress = |node| {
                     let report = self.replica(shard, node)?;
@@ -166,6 +176,32 @@ impl<'a> NodePoll<'a> {
         }
     }
 
+    /// Whether the shard's group has a member that will never answer, because the map has forgotten
+    /// the move that added it.
+    ///
+    /// No sound move looks like this. The map lists a new member before the group adds it, and drops
+    /// an old one only after it has recorded a later membership without it.
+    fn has_omitted_member(&self, shard: ShardId) -> bool {
+        let group = ReplicaGroup::Shard(shard);
+        let listed = self.map.member_nodes(group);
+        let recorded = self.map.memberships.get(&group).map_or(0, |known| known.index);
+        // If the node has a replica after all, it is our copy of the map that is behind.
+        let has_no_replica = |node| match self.reports.contains_key(&node) {
+            true => self.replica(shard, node).is_none(),
+            false => self.is_gone(node),
+        };
+        let reports = listed.iter().filter_map(|&node| self.replica(shard, node));
+        reports
+            .map(|report| &report.group.membership)
+            .filter(|membership| membership.index >= recorded)
+            .flat_map(Membership::members)
+            .any(|node| !listed.contains(&node) && has_no_replica(node))
+    }
+
+    fn is_gone(&self, node: MemberId) -> bool {
+        self.map.roster.get(&node).is_none_or(RosterEntry::is_gone)
+    }
+
     fn condition(
         &self,
         shard: ShardId,
@@ -173,8 +209,10 @@ impl<'a> NodePoll<'a> {
         backfill_end: Option<Serial>,
     ) -> ReplicaCondition {
         let Some(report) = self.reports.get(&node) else {
-            let is_gone = self.map.roster.get(&node).is_none_or(RosterEntry::is_gone);
-            return if is_gone { ReplicaCondition::Gone } else { ReplicaCondition::Unknown };
+            return match self.is_gone(node) {
+                true => ReplicaCondition::Gone,
+                false => ReplicaCondition::Unknown,
+            };
         };
         let Some(replica) = self.replica(shard, node) else {
             let is_unusable = report.unusable_shards.contains(&shard);
@@ -258,8 +296,12 @@ fn judge_refill(replicas: &[(ReplicaCondition, FeedProgress)]) -> ShardVerdict {
 
 #[cfg(test)]
 mod tests {
+    use snapdex_protocol::Member;
+    use snapdex_protocol::map::{MoveStage, NodeInfo, ReplicaMove};
+
     use super::ReplicaCondition::{Failed, Filling, Gone, Sound, Unknown, Unusable};
     use super::*;
+    use crate::fixtures::{SHARD, map, node_report, replica_report};
 
     fn verdict(replicas: &[ReplicaCondition], has_leader: bool) -> &'static str {
         match judge(replicas, has_leader) {
@@ -330,5 +372,47 @@ mod tests {
         ] {
             assert_eq!(verdict(replicas, false), "stalled", "{replicas:?}");
         }
+    }
+
+    #[test]
+    fn a_member_that_the_map_omits_is_waited_for_only_if_it_may_have_a_replica() {
+        let group = ReplicaGroup::Shard(SHARD);
+        let membership = |index, voters: [u64; 3]| Membership {
+            index,
+            ..Membership::initial(&voters.map(MemberId))
+        };
+        let info = NodeInfo { member: Member { name: "a".into(), address: "".into() }, zone: None };
+        let mut forgetful = map();
+        forgetful.roster.extend((1..=4).map(|id| (MemberId(id), RosterEntry::new(info.clone()))));
+        forgetful.memberships.insert(group, membership(1, [1, 2, 3]));
+        // The shard has no leader. Each of these nodes answers, with or without a replica.
+        let is_stalled = |map: &ClusterMap, nodes: &[(u64, bool)]| {
+            let mut replica = replica_report();
+            replica.group.membership = membership(9, [2, 3, 4]);
+            let report = |has_one: bool| node_report(has_one.then(|| replica.clone()));
+            let reports = nodes.iter().map(|&(id, has_one)| (MemberId(id), report(has_one)));
+            let reports = reports.collect();
+            let verdict = NodePoll::new(Incarnation::new(1, 1), map, &reports).judge(SHARD, None);
+            verdict != ShardVerdict::MayServe
+        };
+        let all = [(1, true), (2, true), (3, true), (4, false)];
+        assert!(is_stalled(&forgetful, &all));
+        assert!(!is_stalled(&forgetful, &all[1..]), "a listed node is silent");
+        assert!(!is_stalled(&forgetful, &all[..3]), "the omitted node is silent");
+        let has_moved = [(1, true), (2, true), (3, true), (4, true)];
+        assert!(!is_stalled(&forgetful, &has_moved), "our copy of the map is behind");
+
+        let mut unaware = forgetful.clone();
+        unaware.roster.remove(&MemberId(4));
+        assert!(is_stalled(&unaware, &all[..3]), "the map has never heard of the node");
+
+        let mut moving = forgetful.clone();
+        let stage = MoveStage::Copying { to: MemberId(4), from: Some(MemberId(1)) };
+        moving.moves.insert(group, ReplicaMove { stage, since: 1 });
+        assert!(!is_stalled(&moving, &all), "the move is under way");
+
+        let mut later = forgetful;
+        later.memberships.insert(group, membership(20, [1, 2, 3]));
+        assert!(!is_stalled(&later, &all), "the replicas have only missed a move");
     }
 }

@@ -125,50 +125,12 @@ impl FeedRetention {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use snapdex_mvcc::{
-        Command, Commit, FeedCursor, FeedEvent, FeedRecord, Generation, IncarnationStart, Writer,
-    };
-    use snapdex_protocol::map::{BootId, IndexRouting, MoveStage, ReplicaMove};
-    use snapdex_protocol::status::{GroupReport, ReplicaReport};
-    use snapdex_schema::{IndexDefinition, KeyType, Mapping};
+    use snapdex_mvcc::{Command, Commit, FeedEvent, FeedRecord, IncarnationStart, Writer};
+    use snapdex_protocol::map::{MoveStage, ReplicaMove};
+    use snapdex_protocol::status::ReplicaReport;
 
     use super::*;
-
-    const GENERATION: Generation = Generation(1);
-    const START: Position = Position(10);
-
-    /// One shard, on nodes 1, 2 and 3.
-    fn map() -> ClusterMap {
-        let name = "t".into();
-        let key_column = "id".into();
-        let routing_column = "id".into();
-        let key_type = KeyType::Int;
-        let fields = vec![];
-        let sort = vec![];
-        let mapping = Mapping { key_column, key_type, fields, source: true, sort };
-        let layout = IndexRouting {
-            generation: GENERATION,
-            definition: IndexDefinition {
-                name,
-                shards: 1,
-                replicas: 2,
-                routing_column,
-                caches_counts: true,
-                mapping,
-            },
-            start: FeedCursor::default().at(START),
-            shards: vec![(1..=3).map(MemberId).collect()],
-            initial_boots: vec![],
-        };
-        ClusterMap {
-            version: 1,
-            latest: GENERATION,
-            routings: [(GENERATION, Arc::new(layout))].into(),
-            ..ClusterMap::default()
-        }
-    }
+    use crate::fixtures::{GENERATION, START, map, node_report, replica_report};
 
     fn feed(records: u64) -> CommitFeed {
         let feed = CommitFeed::default();
@@ -186,43 +148,13 @@ mod tests {
         heard: &[(u64, Option<u64>)],
     ) -> Position {
         let replica = |durable| ReplicaReport {
-            shard: ShardId { generation: GENERATION, number: 0 },
-            group: GroupReport { term: 1, voting: true, ..GroupReport::default() },
-            ready: true,
-            failed: false,
-            needs_copy: false,
             position: feed.head(),
-            received: Default::default(),
             durable_position: Position(durable),
-            stream: Default::default(),
-            live_versions: 0,
-            dead_versions: 0,
-            pinned_versions: 0,
-            removable_versions: 0,
-            unresolved_versions: 0,
-            side_records: 0,
-            orphaned_side_records: 0,
-            horizon: Position(0),
-            segments: 0,
-            disk_bytes: 0,
+            ..replica_report()
         };
-        let reports = heard.iter().map(|&(node, durable)| {
-            let replicas = durable.map(replica).into_iter().collect();
-            (
-                MemberId(node),
-                NodeReport {
-                    boot: BootId(0),
-                    map: None,
-                    map_version: 1,
-                    disk: Default::default(),
-                    copied_bytes: 0,
-                    change_memory_bytes: 0,
-                    replicas,
-                    unusable_shards: Vec::new(),
-                    map_group_nonce: None,
-                },
-            )
-        });
+        let reports = heard
+            .iter()
+            .map(|&(node, durable)| (MemberId(node), node_report(durable.map(replica))));
         retention.update(&map(), reports.collect());
         floor(retention.unneeded(&map(), feed))
     }

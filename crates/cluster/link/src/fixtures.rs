@@ -1,0 +1,83 @@
+//! A small cluster map and its nodes' reports, for unit tests.
+
+use std::sync::Arc;
+
+use snapdex_mvcc::{FeedCursor, Generation, Position, ShardId};
+use snapdex_protocol::MemberId;
+use snapdex_protocol::map::{BootId, ClusterMap, IndexRouting};
+use snapdex_protocol::status::{GroupReport, NodeReport, ReplicaReport};
+use snapdex_schema::{IndexDefinition, KeyType, Mapping};
+
+pub const GENERATION: Generation = Generation(1);
+pub const SHARD: ShardId = ShardId { generation: GENERATION, number: 0 };
+pub const START: Position = Position(10);
+
+/// One shard, on nodes 1, 2 and 3.
+pub fn map() -> ClusterMap {
+    let name = "t".into();
+    let key_column = "id".into();
+    let routing_column = "id".into();
+    let key_type = KeyType::Int;
+    let fields = vec![];
+    let sort = vec![];
+    let mapping = Mapping { key_column, key_type, fields, source: true, sort };
+    let layout = IndexRouting {
+        generation: GENERATION,
+        definition: IndexDefinition {
+            name,
+            shards: 1,
+            replicas: 2,
+            routing_column,
+            caches_counts: true,
+            mapping,
+        },
+        start: FeedCursor::default().at(START),
+        shards: vec![(1..=3).map(MemberId).collect()],
+        initial_boots: vec![],
+    };
+    ClusterMap {
+        version: 1,
+        latest: GENERATION,
+        routings: [(GENERATION, Arc::new(layout))].into(),
+        ..ClusterMap::default()
+    }
+}
+
+/// A sound follower.
+pub fn replica_report() -> ReplicaReport {
+    ReplicaReport {
+        shard: SHARD,
+        group: GroupReport { term: 1, voting: true, ..GroupReport::default() },
+        ready: true,
+        failed: false,
+        needs_copy: false,
+        position: START,
+        received: Default::default(),
+        durable_position: START,
+        stream: Default::default(),
+        live_versions: 0,
+        dead_versions: 0,
+        pinned_versions: 0,
+        removable_versions: 0,
+        unresolved_versions: 0,
+        side_records: 0,
+        orphaned_side_records: 0,
+        horizon: Position(0),
+        segments: 0,
+        disk_bytes: 0,
+    }
+}
+
+pub fn node_report(replica: Option<ReplicaReport>) -> NodeReport {
+    NodeReport {
+        boot: BootId(0),
+        map: None,
+        map_version: 1,
+        disk: Default::default(),
+        copied_bytes: 0,
+        change_memory_bytes: 0,
+        replicas: Vec::from_iter(replica),
+        unusable_shards: Vec::new(),
+        map_group_nonce: None,
+    }
+}
