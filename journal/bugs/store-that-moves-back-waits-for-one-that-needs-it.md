@@ -22,4 +22,4 @@ Do not vouch. It does not end the wait, and a store then reports that commits ma
 But a store cannot tell whether its own folder is current, and a backup that has met nobody who knows of the moves passes for a witness. With that rule, an empty process would complete their majority.
 Counting processes without data is how [newcomers once unseated the live stores](newcomers-unseated-the-live-stores.md), which gave wrong answers. So the rule needs a model and fault runs of its own, and the wait was kept.
 
-**Test.** `tests/known-issues/recovery/a_store_moves_back_while_another_loses_its_disk.py`, which is expected to fail. It passes if the store goes to a new address instead.
+**Test.** `a_store_moves_back_while_another_loses_its_disk.py` and `a_store_moves_back_while_another_moves.py` in `tests/known-issues/recovery`, which are expected to fail. The first passes if the store goes to a new address instead.
