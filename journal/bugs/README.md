@@ -288,5 +288,6 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A seed of the simulation no longer replayed exactly](test-simulation-sent-a-real-path.md)
 - [The simulation's tests could use up the machine's process ids](test-simulations-used-up-process-ids.md)
 - [The promise checker ended a commit's wait for a standby after a guessed time](test-stall-ended-by-a-guess.md)
+- [The store's tests lost their leaders because dozens of clusters shared one process](test-stores-shared-one-memory-map.md)
 - [The benchmark `varied` sent more searches at once than a node must admit](test-varied-sent-too-many.md)
 - [A test ran `verify` while PostgreSQL was still recovering](test-verified-during-recovery.md)

@@ -10,6 +10,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use snapdex_protocol::to_database::DatabaseError;
 use snapdex_protocol::{Cluster, Member, Network, Request};
 use tempfile::TempDir;
@@ -19,6 +20,10 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 /// It lets the stores measure their scans and tokens.
 #[global_allocator]
 static ALLOCATOR: snapdex_runtime::memory::Allocator = snapdex_runtime::memory::Allocator;
+
+/// One cluster runs at a time. The threads of a process share the kernel's lock on its memory map, and
+/// with dozens of clusters a store can wait for that until the others elect another leader.
+static TURN: Mutex<()> = Mutex::new(());
 
 const STORES: usize = 3;
 
@@ -41,6 +46,7 @@ struct TestCluster {
     /// Each of a store's memory budgets, or `None` for the defaults.
     budget_bytes: Option<u64>,
     dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
 }
 
 struct Session(Client);
@@ -95,6 +101,7 @@ impl TestCluster {
     }
 
     fn with_budgets(budget_bytes: Option<u64>) -> TestCluster {
+        let _turn = TURN.lock();
         let member = |name: String| Member { name, address: address() };
         let stores = (0..STORES).map(|at| member(format!("store-{at}"))).collect();
         let cluster = Cluster {
@@ -126,8 +133,15 @@ impl TestCluster {
             }),
         );
         let sql = [(); STORES].map(|()| address());
-        let mut rig =
-            TestCluster { stores: Default::default(), _node, cluster, sql, budget_bytes, dir };
+        let mut rig = TestCluster {
+            stores: Default::default(),
+            _node,
+            cluster,
+            sql,
+            budget_bytes,
+            dir,
+            _turn,
+        };
         (0..STORES).for_each(|at| rig.start_store(at));
         rig
     }
