@@ -5,7 +5,8 @@ CREATE TABLE loaded (id bigint PRIMARY KEY, t text DEFAULT 'none', n numeric(4,1
 \query COPY loaded (t, id) FROM STDIN \data dos→7<0d>¶dos→8<0d>¶\.<0d>¶ignored \done
 \query COPY public.loaded (id) FROM STDIN WITH (FORMAT text, HEADER) \data id¶9¶ \done
 \query COPY loaded (id, t) FROM STDIN WITH DELIMITER AS ';' NULL AS 'nil' \data 10;nil¶11;\N¶ \done
-\query COPY loaded (id, t) FROM STDIN \data 12→escaped\<0d>return¶ \done
+\query COPY loaded (id, t) FROM STDIN \data 12→escaped\<0d>return¶13→last\<0d>¶ \done
+\query COPY loaded (id, t) FROM STDIN \data 14→backslash\\<0d>¶ \done
 \query COPY loaded FROM STDIN \done
 
 \query COPY loaded FROM STDIN (FORMAT csv) \data 20,,,¶21,"",1,"{a,b}"¶22,"say ""hi"", ok",1,{}¶23,back\slash ,1,{}¶ \done

@@ -46,7 +46,11 @@ impl LineSplitter {
             None => return None,
         };
         let mut line = self.pending.split_to(length + ending);
-        line.truncate(length - usize::from(line[..length].ends_with(b"\r")));
+        let is_escape = |byte: &&u8| **byte == b'\\' && format.csv.is_none();
+        let ends_in_bare_return = line[..length]
+            .strip_suffix(b"\r")
+            .is_some_and(|rest| rest.iter().rev().take_while(is_escape).count() % 2 == 0);
+        line.truncate(length - usize::from(ends_in_bare_return));
         self.examined = 0;
         Some(line)
     }
