@@ -71,6 +71,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A rebuild showed its builder's writes to earlier snapshots after a cursor had failed](postgres-rebuild-showed-a-failed-cursors-writes.md)
 - [The stand-in's COPY took a file whose lines end in carriage returns for one line](copy-took-a-file-of-carriage-returns-for-one-line.md)
 - [A build lost its locks when the cursor that had run it failed](postgres-build-lost-its-locks.md)
+- [The stand-in's COPY dropped an escaped carriage return at the end of a line](copy-dropped-an-escaped-carriage-return.md)
 
 ## Open doors
 
@@ -214,6 +215,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A file that gave EIO restarted its process every five seconds, for ever](unreadable-file-restart-loop.md)
 - [A panic in a background task would have stopped commits under green health](unwatched-background-tasks.md)
 - [`snapdex vouch` was refused while a group waited, if every process answered](vouch-refused-while-a-group-waits.md)
+- [The procedure for restoring PostgreSQL brought back a list of nodes that were gone](postgres-restore-brought-back-old-settings.md)
 
 ## Other broken promises
 
@@ -271,6 +273,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex verify` could not check wide rows](verify-failed-on-wide-rows.md)
 - [`snapdex verify` called an index equal to its table without having compared a value](verify-passed-without-values.md)
 - [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md)
+- [A build called a table corrupt that a failed cursor had rewritten](postgres-build-refused-after-a-failed-rewrite.md)
 
 ## Faults of tests
 

@@ -41,8 +41,9 @@ impl RunningTransactions {
     /// what it has that this server cannot have written.
     pub fn find(table: &Table) -> Result<RunningTransactions, String> {
         let snapshot = Snapshot::latest();
-        let may_have_written =
-            table.id().is_locked_for_writing() || ChangedRowCounts::has_any(table.id());
+        let may_have_written = table.id().is_locked_for_writing()
+            || ChangedRowCounts::has_any(table.id())
+            || table.has_new_storage();
         // SAFETY: it only allocates, in the current memory context.
         let strategy =
             unsafe { pg_sys::GetAccessStrategy(pg_sys::BufferAccessStrategyType::BAS_BULKREAD) };

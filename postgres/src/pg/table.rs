@@ -403,6 +403,12 @@ impl Table {
         class.relkind as u8 == pg_sys::RELKIND_RELATION && class.relam == pg_sys::HEAP_TABLE_AM_OID
     }
 
+    /// Whether this transaction has created, truncated or rewritten it.
+    pub(super) fn has_new_storage(&self) -> bool {
+        let relation = self.relation();
+        relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+    }
+
     pub(super) fn relation(&self) -> &pg_sys::RelationData {
         // SAFETY: it is open. Callers hold the reference across no call that could rebuild it.
         unsafe { &*self.0 }

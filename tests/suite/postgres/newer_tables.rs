@@ -282,6 +282,24 @@ fn a_build_waits_for_a_writer_that_has_lost_its_lock() -> Result<()> {
     Ok(())
 }
 
+/// A rewrite counts no rows as changed.
+#[test]
+fn a_builder_that_has_rewritten_the_table_and_lost_its_lock_is_not_refused() -> Result<()> {
+    let (_cluster, mut sql) = with_items(10)?;
+    sql.run(
+        "CREATE FUNCTION rewrite(n int) RETURNS int LANGUAGE plpgsql
+         AS 'BEGIN ALTER TABLE items ALTER price TYPE bigint USING price + 1; RETURN 1 / n; END'",
+    )?;
+    sql.run("BEGIN; DECLARE twice CURSOR FOR SELECT rewrite(n) FROM generate_series(-1, 0) n")?;
+    sql.run("FETCH twice; SAVEPOINT s")?;
+    assert_fails(sql.run("FETCH twice"), "22012", "division by zero");
+    sql.run("ROLLBACK TO s")?;
+    create_index(&mut sql)?;
+    sql.run("COMMIT")?;
+    assert_eq!(sql.checked_search("items", "{}")?["hits"]["total"]["value"], 10);
+    Ok(())
+}
+
 /// A builder that has written the table adds the triggers itself, so only its lock keeps other writers out.
 #[test]
 fn a_build_keeps_its_locks_although_the_cursor_that_ran_it_fails() -> Result<()> {
