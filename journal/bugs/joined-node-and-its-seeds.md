@@ -26,16 +26,27 @@ At first that went for nodes too, and another tester showed that a copy's node c
 That tester also showed that a cut of 8 s from the other founding nodes, or a pause of the store, still let a copy of an only seed take the node, since nobody objected during that round of questions.
 So silence is no longer consent. Unless a second seed or founding node has made the same move, the node follows only if no founding node stays, and if all the nodes answer, or most of them while its database is down.
 
+A later tester showed three more wrong answers, each after a restart of a few seconds.
+
+- Nodes with `--join primary,standby` went back to the old primary while the new one restarted. After the last fix that also took an outage of the founding node.
+  So a seed that has gone back, to a database or to a store's address that was left, now confirms nothing. If no other seed or founding node has left, all the nodes must answer.
+- A node that had joined through three stores, which had since moved, went over to a copy at their old addresses. The rule above covers its seeds, but the node still tried those addresses, and the copy's call took it whatever the seeds said.
+  So a node that knows of such moves heeds that call only once it may follow its seeds there. It still takes an id that the stores and most of the other nodes have.
+- A node that was refusing went back to the old database when the seed that had left was killed. So if the silent seeds could outvote those that stay, a refusal now ends only when more founding nodes stay than have left, and most of the nodes answer.
+  Keeping the seed's last vote would be simpler, but a copy that had run briefly at its address would then stop the node for good.
+
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
 For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`, and the unit test `a_namesake_at_another_address_answers_for_a_silent_store_but_not_for_a_silent_node`.
 For the fourth, `a_copy_of_an_only_seed_does_not_take_a_joined_node_that_reaches_no_other_node`, and the unit test `a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays`.
+For the last three, `a_copy_where_the_stores_were_does_not_take_a_joined_node_while_they_are_down` and `a_joined_node_goes_on_refusing_when_the_seed_that_has_left_falls_silent`, and the unit tests `seeds_that_have_gone_back_are_followed_only_if_the_nodes_bear_them_out` and `a_refusal_does_not_end_because_a_seed_falls_silent`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
+A node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
 
-**What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
+**What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. It also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
 A copy or an old database that has the names and the addresses of most of the seeds is still followed in these cases, and the node does not come back:
 

@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::process::Command;
 use std::slice;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -763,6 +765,73 @@ fn a_joined_node_refuses_searches_while_its_seeds_disagree() -> Result<()> {
     wait_for("an answer", || sample_table::expect_prices(&cluster.http(1), 1))?;
     let answer = cluster.http(3).get("/shop/_count?timeout=2s")?.ok();
     ensure!(answer.is_err(), "the node has answered: {answer:?}");
+    Ok(())
+}
+
+#[test]
+fn a_joined_node_goes_on_refusing_when_the_seed_that_has_left_falls_silent() -> Result<()> {
+    let mut cluster = Cluster::options().stores(1).start()?;
+    let joined = cluster.spare_node(None)?;
+    join_with_seeds(&mut cluster, &joined, &["store-1", "node-1"])?;
+    sample_table::create(&cluster, 3)?;
+    expect_service(&cluster, 1)?;
+    move_and_run_the_old_database(&mut cluster)?;
+    let id = saved_id(&cluster, &joined)?;
+    let founders = ["node-1", "node-2", "node-3"];
+    restart(&cluster, &founders, |_| Ok(()))?;
+    let expect_refusal = || {
+        let status = cluster.http(3).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("uses no database"), "{status}");
+        Ok(())
+    };
+    wait_for("every founding node to leave, and the joined one to refuse", || {
+        for name in founders {
+            ensure!(saved_id(&cluster, name)? != id, "{name} has the old id");
+        }
+        expect_refusal()
+    })?;
+
+    cluster.kill("node-1")?;
+    // Nothing shows that the node has asked its seeds again, which it does every second.
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(4) {
+        expect_refusal()?;
+        sleep(Duration::from_millis(100));
+    }
+    let answer = cluster.http(3).get("/shop/_count?timeout=2s")?.ok();
+    ensure!(answer.is_err(), "the node has answered: {answer:?}");
+    Ok(())
+}
+
+#[test]
+fn a_copy_where_the_stores_were_does_not_take_a_joined_node_while_they_are_down() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    let joined = join(&mut cluster)?;
+    sample_table::create(&cluster, 1)?;
+    STORES.iter().try_for_each(|store| wait_for_saved_roster(&cluster, store, &joined))?;
+    let mut staging = back_up_stores_before_any_moves(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_moves(&cluster, &joined)?;
+    let stores = cluster.process("store-1")?.flag("--stores")?.to_string();
+    let founder = cluster.processes_mut().iter_mut().find(|process| process.name == "node-1");
+    founder.context("there is no such node")?.set_flag("--stores", &stores)?;
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    expect_service(&cluster, 2)?;
+    let id = saved_id(&cluster, &joined)?;
+
+    let nodes =
+        format!("node-1=127.0.0.1:{}", cluster.process("node-1")?.peer_port()? + MOVED_PORTS);
+    staging.iter_mut().try_for_each(|store| store.set_flag("--nodes", &nodes))?;
+    run_backups(&cluster, &staging)?;
+    STORES.iter().try_for_each(|store| cluster.kill(store))?;
+    wait_for("the node to say why it refuses", || {
+        let status = cluster.http(1).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("1 are still with its own"), "{status}");
+        Ok(())
+    })?;
+    STORES.iter().try_for_each(|store| cluster.restart(store))?;
+    expect_service(&cluster, 3)?;
+    ensure!(saved_id(&cluster, &joined)? == id, "the node has followed the copy");
     Ok(())
 }
 

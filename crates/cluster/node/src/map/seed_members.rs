@@ -111,8 +111,23 @@ impl<'a> SeedMembers<'a> {
         !self.runs(own, &self.discovery.present_stores()).await && self.runs(former, stores).await
     }
 
-    /// Asks the stores and the other nodes whether the database has gone from the id `own` to `other`.
-    pub async fn ask_witnesses(&self, me: &Member, own: ClusterId, other: ClusterId) -> Witnesses {
+    /// Whether `member` is a store that is known to have moved away from `address`.
+    pub fn has_store_left(&self, member: MemberId, address: &str) -> bool {
+        let stores = self.discovery.present_stores();
+        let Some(store) = stores.iter().find(|store| store.id() == member) else { return false };
+        let earlier = self.record.members.get(address).filter(|it| it.name == store.name);
+        earlier.is_some_and(|it| it.address != store.address)
+            || self.later_address(store, address).is_some()
+    }
+
+    /// Asks the stores and the other nodes whether the database has gone from the id `own` to `other`,
+    /// or to any id if that is `None`.
+    pub async fn ask_witnesses(
+        &self,
+        me: &Member,
+        own: ClusterId,
+        other: Option<ClusterId>,
+    ) -> Witnesses {
         let cluster = self.discovery.network.cluster();
         let stores = self.discovery.present_stores();
         let mut nodes = self.discovery.map.get().nodes();
@@ -125,7 +140,7 @@ impl<'a> SeedMembers<'a> {
                 Ok(it) if it.seeds.is_empty() && it.id == Some(own) => witnesses.staying += 1,
                 Ok(it) if it.member != Some(node.id()) => witnesses.silent += 1,
                 Ok(it) if !it.seeds.is_empty() => witnesses.joined += 1,
-                Ok(it) if it.id == Some(other) => witnesses.left += 1,
+                Ok(it) if it.id.is_some() && it.id == other.or(it.id) => witnesses.left += 1,
                 _ => witnesses.silent += 1,
             }
         }

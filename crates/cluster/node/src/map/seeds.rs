@@ -22,6 +22,13 @@
 //! One member that has left may be a copy's namesake at a recycled address. Until a second one has, the
 //! node follows it only if no founding node stays, and if it hears enough of the nodes to know that:
 //! all of them while its database runs, and otherwise a majority.
+//!
+//! An old database or a copy may run for long where the seeds once were, and shows whenever the node's
+//! own is down. So a seed that has gone back confirms nothing. If no other member has left, all the
+//! nodes must answer.
+//!
+//! Silence does not end a refusal either. If the seeds that stay might be outvoted by those that do not
+//! answer, the node goes back to its database only once the other nodes show that it is still in use.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -46,8 +53,12 @@ struct Votes {
     own_stores: Vec<Member>,
     /// How many gave no answer that counts.
     silent: usize,
+    /// How many more addresses are silent, at which no member has been seen.
+    unknown: usize,
     departures: Vec<Departure>,
-    /// They are asked only if the seeds alone would be followed.
+    /// Whether the node has been refusing to use its database.
+    was_refusing: bool,
+    /// They are asked only if the seeds alone would be followed, or cannot end a refusal.
     witnesses: Witnesses,
 }
 
@@ -58,6 +69,8 @@ struct Departure {
     stores: Vec<Member>,
     /// Whether this node knows that seed as a member, and the other cluster knows this node.
     may_be_followed: bool,
+    /// Whether it is with a database that this node has left, or at an address that its store has left.
+    has_gone_back: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -72,28 +85,43 @@ impl Votes {
     fn verdict(&self) -> Verdict {
         let left = self.departures.len();
         if self.staying > left || left + self.silent == 0 {
-            return Verdict::Stay;
+            let may_stay = !self.is_refusal_in_doubt() || self.witnesses_stay();
+            return if may_stay { Verdict::Stay } else { Verdict::Unchanged };
         }
         let Some(first) = self.departures.first() else { return Verdict::Unchanged };
         let is_unanimous = self.staying == 0 && self.departures.iter().all(|it| it.id == first.id);
         let leaders = self.departures.iter().filter(|it| it.may_be_followed).count();
-        if is_unanimous && 2 * leaders > left + self.silent && self.witnesses_allow(leaders) {
+        if is_unanimous && 2 * leaders > left + self.silent && self.witnesses_allow() {
             Verdict::Follow
         } else {
             Verdict::Refuse
         }
     }
 
-    /// Whether the rest of the cluster lets the node follow this many seeds.
-    fn witnesses_allow(&self, leaders: usize) -> bool {
+    /// Whether the rest of the cluster lets the node follow its seeds.
+    fn witnesses_allow(&self) -> bool {
         let Witnesses { is_database_running, staying, left, joined, silent } = self.witnesses;
-        let is_confirmed = leaders.max(left) > 1;
-        if is_database_running {
+        let leaders = self.departures.iter().filter(|it| it.may_be_followed && !it.has_gone_back);
+        let confirmations = leaders.count().max(left);
+        let is_confirmed = confirmations > 1;
+        if is_database_running || confirmations == 0 {
             staying == 0 && (is_confirmed || silent == 0)
         } else {
             // With this node, those that answer are then a majority.
             is_confirmed || (staying == 0 && silent <= left + joined)
         }
+    }
+
+    /// Whether the seeds that made the node refuse may only have fallen silent.
+    fn is_refusal_in_doubt(&self) -> bool {
+        let unheard = self.silent + self.unknown;
+        self.was_refusing && unheard > 0 && self.staying <= self.departures.len() + unheard
+    }
+
+    /// Whether more founding nodes stay than have left, and most nodes, with this one, have not left.
+    fn witnesses_stay(&self) -> bool {
+        let Witnesses { staying, left, joined, silent, .. } = self.witnesses;
+        staying > left && staying + joined >= left + silent
     }
 
     fn objection(&self) -> String {
@@ -159,7 +187,8 @@ fn act_on(votes: &Votes, id: ClusterId, turned_from: &mut Option<ClusterId>, net
         Some(objection) => tracing::warn!("{objection}"),
         None => tracing::info!("the seeds are with this node's database again"),
     }
-    identity.note_seed_check(id, objection);
+    let destination = (verdict == Verdict::Follow).then(|| votes.departures[0].id);
+    identity.note_seed_check(id, objection, destination);
     if verdict == Verdict::Follow {
         // The node takes the other id once it has seen it at these addresses (`identity/choice.rs`).
         let leaders = votes.departures.iter().filter(|it| it.may_be_followed);
@@ -194,12 +223,12 @@ async fn ask_seeds(
             || map.roster.contains_key(&member)
             || cluster.stores.iter().any(|store| store.id() == member)
     };
-    let mut votes = Votes::default();
+    let was_refusing = cluster.identity.seed_objection().is_some();
+    let mut votes = Votes { was_refusing, ..Votes::default() };
     let mut asked = BTreeSet::from([me.address.clone()]);
     // One member may answer at several addresses.
     let mut heard = BTreeSet::from([(me.id(), Some(own))]);
     let mut addresses = cluster.identity.seeds().to_vec();
-    let mut unknown = 0;
     let mut silent = BTreeSet::new();
     while !addresses.is_empty() {
         addresses.retain(|address| asked.insert(address.clone()));
@@ -211,7 +240,7 @@ async fn ask_seeds(
                     continue;
                 }
                 Answer::Unknown => {
-                    unknown += 1;
+                    votes.unknown += 1;
                     continue;
                 }
                 Answer::Removed => continue,
@@ -233,9 +262,13 @@ async fn ask_seeds(
                 }
                 Some(id) if may_lag && !seeds.has_gone_back(own, id, &reply.stores).await => {}
                 Some(id) if is_related(cluster, me, &reply) => {
-                    let may_be_followed = is_member(member) && knows(cluster, me, &reply);
-                    let stores = reply.stores;
-                    votes.departures.push(Departure { address, id, stores, may_be_followed });
+                    votes.departures.push(Departure {
+                        may_be_followed: is_member(member) && knows(cluster, me, &reply),
+                        has_gone_back: may_lag || seeds.has_store_left(member, &address),
+                        address,
+                        id,
+                        stores: reply.stores,
+                    });
                 }
                 _ => votes.silent += 1,
             }
@@ -245,11 +278,14 @@ async fn ask_seeds(
     votes.silent += count_silent(&silent, &heard, &cluster.stores);
     // These were probably retired before this node joined. But if it knows no seed, it cannot tell.
     if !seeds.has_member() {
-        votes.silent += unknown;
+        votes.silent += std::mem::take(&mut votes.unknown);
     }
-    if votes.verdict() == Verdict::Follow {
-        votes.witnesses = seeds.ask_witnesses(me, own, votes.departures[0].id).await;
-    }
+    let other = match votes.verdict() {
+        Verdict::Follow => Some(votes.departures[0].id),
+        Verdict::Unchanged if votes.is_refusal_in_doubt() => None,
+        _ => return votes,
+    };
+    votes.witnesses = seeds.ask_witnesses(me, own, other).await;
     votes
 }
 
@@ -276,19 +312,28 @@ fn knows(cluster: &Cluster, me: &Member, other: &ClusterDescription) -> bool {
 mod tests {
     use super::*;
 
-    /// Each seed is a letter: `=` if it stays, `?` if it is silent, and otherwise the id that it has left
-    /// for, in lower case if it may not be followed.
+    /// Each seed is a letter: `=` if it stays, `?` if it is silent, `-` if it is unknown too, and otherwise
+    /// the id that it has left for, in lower case if it may not be followed. `B` has gone back.
     fn votes(seeds: &str) -> Votes {
         let departure = |letter: u8| Departure {
             address: String::new(),
             id: postcard::from_bytes(&[letter.to_ascii_uppercase(); 16]).unwrap(),
             stores: Vec::new(),
             may_be_followed: letter.is_ascii_uppercase(),
+            has_gone_back: letter == b'B',
         };
         let departures = seeds.bytes().filter(u8::is_ascii_alphabetic).map(departure).collect();
         let staying = seeds.matches('=').count();
         let silent = seeds.matches('?').count();
-        Votes { staying, silent, departures, ..Votes::default() }
+        let unknown = seeds.matches('-').count();
+        Votes { staying, silent, unknown, departures, ..Votes::default() }
+    }
+
+    /// Each other node is a letter, as a seed is, or `j` if it has joined too.
+    fn witnesses(nodes: &str, is_database_running: bool) -> Witnesses {
+        let [staying, left, joined, silent] =
+            ['=', 'Y', 'j', '?'].map(|letter| nodes.matches(letter).count());
+        Witnesses { is_database_running, staying, left, joined, silent }
     }
 
     #[test]
@@ -303,7 +348,6 @@ mod tests {
         }
     }
 
-    /// Each other node is a letter, as a seed is, or `j` if it has joined too.
     #[test]
     fn a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays() {
         use Verdict::{Follow, Refuse};
@@ -321,13 +365,55 @@ mod tests {
             ("Y", "Y=?", Refuse, Refuse),
             ("Y", "===", Refuse, Refuse),
         ] {
-            let [staying, left, joined, silent] =
-                ['=', 'Y', 'j', '?'].map(|letter| nodes.matches(letter).count());
             let verdicts = [true, false].map(|is_database_running| {
-                let witnesses = Witnesses { is_database_running, staying, left, joined, silent };
+                let witnesses = witnesses(nodes, is_database_running);
                 Votes { witnesses, ..votes(seeds) }.verdict()
             });
             assert_eq!(verdicts, [while_database_runs, while_it_is_down], "{seeds} {nodes}");
+        }
+    }
+
+    #[test]
+    fn seeds_that_have_gone_back_are_followed_only_if_the_nodes_bear_them_out() {
+        use Verdict::{Follow, Refuse};
+        for (seeds, nodes, expected) in [
+            ("B", "Yj", Follow),
+            ("B", "Yj?", Follow),
+            ("B", "jj", Follow),
+            ("BBB", "YY?", Follow),
+            ("BBB", "YY=", Follow),
+            ("Y", "j?", Follow),
+            ("B", "j?", Refuse),
+            ("B", "=j", Refuse),
+            ("BBB", "===", Refuse),
+            ("BBB", "Y==", Refuse),
+            ("BBB", "???", Refuse),
+        ] {
+            let votes = Votes { witnesses: witnesses(nodes, false), ..votes(seeds) };
+            assert_eq!(votes.verdict(), expected, "{seeds} {nodes}");
+        }
+    }
+
+    #[test]
+    fn a_refusal_does_not_end_because_a_seed_falls_silent() {
+        use Verdict::{Stay, Unchanged};
+        for (seeds, nodes, expected) in [
+            ("", "???", Stay),
+            ("=", "???", Stay),
+            ("==?", "???", Stay),
+            ("=?", "==?", Stay),
+            ("=?", "=?", Stay),
+            ("=-", "=j?", Stay),
+            ("=?", "YY?", Unchanged),
+            ("=-", "YYY", Unchanged),
+            ("=?", "Y=jj", Unchanged),
+            ("=?", "j?", Unchanged),
+            ("=??", "=??", Unchanged),
+            ("??", "===", Unchanged),
+        ] {
+            let witnesses = witnesses(nodes, true);
+            let votes = Votes { was_refusing: true, witnesses, ..votes(seeds) };
+            assert_eq!(votes.verdict(), expected, "{seeds} {nodes}");
         }
     }
 

@@ -374,13 +374,16 @@ impl MemberIdentity {
             let others = members.iter().map(Member::id).filter(|&id| id != self.me);
             others.map(|id| network.sighting(id)).collect()
         };
+        let id = *self.id.borrow();
+        let has_stale_addresses = stores.iter().any(|it| self.moves.later_address(it).is_some());
+        let caller = *self.caller.lock();
         Evidence {
-            id: *self.id.borrow(),
+            id,
             previous: self.saved.as_ref().map(|saved| saved.id),
             store_rank: stores.iter().position(|store| store.id() == self.me),
             stores: sightings(&stores),
             nodes: sightings(&network.nodes()),
-            caller: *self.caller.lock(),
+            caller: caller.filter(|it| self.seed_check.admits_call(id, it.id, has_stale_addresses)),
             has_indexes: !map.get().routings.is_empty(),
             unanimous_id: None,
             has_waited: start.elapsed() >= STORE_TIMEOUT,

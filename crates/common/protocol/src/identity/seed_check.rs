@@ -22,11 +22,30 @@ struct Finding {
     id: ClusterId,
     /// Why it must not use the stores with that id.
     objection: Option<String>,
+    /// The id that the seeds have left for, if the node may follow them.
+    destination: Option<ClusterId>,
 }
 
 impl SeedCheck {
     pub fn new(seeds: &[String]) -> SeedCheck {
         SeedCheck { seeds: seeds.to_vec(), latest: watch::Sender::new(None) }
+    }
+
+    /// Whether a call from the database `caller` may take this member, which has the id `own`.
+    ///
+    /// A node that has joined was not given its stores' addresses, and cannot be told to stop using
+    /// those that they have left. So if it `has_stale_addresses`, its seeds must lead the way.
+    pub fn admits_call(
+        &self,
+        own: Option<ClusterId>,
+        caller: Option<ClusterId>,
+        has_stale_addresses: bool,
+    ) -> bool {
+        let leads_there = |it: &Finding| Some(it.id) == own && it.destination == caller;
+        self.seeds.is_empty()
+            || own.is_none()
+            || !has_stale_addresses
+            || self.latest.borrow().as_ref().is_some_and(leads_there)
     }
 }
 
@@ -36,10 +55,16 @@ impl ClusterIdentity {
         self.0.as_ref().map_or(&[], |member| &member.seed_check.seeds)
     }
 
-    /// Records whether the seeds let this node use the stores that have the id `id`.
-    pub fn note_seed_check(&self, id: ClusterId, objection: Option<String>) {
+    /// Records whether the seeds let this node use the stores that have the id `id`, and where it may
+    /// follow them.
+    pub fn note_seed_check(
+        &self,
+        id: ClusterId,
+        objection: Option<String>,
+        destination: Option<ClusterId>,
+    ) {
         let Some(member) = &self.0 else { return };
-        member.seed_check.latest.send_replace(Some(Finding { id, objection }));
+        member.seed_check.latest.send_replace(Some(Finding { id, objection, destination }));
     }
 
     /// What to tell an operator, while this node uses no store because of its seeds.
