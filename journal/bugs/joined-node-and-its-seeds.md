@@ -44,7 +44,7 @@ For the last three, `a_copy_where_the_stores_were_does_not_take_a_joined_node_wh
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
-A node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
+A node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. Otherwise an operator must delete its `cluster-id`. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
 
 **What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. It also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.

@@ -129,7 +129,8 @@ impl Votes {
         format!(
             "this node uses no database, because its seeds at {} belong to another one. Of the other \
              members that it asks, {} are still with its own and {} do not say. It goes on once they \
-             agree. If they will not, restart it with the addresses of the live stores in --join",
+             agree. If they will not, restart it with the addresses of the live stores in --join, \
+             and without its file cluster-id if it has one of them already",
             addresses.join(", "),
             self.staying + self.witnesses.staying,
             self.silent.max(self.witnesses.silent)
