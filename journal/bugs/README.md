@@ -216,6 +216,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [A panic in a background task would have stopped commits under green health](unwatched-background-tasks.md)
 - [`snapdex vouch` was refused while a group waited, if every process answered](vouch-refused-while-a-group-waits.md)
 - [The procedure for restoring PostgreSQL brought back a list of nodes that were gone](postgres-restore-brought-back-old-settings.md)
+- [A drain was accepted just before its shards got another copy, and never ended](drain-accepted-before-a-copy-was-added.md)
 
 ## Other broken promises
 

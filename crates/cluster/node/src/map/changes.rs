@@ -171,7 +171,9 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> 
     };
     let shards = map.routings.values().flat_map(|routing| {
         let moving = routing.shards.iter().filter(|nodes| nodes.iter().any(is_leaving));
-        moving.map(|replica_nodes| (replica_nodes.len(), &routing.definition.name))
+        // A shard that lacks copies is about to get one on each node that serves.
+        let due = routing.definition.copies().min(others + 1);
+        moving.map(move |replica_nodes| (replica_nodes.len().max(due), &routing.definition.name))
     });
     let most_copies = shards.max();
     let Some(node) = map.roster.get_mut(&id) else {
@@ -184,8 +186,8 @@ fn assign(map: &mut ClusterMap, name: &str, desired_state: DesiredNodeState) -> 
         }
         (DesiredNodeState::Draining, Some((copies, index))) if others < copies => {
             return Err(refusal(format!(
-                "[{index}] has {copies} copies of each shard, and without {name} only {others} \
-                 nodes would serve; add a node first"
+                "[{index}] has {copies} copies of each shard, or is about to, and without {name} only \
+                 {others} nodes would serve; add a node first"
             )));
         }
         _ => node.desired_state = desired_state,
@@ -237,5 +239,29 @@ mod tests {
 
         let set = ChangeRoster::Set { replace_after_seconds: None, copy_bytes_per_second: Some(0) };
         assert!(apply(&mut map, set).is_err());
+    }
+
+    #[test]
+    fn a_drain_is_refused_if_a_copy_that_is_about_to_be_added_needs_the_node() {
+        let drain = |replicas| {
+            let mut map = ClusterMap::default();
+            for name in ["old", "new"] {
+                let member = Member { name: name.into(), address: name.into() };
+                register(&mut map, NodeInfo { member, zone: None }).unwrap();
+            }
+            let columns = [Column { name: "id".into(), kind: ColumnType::BigInt }];
+            let definition = parse_definition("t", "id", &columns, "{}").unwrap();
+            let routing = IndexRouting {
+                generation: Generation(1),
+                definition: IndexDefinition { replicas, ..definition },
+                start: Default::default(),
+                shards: vec![vec![MemberId::of("old")]],
+                initial_boots: Vec::new(),
+            };
+            map.routings.insert(routing.generation, Arc::new(routing));
+            assign(&mut map, "old", DesiredNodeState::Draining)
+        };
+        assert!(drain(0).is_ok());
+        assert!(drain(2).unwrap_err().reason.contains("2 copies"));
     }
 }
