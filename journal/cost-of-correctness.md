@@ -41,7 +41,7 @@ The fixes after `83680a9c` have not been timed. Beside PostgreSQL, a build now [
 - A node answers no search while a store [runs twice](bugs/backups-at-old-addresses-took-the-nodes.md).
 - A restore at addresses that the stores have left [waits for an operator](bugs/backups-at-old-addresses-took-the-nodes.md). A node uses a new connection to a store up to 1 s later while most other nodes are silent.
 - An emptied store returns to an address that it has left only [when an operator allows it](bugs/newcomers-unseated-the-live-stores.md).
-- A node that has joined [refuses searches while its seeds disagree](bugs/joined-node-and-its-seeds.md), and follows a move only if most of them are up.
+- A node that has joined [refuses searches while its seeds disagree](bugs/joined-node-and-its-seeds.md), and follows a move only if most of them are up. With `--join primary,standby` it refuses while a copy runs at the other address, and until it is restarted if no founding node answers.
 - Work that passes one of the new limits on memory is refused.
 
 ## Formats

@@ -35,16 +35,26 @@ A later tester showed three more wrong answers, each after a restart of a few se
 - A node that was refusing went back to the old database when the seed that had left was killed. So if the silent seeds could outvote those that stay, a refusal now ends only when more founding nodes stay than have left, and most of the nodes answer.
   Keeping the seed's last vote would be simpler, but a copy that had run briefly at its address would then stop the node for good.
 
+An independent tester of those fixes found that they had made two things worse.
+
+- After a failback, nodes with `--join primary,standby` waited for the founding node, and went back to the failed primary when that rebooted. They counted deleted rows. With the founding node dead they never followed.
+  The first address still stood for the store at the second, so its own reply was thrown away, or taken for a seed that had gone back. Now it votes like any standby if its id succeeds the node's, and a refusal outlasts its restart.
+  That holds only if the store's present address is a seed too, and if the stores did not leave one at a time, so a copy where the stores were is ignored as before.
+- After the stores had moved one at a time, nodes whose seeds were dead or removed ignored the call of a restored database, and nothing committed. Now a node heeds a database that it finds at the stores' present addresses.
+
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
 For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_the_other_nodes` and `a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote`, and the unit test `a_namesake_at_another_address_answers_for_a_silent_store_but_not_for_a_silent_node`.
 For the fourth, `a_copy_of_an_only_seed_does_not_take_a_joined_node_that_reaches_no_other_node`, and the unit test `a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays`.
-For the last three, `a_copy_where_the_stores_were_does_not_take_a_joined_node_while_they_are_down` and `a_joined_node_goes_on_refusing_when_the_seed_that_has_left_falls_silent`, and the unit tests `seeds_that_have_gone_back_are_followed_only_if_the_nodes_bear_them_out` and `a_refusal_does_not_end_because_a_seed_falls_silent`.
+For the three after a restart, `a_copy_where_the_stores_were_does_not_take_a_joined_node_while_they_are_down` and `a_joined_node_goes_on_refusing_when_the_seed_that_has_left_falls_silent`, and the unit tests `seeds_that_have_gone_back_are_followed_only_if_the_nodes_bear_them_out` and `a_refusal_does_not_end_because_a_seed_falls_silent`.
+For the failback and the restore, `joined_nodes_follow_a_failback_although_the_founding_node_is_dead`, `a_joined_node_does_not_use_the_failed_primary_after_a_failback` and `a_joined_node_whose_seed_is_dead_follows_a_restore_where_the_stores_have_moved`.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
-A node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. Otherwise an operator must delete its `cluster-id`. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
+Except in a failback between two of its seeds, a node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. Otherwise an operator must delete its `cluster-id`. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
+A node with `--join primary,standby` refuses searches while a copy of the live database runs at the other address, now also after a failover. If a failover was undone, and the node has restarted since, the abandoned database counts as such a copy.
+It waits for a running founding node to be told of a failover or a failback, and if the failed primary comes back before then, it refuses until that is stopped.
 
 **What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. It also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
@@ -55,4 +65,10 @@ A copy or an old database that has the names and the addresses of most of the se
 - It has those of two seeds or two founding nodes, and the node's own database or every other founding node is down or out of reach. So it is after a failover in which the rest have died.
 - The database and the other founding nodes are all down or out of reach, while most of the nodes, which have joined, still answer. The map does not say which nodes are founding ones, so the silent ones could as well have joined.
 
+A standby's address in `--join` counts as such a seed, even if the database has been there before.
+
 If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.
+
+A node with `--join primary,standby` also goes on refusing after a copy has run briefly at the standby's address, if every founding node is dead or was removed. A restart of the node ends that.
+`tests/known-issues/recovery/a_joined_node_goes_on_refusing_after_a_drill_without_a_founding_node.py` shows it. This is the price of letting no silence end a refusal. The node gets the same answers
+while a promoted standby restarts and the old primary runs, and there it would count deleted rows. That is worse than the stall, so the rule stays.

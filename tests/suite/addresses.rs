@@ -910,6 +910,122 @@ fn a_store_that_is_a_seed_at_its_old_and_its_new_address_has_one_vote() -> Resul
     expect_service(&cluster, 2)
 }
 
+#[test]
+fn joined_nodes_follow_a_failback_although_the_founding_node_is_dead() -> Result<()> {
+    let (mut cluster, joined, first) = fail_over_with_both_addresses_as_seeds()?;
+    cluster.kill("node-1")?;
+    let id = saved_id(&cluster, &joined[0])?;
+    fail_back(&mut cluster, &first)?;
+    wait_for("the nodes to follow", || {
+        for name in &joined {
+            ensure!(saved_id(&cluster, name)? != id, "{name} has the old id");
+        }
+        Ok(())
+    })?;
+    wait_for("an answer", || sample_table::expect_prices(&cluster.http(1), 2))
+}
+
+#[test]
+fn a_joined_node_does_not_use_the_failed_primary_after_a_failback() -> Result<()> {
+    let (mut cluster, joined, first) = fail_over_with_both_addresses_as_seeds()?;
+    joined.iter().try_for_each(|name| cluster.kill(name))?;
+    let id = saved_id(&cluster, "node-1")?;
+    let failed = fail_back(&mut cluster, &first)?;
+    run_backups(&cluster, &[failed])?;
+    restart(&cluster, &["node-1"], |_| Ok(()))?;
+    wait_for("the founding node to follow", || {
+        ensure!(saved_id(&cluster, "node-1")? != id);
+        Ok(())
+    })?;
+    cluster.restart(&joined[0])?;
+    let expect_refusal = || {
+        let status = cluster.http(1).get("/_status")?.ok()?;
+        ensure!(status["problems"].to_string().contains("uses no database"), "{status}");
+        Ok(())
+    };
+    wait_for("the node to refuse", expect_refusal)?;
+
+    cluster.kill("store-1")?;
+    // Nothing shows that the node has asked its seeds again, which it does every second.
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(4) {
+        expect_refusal()?;
+        sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
+
+/// Returns a cluster whose only store has moved, the two nodes that have joined it with both of that
+/// store's addresses, and its processes as they were before the move.
+fn fail_over_with_both_addresses_as_seeds() -> Result<(Cluster, [String; 2], Vec<Process>)> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let port = cluster.process("store-1")?.peer_port()?;
+    let standby = format!("127.0.0.1:{}", port + MOVED_PORTS);
+    let seeds = format!("127.0.0.1:{port},{standby}");
+    let joined = [cluster.spare_node(None)?, cluster.spare_node(None)?];
+    for name in &joined {
+        let process = cluster.processes_mut().iter_mut().find(|process| process.name == *name);
+        process.context("there is no such node")?.set_flag("--join", &seeds)?;
+        cluster.restart(name)?;
+    }
+    sample_table::create(&cluster, 2)?;
+    expect_service(&cluster, 1)?;
+    for name in &joined {
+        wait_for_saved_roster(&cluster, "store-1", name)?;
+        wait_for("the node to save its seed", || {
+            Ok(fs::metadata(cluster.process(name)?.dir.join("known-seeds"))?)
+        })?;
+    }
+    let first = cluster.processes().to_vec();
+    move_store(&mut cluster, "store-1", |name| !joined.iter().any(|it| it == name))?;
+    tell_of_the_move(&cluster, &["store-1", "node-1"], &joined)?;
+    expect_service(&cluster, 2)?;
+    cluster.wait_for_green()?;
+    wait_for("every member to save the move", || {
+        let id = saved_id(&cluster, "store-1")?;
+        for name in &joined {
+            let known = fs::read(cluster.process(name)?.dir.join("known-stores"))?;
+            ensure!(String::from_utf8_lossy(&known).contains(&standby), "{name} has not saved it");
+        }
+        for node in cluster.nodes() {
+            ensure!(saved_id(&cluster, &node.name)? == id, "{} has the old id", node.name);
+        }
+        Ok(())
+    })?;
+    Ok((cluster, joined, first))
+}
+
+/// Has the only store go on at its `first` address, and returns how to start the primary that failed.
+fn fail_back(cluster: &mut Cluster, first: &[Process]) -> Result<Process> {
+    let mut failed = cluster.process("store-1")?.clone();
+    for (process, first) in cluster.processes_mut().iter_mut().zip(first) {
+        process.command = first.command.clone();
+    }
+    restart_with_backup(cluster, &mut failed)?;
+    Ok(failed)
+}
+
+#[test]
+fn a_joined_node_whose_seed_is_dead_follows_a_restore_where_the_stores_have_moved() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 1)?;
+    STORES.iter().try_for_each(|store| wait_for_saved_roster(&cluster, store, &joined))?;
+    let backups = back_up_stores_before_any_moves(&mut cluster)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_moves(&cluster, &joined)?;
+    let id = saved_id(&cluster, &joined)?;
+
+    cluster.kill("node-1")?;
+    STORES.iter().try_for_each(|store| cluster.kill(store))?;
+    backups.iter().try_for_each(|backup| restore(&cluster, &backup.name, &backup.dir))?;
+    STORES.iter().try_for_each(|store| cluster.restart(store))?;
+    wait_for("the node to follow", || {
+        ensure!(saved_id(&cluster, &joined)? != id, "it has the old id");
+        Ok(())
+    })
+}
+
 /// Has the only store go on in a copy of its folder, at another address. The nodes are told of that
 /// when they next start.
 fn move_and_run_the_old_database(cluster: &mut Cluster) -> Result<()> {

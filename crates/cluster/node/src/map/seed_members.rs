@@ -2,6 +2,9 @@
 //!
 //! An address in `--join` stands for the member that last had it in this node's cluster. If that member
 //! moves, it is asked at its new address. If it is removed, it has no vote.
+//!
+//! If a store is a seed at its present address too, its earlier one is a *standby's*: the database may
+//! fail back to it. A successor that answers there has a vote of its own.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -22,10 +25,17 @@ pub(super) enum Answer {
     },
     /// Its member does not answer.
     Silent(MemberId),
-    /// Nothing answers, and no member has been seen there.
+    /// Nothing answers, and no member has been seen there, or it is a standby's address.
     Unknown,
     /// Its member was removed.
     Removed,
+}
+
+impl Answer {
+    fn has_successor_of(&self, own: ClusterId) -> bool {
+        let Answer::Given { reply, .. } = self else { return false };
+        reply.id.is_some_and(|id| id != own && id.continues(own))
+    }
 }
 
 /// What the rest of a node's cluster says of a move that its seeds have made.
@@ -56,6 +66,8 @@ pub(super) struct SeedMembers<'a> {
     path: PathBuf,
     record: Record,
     saved: Record,
+    /// The last id of this node's whose successor a seed has answered with.
+    succeeded_id: Option<ClusterId>,
 }
 
 impl<'a> SeedMembers<'a> {
@@ -67,16 +79,26 @@ impl<'a> SeedMembers<'a> {
         let mut members = saved.members.clone();
         // An operator who adds an address means whatever is there now.
         members.retain(|address, _| saved.seeds.contains(address) || !seeds.contains(address));
-        SeedMembers { discovery, path, record: Record { seeds, members }, saved }
+        SeedMembers {
+            discovery,
+            path,
+            record: Record { seeds, members },
+            saved,
+            succeeded_id: None,
+        }
     }
 
     /// Asks the seeds that have these addresses, for a node that has the id `own`.
-    pub async fn ask(&mut self, addresses: Vec<String>, own: ClusterId) -> Vec<Answer> {
+    pub async fn ask(&mut self, addresses: &[String], own: ClusterId) -> Vec<Answer> {
         let listed = [self.discovery.map.get().nodes(), self.discovery.present_stores()].concat();
         for member in listed.iter().filter(|member| addresses.contains(&member.address)) {
             self.record.members.entry(member.address.clone()).or_insert_with(|| member.clone());
         }
-        let answers = join_all(addresses.iter().map(|it| self.ask_one(it, &listed, own))).await;
+        let asking = addresses.iter().map(|it| self.ask_one(it, addresses, &listed, own));
+        let answers = join_all(asking).await;
+        if answers.iter().any(|it| it.has_successor_of(own)) {
+            self.succeeded_id = Some(own);
+        }
         for (seed, answer) in addresses.iter().zip(&answers) {
             if let Answer::Given { address, reply } = answer
                 && address == seed
@@ -120,6 +142,26 @@ impl<'a> SeedMembers<'a> {
             || self.later_address(store, address).is_some()
     }
 
+    /// Whether `address` was a store's until the whole database moved to others among `seeds`.
+    pub fn is_standby(&self, address: &str, seeds: &[String]) -> bool {
+        let Some(earlier) = self.record.members.get(address) else { return false };
+        let stores = self.discovery.present_stores();
+        let Some(store) = stores.iter().find(|it| it.name == earlier.name) else { return false };
+        store.address != earlier.address
+            && self.later_address(earlier, &earlier.address).is_none()
+            && seeds.iter().any(|seed| self.record.members.get(seed) == Some(store))
+    }
+
+    /// The id of another database that has taken the stores' present addresses, as a restored one does.
+    pub async fn find_replacement(&self) -> Option<ClusterId> {
+        let stores = self.discovery.present_stores();
+        let foreign = stores.iter().filter(|it| self.discovery.network.is_foreign(it.id()));
+        if 2 * foreign.count() <= stores.len() {
+            return None;
+        }
+        self.database_at(&stores).await
+    }
+
     /// Asks the stores and the other nodes whether the database has gone from the id `own` to `other`,
     /// or to any id if that is `None`.
     pub async fn ask_witnesses(
@@ -149,12 +191,24 @@ impl<'a> SeedMembers<'a> {
 
     /// Whether most of `stores` answer with this id.
     async fn runs(&self, id: ClusterId, stores: &[Member]) -> bool {
-        let cluster = self.discovery.network.cluster();
-        let replies = join_all(stores.iter().map(|it| describe_at(cluster, &it.address))).await;
-        2 * replies.iter().flatten().filter(|it| it.id == Some(id)).count() > stores.len()
+        self.database_at(stores).await == Some(id)
     }
 
-    async fn ask_one(&self, seed: &str, listed: &[Member], own: ClusterId) -> Answer {
+    /// The id that most of `stores` answer with.
+    async fn database_at(&self, stores: &[Member]) -> Option<ClusterId> {
+        let cluster = self.discovery.network.cluster();
+        let replies = join_all(stores.iter().map(|it| describe_at(cluster, &it.address))).await;
+        let ids = || replies.iter().flatten().filter_map(|it| it.id);
+        ids().find(|&id| 2 * ids().filter(|&it| it == id).count() > stores.len())
+    }
+
+    async fn ask_one(
+        &self,
+        seed: &str,
+        seeds: &[String],
+        listed: &[Member],
+        own: ClusterId,
+    ) -> Answer {
         let is_own = |answer: &Answer| matches!(answer, Answer::Given { reply, .. } if reply.id == Some(own));
         let listing = |id: MemberId| listed.iter().find(|member| member.id() == id);
         let Some(member) = self.record.members.get(seed) else {
@@ -174,10 +228,16 @@ impl<'a> SeedMembers<'a> {
         let present = listing(member.id()).filter(|now| now.address != member.address);
         let moved_to = self.later_address(member, seed).or(present.map(|it| it.address.clone()));
         let elsewhere = OptionFuture::from(moved_to.as_ref().map(|it| self.ask_at(it)));
+        let is_standby = self.is_standby(seed, seeds);
         let answer = match tokio::join!(self.ask_at(seed), elsewhere) {
             (Some(there), _) if is_own(&there) => Some(there),
             _ if self.was_removed(member) => Some(Answer::Removed),
             (there, None) => there,
+            (Some(there), _) if is_standby && there.has_successor_of(own) => Some(there),
+            // The successor may only be restarting there, so the store must not answer in its place.
+            (None, Some(Some(_))) if is_standby && self.succeeded_id == Some(own) => {
+                Some(Answer::Unknown)
+            }
             // The whole database may have gone back to its first addresses.
             (there, Some(None)) if self.is_store(member) && self.are_stores_down() => there,
             (_, Some(elsewhere)) => elsewhere,

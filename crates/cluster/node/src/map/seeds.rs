@@ -25,7 +25,7 @@
 //!
 //! An old database or a copy may run for long where the seeds once were, and shows whenever the node's
 //! own is down. So a seed that has gone back confirms nothing. If no other member has left, all the
-//! nodes must answer.
+//! nodes must answer. A failback is not going back, since the standby has the successor of the node's id.
 //!
 //! Silence does not end a refusal either. If the seeds that stay might be outvoted by those that do not
 //! answer, the node goes back to its database only once the other nodes show that it is still in use.
@@ -53,7 +53,7 @@ struct Votes {
     own_stores: Vec<Member>,
     /// How many gave no answer that counts.
     silent: usize,
-    /// How many more addresses are silent, at which no member has been seen.
+    /// How many more addresses are silent, at which no member has been seen or a standby may be.
     unknown: usize,
     departures: Vec<Departure>,
     /// Whether the node has been refusing to use its database.
@@ -156,7 +156,8 @@ pub async fn follow_seeds(dir: &Path, discovery: &NodeDiscovery, me: &Member) {
             Some(id) => {
                 let map = discovery.map.get();
                 let votes = ask_seeds(&mut seeds, cluster, &map, me, id, former_id).await;
-                act_on(&votes, id, &mut turned_from, &discovery.network);
+                let replacement = seeds.find_replacement().await;
+                act_on(&votes, id, replacement, &mut turned_from, &discovery.network);
             }
             None => learn_stores(&discovery.network).await,
         }
@@ -174,7 +175,13 @@ async fn learn_stores(network: &Network) {
     described.stores.iter().filter(is_known).for_each(|store| network.learn(store));
 }
 
-fn act_on(votes: &Votes, id: ClusterId, turned_from: &mut Option<ClusterId>, network: &Network) {
+fn act_on(
+    votes: &Votes,
+    id: ClusterId,
+    replacement: Option<ClusterId>,
+    turned_from: &mut Option<ClusterId>,
+    network: &Network,
+) {
     let identity = &network.cluster().identity;
     let earlier = identity.seed_objection();
     let verdict = votes.verdict();
@@ -188,7 +195,7 @@ fn act_on(votes: &Votes, id: ClusterId, turned_from: &mut Option<ClusterId>, net
         Some(objection) => tracing::warn!("{objection}"),
         None => tracing::info!("the seeds are with this node's database again"),
     }
-    let destination = (verdict == Verdict::Follow).then(|| votes.departures[0].id);
+    let destination = (verdict == Verdict::Follow).then(|| votes.departures[0].id).or(replacement);
     identity.note_seed_check(id, objection, destination);
     if verdict == Verdict::Follow {
         // The node takes the other id once it has seen it at these addresses (`identity/choice.rs`).
@@ -233,7 +240,8 @@ async fn ask_seeds(
     let mut silent = BTreeSet::new();
     while !addresses.is_empty() {
         addresses.retain(|address| asked.insert(address.clone()));
-        for answer in seeds.ask(std::mem::take(&mut addresses), own).await {
+        let batch = std::mem::take(&mut addresses);
+        for answer in seeds.ask(&batch, own).await {
             let (address, reply) = match answer {
                 Answer::Given { address, reply, .. } => (address, *reply),
                 Answer::Silent(member) => {
@@ -263,9 +271,11 @@ async fn ask_seeds(
                 }
                 Some(id) if may_lag && !seeds.has_gone_back(own, id, &reply.stores).await => {}
                 Some(id) if is_related(cluster, me, &reply) => {
+                    let is_failback = id.continues(own) && seeds.is_standby(&address, &batch);
                     votes.departures.push(Departure {
                         may_be_followed: is_member(member) && knows(cluster, me, &reply),
-                        has_gone_back: may_lag || seeds.has_store_left(member, &address),
+                        has_gone_back: may_lag
+                            || (!is_failback && seeds.has_store_left(member, &address)),
                         address,
                         id,
                         stores: reply.stores,

@@ -22,7 +22,8 @@ struct Finding {
     id: ClusterId,
     /// Why it must not use the stores with that id.
     objection: Option<String>,
-    /// The id that the seeds have left for, if the node may follow them.
+    /// The id that the seeds have left for, if the node may follow them. Otherwise that of a database
+    /// which has replaced its own at the stores' present addresses.
     destination: Option<ClusterId>,
 }
 
@@ -34,7 +35,8 @@ impl SeedCheck {
     /// Whether a call from the database `caller` may take this member, which has the id `own`.
     ///
     /// A node that has joined was not given its stores' addresses, and cannot be told to stop using
-    /// those that they have left. So if it `has_stale_addresses`, its seeds must lead the way.
+    /// those that they have left. So if it `has_stale_addresses`, its seeds must lead the way, or the
+    /// caller must have been found at the present ones.
     pub fn admits_call(
         &self,
         own: Option<ClusterId>,
@@ -55,8 +57,8 @@ impl ClusterIdentity {
         self.0.as_ref().map_or(&[], |member| &member.seed_check.seeds)
     }
 
-    /// Records whether the seeds let this node use the stores that have the id `id`, and where it may
-    /// follow them.
+    /// Records whether the seeds let this node use the stores that have the id `id`, and which other
+    /// database may take it.
     pub fn note_seed_check(
         &self,
         id: ClusterId,
