@@ -116,6 +116,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [Keys, arguments and cancelled sorts took memory that nothing had charged](stand-in-uncharged-keys-and-arguments.md)
 - [One transaction's tokens were copied by every replica of every index](tokens-filled-the-horizon.md)
 - [An index with 64 or more replicas made every node exit, at every start](too-many-copies.md)
+- [A backend that had just committed panicked when the postmaster was killed](postgres-panic-when-the-postmaster-died.md)
 
 ## Hangs
 

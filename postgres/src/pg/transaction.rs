@@ -214,9 +214,13 @@ pub fn has_unicode() -> bool {
 }
 
 /// Sleeps, if only for no time. If the postmaster has died the process ends here, as PostgreSQL
-/// cannot start again before it has.
+/// cannot start again before it has. But it first finishes a commit or an abort, whose waits are short,
+/// since to exit after the commit record is a `PANIC`.
 pub fn pause(length: Duration) {
-    let events = pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+    // SAFETY: only this thread changes the count.
+    let may_exit = unsafe { (&raw const pg_sys::InterruptHoldoffCount).read_volatile() } == 0;
+    let on_death = if may_exit { pg_sys::WL_EXIT_ON_PM_DEATH } else { pg_sys::WL_POSTMASTER_DEATH };
+    let events = pg_sys::WL_TIMEOUT | on_death;
     let length_ms = length.as_millis();
     // SAFETY: no latch is needed for those events.
     unsafe {

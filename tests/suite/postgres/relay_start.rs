@@ -345,6 +345,24 @@ fn it_starts_although_the_postmaster_was_busy_when_the_last_one_exited() -> Resu
     Ok(())
 }
 
+/// After a change to the catalogue, a backend waits for the relay for a second beyond its commit.
+#[test]
+fn a_backend_that_has_committed_does_not_panic_if_the_postmaster_dies() -> Result<()> {
+    let (cluster, mut sql) = with_items(10)?;
+    create_index(&mut sql)?;
+    let server = cluster.process("store-1")?;
+    let mut dropper = cluster.sql()?;
+    let relay = cluster.pause_relay()?;
+    let dropping = thread::spawn(move || dropper.run("SELECT snapdex.drop_index('items')"));
+    wait_until(&mut sql, "SELECT count(*) = 0 FROM snapdex.indexes")?;
+    kill(Pid::from_raw(server.pid()?), Signal::SIGKILL)?;
+    _ = dropping.join();
+    kill(relay, Signal::SIGCONT)?;
+    server.wait_until_gone()?;
+    assert!(!cluster.log("store-1")?.contains("PANIC"));
+    Ok(())
+}
+
 /// Returns a process's status in `/proc`, once it has this state.
 fn wait_for_state(pid: i32, state: &str) -> Result<String> {
     wait_for("a process's state", || {
