@@ -29,11 +29,23 @@ Since then frames are encrypted, and nodes save a bookmark twice a second. The s
 | a node's heap per version at the end, bytes | 80 (73 to 83) | 175 (168 to 176) |
 
 So a commit takes 1.2 ms longer, and searches show no steady change. With `e1ed9017`, on a less steady machine, searches had been 8% slower and a commit 1.6 ms longer.
-The fixes after `83680a9c` have not been timed. Beside PostgreSQL, a build now [reads its table twice](bugs/postgres-copy-newer-than-its-wal.md).
+
+It was run once more with `69cd1d7d`. The host was less steady, and one run of `160fd60` waited 87 s in all for its cores.
+
+| | `160fd60` | `69cd1d7d` |
+|---|---|---|
+| searches per second with writes, all nodes together | 32,398 (21,727 to 34,749) | 27,850 (26,067 to 29,538) |
+| searches per second per core, without writes | 3,880 (3,593 to 3,974) | 3,719 (2,907 to 4,355) |
+| commit p50, ms | 5.0 (4.7 to 11.0) | 6.9 (6.8 to 7.1) |
+| commit p99, ms | 10.9 (10.1 to 24.1) | 13.9 (12.8 to 14.1) |
+
+By these medians, searches under writes are 14% slower in all, and a commit takes 1.9 ms longer. Both lie within the old commit's range, but only because of that one run.
+The later fixes concern only nodes that have joined and the death of a postmaster. Beside PostgreSQL, a build now [reads its table twice](bugs/postgres-copy-newer-than-its-wal.md).
 
 ## Availability
 
 - Stores that may have lost commits wait for `snapdex accept-loss`, where they used to go on in silence. That command [needs every store to be up](bugs/loss-accepted-before-a-store-had-started.md).
+- Stores that were rolled back [give way to a latest folder](bugs/store-that-missed-the-loss-did-not-give-way.md) only once every store is up.
 - The first commit after the stores have started waits for half of the nodes, for up to 5 s.
 - Five stores [can wait](bugs/stores-wait-for-a-third.md) when a partition moves.
 - After the only store, or all of them at once, has moved, the nodes [must be given the new addresses](bugs/moved-store-is-not-found.md).

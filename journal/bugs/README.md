@@ -276,6 +276,8 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 - [`snapdex verify` called an index equal to its table without having compared a value](verify-passed-without-values.md)
 - [One rolled-back disk and a partition cost an index](witness-cost-an-index-in-a-simulation.md)
 - [A build called a table corrupt that a failed cursor had rewritten](postgres-build-refused-after-a-failed-rewrite.md)
+- [One old disk can cost a rebuild if a deposed leader attests](attested-entry-was-overwritten.md) **(open)**
+- [The death of a node can make a new cluster's leading store hand over](needless-handover-in-a-new-cluster.md) **(open)**
 
 ## Faults of tests
 

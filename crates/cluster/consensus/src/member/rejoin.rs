@@ -83,6 +83,8 @@
 //! - If one has, no log that lacks anything which the witness relied on gets a vote. What the witness
 //!   did not rely on yet may be lost, and terms may be used again. A silent member that has such
 //!   entries is then of another history, and gives way. Until it has, it counts as having lost its disk.
+//!   One exception is a known issue: if the attested entry is a deposed leader's copy of a change, a
+//!   log of a later term passes the bound without it.
 //! - A forgotten vote may have elected a silent member, in a later term than any that is reported.
 //!   It would overwrite what the present leader commits from now on. So `min_term` is one higher,
 //!   which forces an election. A log with a proposal of the new term conflicts with that member's.

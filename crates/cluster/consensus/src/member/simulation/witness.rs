@@ -3,7 +3,7 @@
 use super::machine::Disk;
 use super::scenarios::{A, B, C, D, E, nobody_leads, raft_message, restart, split, within};
 use super::simulated_group::{PacketFate, SimulatedGroup, id};
-use crate::member::wire::RaftMessage;
+use crate::member::wire::{Attestation, RaftMessage};
 use crate::types::{Options, StartMode};
 
 fn witnessed(size: usize) -> SimulatedGroup {
@@ -78,6 +78,30 @@ fn a_rolled_back_member_and_a_lagging_one_still_wait_for_the_third() {
     world.run(10);
     assert!(nobody_leads(&world));
     world.recover();
+}
+
+/// A known issue. A deposed leader has a change that the witness then sent to its successor too.
+#[test]
+#[should_panic(expected = "the attested entry is overwritten")]
+fn a_log_of_a_later_term_gets_no_vote_if_it_lacks_the_attested_entry() {
+    let mut world = witnessed(3);
+    world.is_witness_down = true;
+    split(&mut world, &[&[B, C]]);
+    world.propose(A);
+    world.run(5);
+    assert!(world.leads(B) || world.leads(C));
+
+    // B goes back to before the change came again.
+    world.restart_with(B, world.disk(B));
+    split(&mut world, &[&[A, B]]);
+    world.run(3);
+    let deposed = world.member(A).unwrap();
+    let needed = deposed.history().last;
+    let challenge = deposed.challenge();
+    deposed.attest(challenge, Attestation { needed, members: [A, B, C].map(id).into() });
+    world.run(10);
+    let kept = world.member(A).unwrap().log_id(needed.index);
+    assert_eq!(kept, needed, "the attested entry is overwritten");
 }
 
 #[test]
