@@ -955,6 +955,24 @@ fn a_joined_node_does_not_use_the_failed_primary_after_a_failback() -> Result<()
     Ok(())
 }
 
+/// After a failover that is undone, nothing else tells the abandoned database from a new primary.
+#[test]
+fn a_joined_node_saves_the_id_that_it_has_left() -> Result<()> {
+    let mut cluster = Cluster::options().nodes(1).stores(1).start()?;
+    let joined = join_through(&mut cluster, "node-1")?;
+    sample_table::create(&cluster, 1)?;
+    expect_service(&cluster, 1)?;
+    wait_for_saved_roster(&cluster, "store-1", &joined)?;
+    let left = wait_for("the node to save its id", || saved_id(&cluster, &joined))?;
+    move_store(&mut cluster, "store-1", |name| name != joined)?;
+    tell_of_the_move(&cluster, &["store-1", "node-1"], slice::from_ref(&joined))?;
+    wait_for("the node to save the id that it has left", || {
+        let saved = fs::read(cluster.process(&joined)?.dir.join("known-seeds"))?;
+        ensure!(saved.windows(left.len()).any(|it| it == left));
+        Ok(())
+    })
+}
+
 /// Returns a cluster whose only store has moved, the two nodes that have joined it with both of that
 /// store's addresses, and its processes as they were before the move.
 fn fail_over_with_both_addresses_as_seeds() -> Result<(Cluster, [String; 2], Vec<Process>)> {

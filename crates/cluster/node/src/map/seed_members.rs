@@ -59,6 +59,8 @@ struct Record {
     seeds: Vec<String>,
     /// The member at each address, as it was listed then. A host name or a tunnel may differ from that.
     members: BTreeMap<String, Member>,
+    /// The id that the node had before its present one.
+    former_id: Option<ClusterId>,
 }
 
 pub(super) struct SeedMembers<'a> {
@@ -79,13 +81,19 @@ impl<'a> SeedMembers<'a> {
         let mut members = saved.members.clone();
         // An operator who adds an address means whatever is there now.
         members.retain(|address, _| saved.seeds.contains(address) || !seeds.contains(address));
-        SeedMembers {
-            discovery,
-            path,
-            record: Record { seeds, members },
-            saved,
-            succeeded_id: None,
-        }
+        let former_id = saved.former_id.filter(|_| saved.seeds == seeds);
+        let record = Record { seeds, members, former_id };
+        SeedMembers { discovery, path, record, saved, succeeded_id: None }
+    }
+
+    /// The id that the node had before its present one, even if it has restarted since.
+    pub fn former_id(&self) -> Option<ClusterId> {
+        self.record.former_id
+    }
+
+    /// Records that the node has taken another id. That is saved when the seeds have next been asked.
+    pub fn note_departure_from(&mut self, former_id: Option<ClusterId>) {
+        self.record.former_id = former_id;
     }
 
     /// Asks the seeds that have these addresses, for a node that has the id `own`.
