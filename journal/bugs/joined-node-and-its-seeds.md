@@ -43,7 +43,8 @@ An independent tester of those fixes found that they had made two things worse.
 - After the stores had moved one at a time, nodes whose seeds were dead or removed ignored the call of a restored database, and nothing committed. Now a node heeds a database that it finds at the stores' present addresses.
 
 The next tester showed that the first of those let an abandoned database pass for a new primary. A failover was undone, the nodes restarted, and they went back to it while the live one restarted with the founding node down.
-Only a node's memory said that it had left that very id. Now `known-seeds` does, until `--join` is changed.
+Only a node's memory said that it had left that very id. Now `known-seeds` does, until `--join` is changed, and a seed with that id confirms no move.
+At first such a seed also lost its vote. A further tester showed that the node then stayed with the wrong database if the failover was done again. So the saved id can now only make a node refuse where it would have followed.
 
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
@@ -51,13 +52,14 @@ For the third, `an_only_seed_does_not_take_a_joined_node_from_the_database_of_th
 For the fourth, `a_copy_of_an_only_seed_does_not_take_a_joined_node_that_reaches_no_other_node`, and the unit test `a_node_follows_a_lone_seed_only_if_enough_nodes_answer_and_no_founding_node_stays`.
 For the three after a restart, `a_copy_where_the_stores_were_does_not_take_a_joined_node_while_they_are_down` and `a_joined_node_goes_on_refusing_when_the_seed_that_has_left_falls_silent`, and the unit tests `seeds_that_have_gone_back_are_followed_only_if_the_nodes_bear_them_out` and `a_refusal_does_not_end_because_a_seed_falls_silent`.
 For the failback and the restore, `joined_nodes_follow_a_failback_although_the_founding_node_is_dead`, `a_joined_node_does_not_use_the_failed_primary_after_a_failback` and `a_joined_node_whose_seed_is_dead_follows_a_restore_where_the_stores_have_moved`.
-For the undone failover, `a_joined_node_saves_the_id_that_it_has_left` checks only the file. The answers were checked with the tester's script.
+For the undone failover, `a_joined_node_saves_the_id_that_it_has_left` checks only the file. The answers were checked with the two testers' scripts.
 
 **Cost.** A node that has joined opens a connection to each seed every second. At its start it uses no store until each seed has answered or failed, which takes up to 3 s if one is paused.
 It follows a move only if most of its seeds are up, where one was enough, and it refuses searches while they disagree, or while a founding node has not been told of a move and the old database runs. A member's description of the cluster has two more fields, and a node that has joined keeps one more file, `known-seeds`.
 While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
 Except in a failback between two of its seeds, a node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. Otherwise an operator must delete its `cluster-id`. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
-A node with `--join primary,standby` refuses searches while a copy of the live database runs at the other address, now also after a failover.
+A node with `--join primary,standby` refuses searches while a copy of the live database runs at the other address, now also after a failover. If a failover was undone, and the node has restarted since, the abandoned database counts as such a copy.
+If that database is made the live one again while the founding nodes are dead, the node refuses until its `cluster-id` is deleted.
 It waits for a running founding node to be told of a failover or a failback, and if the failed primary comes back before then, it refuses until that is stopped.
 
 **What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. It also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.

@@ -86,9 +86,9 @@ impl<'a> SeedMembers<'a> {
         SeedMembers { discovery, path, record, saved, succeeded_id: None }
     }
 
-    /// The id that the node had before its present one, even if it has restarted since.
-    pub fn former_id(&self) -> Option<ClusterId> {
-        self.record.former_id
+    /// Whether the node had `id` before its present one, even if it has restarted since.
+    pub fn has_left(&self, id: ClusterId) -> bool {
+        self.record.former_id == Some(id)
     }
 
     /// Records that the node has taken another id. That is saved when the seeds have next been asked.

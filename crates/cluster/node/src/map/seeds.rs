@@ -143,18 +143,20 @@ pub async fn follow_seeds(dir: &Path, discovery: &NodeDiscovery, me: &Member) {
     let cluster = discovery.network.cluster();
     let identity = &cluster.identity;
     let mut last_id = identity.id();
+    let mut former_id = None;
     // The id that this node had when it last turned to the stores of another database.
     let mut turned_from = None;
     let mut seeds = SeedMembers::open(dir, discovery);
     while !identity.seeds().is_empty() {
         let id = identity.id();
         if id != last_id {
-            seeds.note_departure_from(std::mem::replace(&mut last_id, id));
+            former_id = std::mem::replace(&mut last_id, id);
+            seeds.note_departure_from(former_id);
         }
         match id {
             Some(id) => {
                 let map = discovery.map.get();
-                let votes = ask_seeds(&mut seeds, cluster, &map, me, id).await;
+                let votes = ask_seeds(&mut seeds, cluster, &map, me, id, former_id).await;
                 let replacement = seeds.find_replacement().await;
                 act_on(&votes, id, replacement, &mut turned_from, &discovery.network);
             }
@@ -223,8 +225,8 @@ async fn ask_seeds(
     map: &ClusterMap,
     me: &Member,
     own: ClusterId,
+    former: Option<ClusterId>,
 ) -> Votes {
-    let former = seeds.former_id();
     let is_member = |member: MemberId| {
         map.is_placeholder()
             || map.roster.contains_key(&member)
@@ -274,6 +276,7 @@ async fn ask_seeds(
                     votes.departures.push(Departure {
                         may_be_followed: is_member(member) && knows(cluster, me, &reply),
                         has_gone_back: may_lag
+                            || seeds.has_left(id)
                             || (!is_failback && seeds.has_store_left(member, &address)),
                         address,
                         id,
