@@ -39,7 +39,7 @@ It was run once more with `69cd1d7d`. The host was less steady, and one run of `
 | commit p50, ms | 5.0 (4.7 to 11.0) | 6.9 (6.8 to 7.1) |
 | commit p99, ms | 10.9 (10.1 to 24.1) | 13.9 (12.8 to 14.1) |
 
-By these medians, searches under writes are 14% slower in all, and a commit takes 1.9 ms longer. Both lie within the old commit's range, but only because of that one run.
+By these medians, searches under writes are 14% slower, and a commit takes 1.9 ms longer. Both lie within the old commit's range, but only because of that one run.
 The later fixes concern only nodes that have joined and the death of a postmaster. Beside PostgreSQL, a build now [reads its table twice](bugs/postgres-copy-newer-than-its-wal.md).
 
 ## Availability
