@@ -44,7 +44,8 @@ An independent tester of those fixes found that they had made two things worse.
 
 The next tester showed that the first of those let an abandoned database pass for a new primary. A failover was undone, the nodes restarted, and they went back to it while the live one restarted with the founding node down.
 Only a node's memory said that it had left that very id. Now `known-seeds` does, until `--join` is changed, and a seed with that id confirms no move.
-At first such a seed also lost its vote. A further tester showed that the node then stayed with the wrong database if the failover was done again. So the saved id can now only make a node refuse where it would have followed.
+At first such a seed also lost its vote. A further tester showed that the node then stayed with the wrong database if the failover was done again. So the saved id now only makes a node refuse where it would have followed.
+That has a price, which the last tester showed: a restart forgets a refusal, and the node may then answer from the abandoned database. It takes more faults than the case that the saved id cures, so that was kept.
 
 **Test.** `addresses::one_recycled_seed_address_does_not_take_a_joined_node_to_a_copy`, `a_joined_node_follows_its_seeds_although_the_old_database_runs` and `a_joined_node_refuses_searches_while_its_seeds_disagree`.
 For the second fix, `a_seed_that_has_moved_is_asked_at_its_new_address`, `a_seed_that_was_removed_does_not_keep_a_joined_node_from_following` and `a_seed_that_missed_a_move_does_not_take_a_joined_node_back`.
@@ -59,10 +60,11 @@ It follows a move only if most of its seeds are up, where one was enough, and it
 While an only seed is the only founding node to have made a real move, the node also refuses searches if another has not been told, if half of the nodes are down, or if one is down and the old database runs. Its status gives the remedy.
 Except in a failback between two of its seeds, a node whose seeds are stores follows them back to an earlier address or database only if a founding node has, or if all the nodes answer. Otherwise an operator must delete its `cluster-id`. And while half of its seeds are silent, a refusal lasts until a founding node and most of the nodes answer, or until it is restarted.
 A node with `--join primary,standby` refuses searches while a copy of the live database runs at the other address, now also after a failover. If a failover was undone, and the node has restarted since, the abandoned database counts as such a copy.
-If that database is made the live one again while the founding nodes are dead, the node refuses until its `cluster-id` is deleted.
+If a database that the node has left is the live one again while the founding nodes are dead, the node refuses until its `cluster-id` is deleted.
 It waits for a running founding node to be told of a failover or a failback, and if the failed primary comes back before then, it refuses until that is stopped.
 
-**What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing. It also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
+**What remains.** The node notices that its seeds have left only when it next asks them, and a restart makes it forget that it was refusing, which `tests/known-issues/histories/a_joined_node_forgets_its_refusal_when_it_restarts.py` shows.
+Saving the refusal has not been tried. A restart would then no longer end the refusals that outlast their cause. The node also stops refusing if the seed that had left falls silent while most of the founding nodes have not been told of the move. One that reaches no seed knows no more than a node whose `--stores` was not changed, and answers from the old database if that runs.
 So does one whose seeds go back to the database that it has left, while its own still runs, since they look like seeds with old disks.
 A copy or an old database that has the names and the addresses of most of the seeds is still followed in these cases, and the node does not come back:
 
@@ -73,7 +75,7 @@ A copy or an old database that has the names and the addresses of most of the se
 
 A standby's address in `--join` counts as such a seed, even if the database has been there before.
 
-If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Only that script's case has a test; the others were found by reading the code.
+If such a copy stops before it is followed, the node refuses searches until a seed answers or is removed, or until it is restarted. Of these, only that script's case has a test; the others were found by reading the code.
 
 A node with `--join primary,standby` also goes on refusing after a copy has run briefly at the standby's address, if every founding node is dead or was removed. A restart of the node ends that.
 `tests/known-issues/recovery/a_joined_node_goes_on_refusing_after_a_drill_without_a_founding_node.py` shows it. This is the price of letting no silence end a refusal. The node gets the same answers
