@@ -107,7 +107,13 @@ fn noise_in_postgres_messages() -> Result<()> {
             let reply = exchange(TcpStream::connect(address)?, bytes)?;
             anyhow::Ok(String::from_utf8_lossy(&reply).into_owned())
         };
-        let reply = converse(&[SQL_GREETING, &whole].concat())?;
+        // This client says goodbye and stays, since the statements of one that has hung up may be aborted.
+        let mut client = TcpStream::connect(address)?;
+        client.set_read_timeout(Some(TIMEOUT))?;
+        client.write_all(&[SQL_GREETING, &whole, &message(b'X', b"")].concat())?;
+        let mut reply = Vec::new();
+        client.read_to_end(&mut reply)?;
+        let reply = String::from_utf8_lossy(&reply);
         ensure!(reply.contains("7.00") && reply.contains("{a}"), "unspoilt, it works: {reply:?}");
         ensure!(converse(b"GET / HTTP/1.1\r\n\r\n")?.contains("speaks PostgreSQL's protocol"));
 

@@ -85,6 +85,18 @@ const LONG_BULK: WriterProfile = WriterProfile { steps: 14, think_ms: 50, search
 const PROBE: WriterProfile =
     WriterProfile { steps: 1, searches: 0.0, mishaps: 0.0, ventures: false, ..SHORT };
 
+/// What the stand-in's stores have logged each time that one began to lead.
+fn elections(cluster: &Cluster) -> Result<Vec<String>> {
+    let mut lines = Vec::new();
+    for store in cluster.stores() {
+        let log = cluster.log(&store.name)?;
+        lines.extend(
+            log.lines().filter(|it| it.contains("leading, as incarnation")).map(String::from),
+        );
+    }
+    Ok(lines)
+}
+
 /// Carries out `plan`. It fails only if it cannot begin: later trouble goes in the record.
 pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let misfit = plan.faults().into_iter().find(|fault| !fault.applies(plan.postgres));
@@ -106,8 +118,22 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let mut sql = cluster.sql()?;
     table::create().iter().try_for_each(|statement| sql.run(statement).map(drop))?;
     if let Some(keys) = plan.filling() {
-        let filled = Client::new(&shared, 0, TIMEOUT).fill(BULK_LANE, keys);
-        ensure!(filled == TransactionOutcome::Acknowledged, "the table could not be filled");
+        let mut filler = Client::new(&shared, 0, TIMEOUT);
+        let elections_before = elections(&cluster)?.len();
+        let mut filled = filler.fill(BULK_LANE, keys);
+        if filled != TransactionOutcome::Acknowledged {
+            // Only a change of leader may end it. This attempt stays in the record, and is judged.
+            wait_for("a new leader, since the table was not filled", || {
+                ensure!(elections(&cluster)?.len() > elections_before, "it was {filled:?}");
+                Ok(())
+            })?;
+            shared.wait_for_green()?;
+            filled = filler.fill(BULK_LANE, keys);
+        }
+        ensure!(
+            filled == TransactionOutcome::Acknowledged,
+            "the table could not be filled: {filled:?}"
+        );
     }
     shared.record().cache_hits_due = if plan.is_large() { LARGE_CACHE_HITS } else { 0 };
     shared.record().extra_searches_due = if plan.is_varied() { VARIED_EXTRA_SEARCHES } else { 0 };

@@ -27,9 +27,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::client::{Client, SharedRunState};
+use super::elections;
 use super::network::{DirectedLink, ProxyNetwork};
 use super::{Fault, HASTY, PATIENT, PROBE, PROBE_LANE, build_index};
-use crate::promises::history::ProcessFaultState;
+use crate::promises::history::{ProcessFaultState, Takeover};
 use crate::{Cluster, FaultShim, Process, TIMEOUT, wait_for};
 
 pub struct FaultInjector<'a> {
@@ -72,7 +73,8 @@ impl<'a> FaultInjector<'a> {
         nodes.shuffle(&mut self.rng);
         // PostgreSQL has no peer to give it back what it has lost.
         let loser = if self.is_postgres(one) { nodes[0] } else { one };
-        let losses_before = self.losses()?.len();
+        let losses_before = self.losses()?;
+        let (from, elections_before) = (self.shared.now(), elections(self.cluster)?);
         match fault {
             Fault::KillEach => all.iter().try_for_each(|name| self.kill_one(fault, name)),
             Fault::KillOne => self.kill_one(fault, one),
@@ -157,8 +159,20 @@ impl<'a> FaultInjector<'a> {
         .and_then(|()| {
             // The automatic rebuild would otherwise hide a fault that should have lost nothing.
             let losses = self.losses()?;
+            // Only the database's leader had what the surviving replica missed. Without it the index is
+            // rebuilt, and older snapshots are refused.
+            let new_losses = Vec::from_iter(losses.iter().filter(|it| !losses_before.contains(it)));
+            // Each line begins with its time.
+            if let (Fault::TwoLostDisks, &[loss]) = (fault, &new_losses[..])
+                && elections(self.cluster)?
+                    .iter()
+                    .any(|it| !elections_before.contains(it) && it < loss)
+            {
+                self.shared.record().takeovers.push(Takeover::within(self.shared.since(from)));
+                return Ok(());
+            }
             let is_expected = matches!(fault, Fault::LoseShard | Fault::LoseNodes | Fault::Restore);
-            ensure!(is_expected || losses.len() == losses_before, "an index was lost: {losses:?}");
+            ensure!(is_expected || losses == losses_before, "an index was lost: {losses:?}");
             Ok(())
         })
         .with_context(|| format!("after {fault:?}, at {}", self.shared.now()))
