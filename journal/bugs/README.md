@@ -282,7 +282,7 @@ A page without a line "Found by" is of a bug that a review, an attack on a fix o
 ## Faults of tests
 
 - [The promise checker blamed a relay that took a higher incarnation late](test-checker-blamed-a-late-incarnation.md)
-- [The promise checker expected the database's leader to last through two lost disks, and through its set-up](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
+- [The promise checker expected the database's leader to last through two lost disks](test-checker-expected-the-leader-to-last.md) **(partly fixed)**
 - [A test hung up, and still expected its statements to be answered](test-hung-up-before-its-reply.md)
 - [One test's child process held the lock of another test's log](test-child-held-a-lock.md)
 - [A property test could draw a search that took many minutes](test-drew-a-search-of-minutes.md)

@@ -118,21 +118,11 @@ pub fn run(plan: &RunPlan) -> Result<(Cluster, RunHistory)> {
     let mut sql = cluster.sql()?;
     table::create().iter().try_for_each(|statement| sql.run(statement).map(drop))?;
     if let Some(keys) = plan.filling() {
-        let mut filler = Client::new(&shared, 0, TIMEOUT);
-        let elections_before = elections(&cluster)?.len();
-        let mut filled = filler.fill(BULK_LANE, keys);
-        if filled != TransactionOutcome::Acknowledged {
-            // Only a change of leader may end it. This attempt stays in the record, and is judged.
-            wait_for("a new leader, since the table was not filled", || {
-                ensure!(elections(&cluster)?.len() > elections_before, "it was {filled:?}");
-                Ok(())
-            })?;
-            shared.wait_for_green()?;
-            filled = filler.fill(BULK_LANE, keys);
-        }
+        let filled = Client::new(&shared, 0, TIMEOUT).fill(BULK_LANE, keys);
         ensure!(
             filled == TransactionOutcome::Acknowledged,
-            "the table could not be filled: {filled:?}"
+            "the table could not be filled: it was {filled:?}, after these elections: {:?}",
+            elections(&cluster)?
         );
     }
     shared.record().cache_hits_due = if plan.is_large() { LARGE_CACHE_HITS } else { 0 };
