@@ -65,7 +65,7 @@ impl Refounding {
         let stage = MoveStage::Copying { to: id(voters), from: Some(id(voters - 1)) };
         let moves = [(ReplicaGroup::Map, ReplicaMove { stage, since: 1 })].into();
         let mut old = ClusterMap { version: 1, map_voters, moves, ..ClusterMap::default() };
-        old.begin_epoch(1);
+        old.begin_term(1);
         Refounding { old, moving_node_votes }
     }
 

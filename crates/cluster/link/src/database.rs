@@ -8,6 +8,7 @@ use snapdex_mvcc::{Generation, Position};
 use snapdex_protocol::Router;
 use snapdex_protocol::latency::{CommitLatencies, ReadLatencies};
 use snapdex_protocol::maintenance::{CleanUp, CleanupProgress};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{PinStatus, StoreReport};
 use snapdex_protocol::to_database::{
     AdvanceHorizon, DatabaseError, ExchangeBookmark, FeedBookmark, FeedReply, GetFreshSnapshot,
@@ -16,7 +17,7 @@ use snapdex_protocol::to_database::{
 };
 use snapdex_protocol::to_node::LONG_POLL;
 
-use crate::{CommitFeed, FeedTrim, Link};
+use crate::{Claimant, CommitFeed, FeedTrim, Link};
 
 /// One process of a database, leader or not. A process that is not the leader answers
 /// [`DatabaseError::NotLeading`].
@@ -107,18 +108,48 @@ pub trait Database: Send + Sync + 'static {
     async fn describe(&self) -> StoreReport;
 }
 
-/// Adds a handler for each request that nodes send to a database.
-pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
+/// A database, as far as its epoch lets it serve the nodes.
+#[derive(Clone)]
+struct Holder(Arc<dyn Database>, Claimant);
+
+impl Holder {
+    /// The epoch, if the database holds one and has begun an incarnation in it.
+    fn epoch(&self) -> Result<Epoch, DatabaseError> {
+        let has_begun = |_: &Epoch| self.0.link().is_some_and(|link| link.refusal().is_none());
+        self.1.serving_epoch().filter(has_begun).ok_or(DatabaseError::NotLeading)
+    }
+
+    /// What `call` returns, if the database holds one epoch both before and after it.
+    async fn serve<T>(
+        &self,
+        call: impl Future<Output = Result<T, DatabaseError>>,
+    ) -> Result<(Epoch, T), DatabaseError> {
+        let epoch = self.epoch()?;
+        let outcome = call.await;
+        if self.epoch()? == epoch { Ok((epoch, outcome?)) } else { Err(DatabaseError::NotLeading) }
+    }
+}
+
+/// Adds a handler for each request that nodes send to a database. Those that give out a snapshot or
+/// the feed are refused unless `claimant` holds the epoch.
+pub fn routes(router: Router, database: Arc<dyn Database>, claimant: &Claimant) -> Router {
+    let holder = Holder(database.clone(), claimant.clone());
     router
-        .request_with(&database, async |db, GetFreshSnapshot| db.fresh().await)
-        .request_with(&database, async |db, ResolveToken { token, keep_alive }| {
-            db.resolve(&token, keep_alive).await
+        .request_with(&holder, async |it, GetFreshSnapshot| it.serve(it.0.fresh()).await)
+        .request_with(&holder, async |it, ResolveToken { token, keep_alive }| {
+            Ok(it.serve(it.0.resolve(&token, keep_alive)).await?.1)
         })
-        .request_with(&database, async |db, request: PinSnapshot| db.pin(request).await)
+        .request_with(&holder, async |it, request: PinSnapshot| it.serve(it.0.pin(request)).await)
+        .request_with(&holder, async |it, request| {
+            Ok(it.serve(read_feed(&*it.0, request)).await?.1)
+        })
+        .request_with(&holder, async |it, request| {
+            Ok(it.serve(void_acknowledgements(&*it.0, request)).await?.1)
+        })
         .request_with(&database, async |db, UnpinSnapshots { tokens }| db.unpin(&tokens).await)
         .request_with(&database, async |db, ListPins| db.list_pins().await)
         .request_with(&database, async |db, ReleasePin { id }| db.release_pin(id).await)
-        .request_with(&database, async |db, lease: HorizonLease| db.renew(lease).await)
+        .request_with(&holder, async |it, lease| Ok(it.serve(it.0.renew(lease)).await?.1))
         .request_with(&database, async |db, shown: ExchangeBookmark| {
             db.exchange_bookmark(shown).await
         })
@@ -131,12 +162,10 @@ pub fn routes(router: Router, database: Arc<dyn Database>) -> Router {
         })
         .request(async |ReadLatencies| CommitLatencies::of_this_process())
         .request_with(&database, async |db, GetStoreReport| db.describe().await)
-        .request_with(&database, read_feed)
-        .request_with(&database, void_acknowledgements)
 }
 
 async fn void_acknowledgements(
-    database: Arc<dyn Database>,
+    database: &dyn Database,
     VoidAcknowledgements { shard }: VoidAcknowledgements,
 ) -> Result<ReliedOn, DatabaseError> {
     // A link that starts after this has heard nothing yet. One that runs both before and after the
@@ -150,7 +179,7 @@ async fn void_acknowledgements(
 }
 
 async fn read_feed(
-    database: Arc<dyn Database>,
+    database: &dyn Database,
     ReadFeed { after, shards }: ReadFeed,
 ) -> Result<FeedReply, DatabaseError> {
     if !database.is_leading() {

@@ -79,5 +79,6 @@ pub fn node_report(replica: Option<ReplicaReport>) -> NodeReport {
         replicas: Vec::from_iter(replica),
         unusable_shards: Vec::new(),
         map_group_nonce: None,
+        awaited_witnesses: Vec::new(),
     }
 }

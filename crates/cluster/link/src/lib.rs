@@ -19,8 +19,8 @@
 //! 4. Each [`snapdex_mvcc::FeedEvent::Horizon`] that it appends keeps every snapshot that is open
 //!    or can still be opened, and keeps no more than the previous one. It should also keep what the
 //!    [`HorizonLeases`] ask for.
-//! 5. When [`Link::foreign_history`] names a later incarnation, it ends its own, and begins one with
-//!    a higher number than that.
+//! 5. It runs a [`Claimant`]. Whenever that holds a new epoch, it begins an incarnation in that epoch.
+//!    The link of any other incarnation changes no index.
 //!
 //! When a generation can never answer again, the link has the database mark its index as stale, so
 //! that commits can go on without it, and then has the database rebuild it.
@@ -31,12 +31,13 @@ mod backfill;
 mod batcher;
 mod change_budget;
 mod chunked_records;
+mod claimant;
 mod database;
+mod divergence;
 mod feed;
 mod feed_history;
 #[cfg(test)]
 mod fixtures;
-mod foreign_history;
 mod group_commit;
 mod index;
 mod latch;
@@ -55,9 +56,10 @@ mod transaction;
 pub use backfill::BackfillSender;
 pub use batcher::{BatchInFlightGuard, Batcher};
 pub use change_budget::RewindAllowance;
+pub use claimant::{Claimant, Role, Server};
 pub use database::{Database, routes};
+pub use divergence::Divergence;
 pub use feed::{CommitFeed, CommitFeedImage, FeedTrim};
-pub use foreign_history::ForeignHistory;
 pub use index::{Index, MAX_ROW_BYTES, admit};
 pub use leases::HorizonLeases;
 pub use link::{Link, failed_build_error};

@@ -7,9 +7,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdex_mvcc::{Generation, Incarnation, Serial, ShardId, Snapshot, Writer};
 use snapdex_protocol::map::{ClusterMap, ReplicaGroup};
+use snapdex_protocol::record::Epoch;
 use snapdex_protocol::status::{NodeReport, RebuildStatus, ReplicaReport};
-use snapdex_protocol::to_node::{ChangeMap, GetNodeReport, SearchAtSnapshot};
-use snapdex_protocol::{MemberId, Network, essential};
+use snapdex_protocol::to_node::{ChangeMap, GenerationChange, GetNodeReport, SearchAtSnapshot};
+use snapdex_protocol::{MemberId, essential};
 use snapdex_schema::{Error, ErrorKind, IndexDefinition, Result};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::change_budget::{ChangeBudget, RewindAllowance};
-use crate::foreign_history::ForeignHistoryDetector;
+use crate::divergence::DivergenceDetector;
 use crate::group_commit::GroupCommit;
 use crate::loss_detection::{LossDetector, NodePoll};
 use crate::node_client::{NodeClient, PROGRESS_TIMEOUT};
@@ -25,7 +26,7 @@ use crate::rebuild_schedule::RebuildSchedule;
 use crate::replica_quota::ReplicaQuota;
 use crate::retention::FeedRetention;
 use crate::stream::ReplicationProgress;
-use crate::{Database, FeedTrim, ForeignHistory, Index, Transaction};
+use crate::{Claimant, Database, Divergence, FeedTrim, Index, Transaction};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +40,9 @@ pub struct Link(Arc<SharedLinkState>);
 
 struct SharedLinkState {
     incarnation: Incarnation,
+    /// The epoch in which the incarnation began, if the database held it when the link started.
+    epoch: Option<Epoch>,
+    claimant: Claimant,
     database: Arc<dyn Database>,
     nodes: NodeClient,
     group_commit: Arc<GroupCommit>,
@@ -50,7 +54,7 @@ struct SharedLinkState {
     indexes: Mutex<BTreeMap<Generation, Index>>,
     dropped_one: Notify,
     rebuilds: Mutex<RebuildSchedule>,
-    foreign_history: ForeignHistoryDetector,
+    divergence: DivergenceDetector,
     /// The number of the last generation handed out. It is locked while one is added, because the cluster map
     /// accepts generations only in order.
     last_generation: tokio::sync::Mutex<u64>,
@@ -62,16 +66,22 @@ impl Link {
     /// `indexes` are all the indexes in the database's committed state. Generations that earlier
     /// incarnations left half built are removed. This does not wait for the cluster, which may be
     /// down.
+    ///
+    /// Unless `claimant` holds the incarnation's epoch, the link changes nothing: see
+    /// [`Link::refusal`]. It stops by itself when that epoch is lost.
     pub fn start(
         incarnation: Incarnation,
         database: Arc<dyn Database>,
-        network: Network,
+        claimant: &Claimant,
         indexes: impl IntoIterator<Item = (Generation, Arc<IndexDefinition>)>,
     ) -> Link {
+        let held = claimant.standing().epoch();
         let link = Link(Arc::new(SharedLinkState {
             incarnation,
+            epoch: held.filter(|epoch| epoch.number == incarnation.epoch()),
+            claimant: claimant.clone(),
             database,
-            nodes: NodeClient::new(network),
+            nodes: NodeClient::new(claimant.discovery()),
             group_commit: Arc::new(GroupCommit::new()),
             change_budget: ChangeBudget::unlimited(),
             runtime: Handle::current(),
@@ -79,23 +89,36 @@ impl Link {
             indexes: Mutex::default(),
             dropped_one: Notify::new(),
             rebuilds: Mutex::default(),
-            foreign_history: ForeignHistoryDetector::new(incarnation),
+            divergence: DivergenceDetector::default(),
             last_generation: (incarnation.number() << GENERATION_BITS).into(),
         }));
         for (generation, definition) in indexes {
             link.open(generation, definition).inherit_backfill();
         }
-        let shared = link.0.clone();
-        link.spawn(async move {
-            tokio::join!(
-                shared.nodes.map.follow(&shared.nodes.network),
-                shared.maintain(),
-                shared.rebuild_stale_indexes()
-            );
-        });
         let group_commit = link.0.group_commit.clone();
         link.spawn(async move { group_commit.run().await });
+        if let Some(epoch) = link.0.epoch {
+            link.spawn(link.clone().run(epoch));
+        } else if held.is_some_and(|epoch| epoch.number < incarnation.epoch()) {
+            // The epoch has run out of numbers for incarnations.
+            claimant.outranked_by(incarnation);
+        }
         link
+    }
+
+    async fn run(self, epoch: Epoch) {
+        let mut standing = self.0.claimant.subscribe();
+        tokio::select! {
+            biased;
+            _ = standing.wait_for(|standing| standing.epoch() != Some(epoch)) => {}
+            _ = async { tokio::join!(self.0.maintain(epoch), self.0.rebuild_stale_indexes()) } => {}
+        }
+        self.stop();
+    }
+
+    /// Why this link changes no index, if the database does not hold its incarnation's epoch.
+    pub fn refusal(&self) -> Option<Error> {
+        self.0.held_epoch().err()
     }
 
     /// Ends the incarnation. Every caller that waits for a shard gets an error.
@@ -154,7 +177,7 @@ impl Link {
         definition: IndexDefinition,
         owned: Option<&[String]>,
     ) -> Result<Index> {
-        self.claim_nodes();
+        let epoch = self.0.held_epoch()?;
         let mut last = self.0.last_generation.lock().await;
         let nodes = self.0.nodes.map.get().roster.len().max(self.0.nodes.network.nodes().len());
         let mut quota = ReplicaQuota::new(nodes);
@@ -171,15 +194,24 @@ impl Link {
             }
             *last = generation.number();
             let start = self.0.database.feed().end();
-            let add = ChangeMap::Add { generation, definition: definition.clone(), start };
-            let map = self.0.nodes.change_map(&add).await?;
+            let change =
+                GenerationChange::Add { generation, definition: definition.clone(), start };
+            let map = self.0.nodes.change_map(&ChangeMap { epoch, change }).await?;
             if map.routings.contains_key(&generation) {
+                // Commits are about to rely on this map, so no voter may attest without it.
+                timeout(PROGRESS_TIMEOUT, self.0.claimant.witness(&map)).await.map_err(|_| {
+                    ErrorKind::Unavailable.because("the database cannot save the cluster's map")
+                })?;
                 return Ok(self.open(generation, Arc::new(definition)));
+            }
+            if map.record.epoch != epoch {
+                break;
             }
             if map.latest < generation {
                 return Err(ErrorKind::Unavailable.because("the cluster map refused the index"));
             }
             if !self.0.may_drop(map.latest) {
+                self.0.claim_above(incarnation_of(map.latest)).await;
                 break;
             }
             // An incarnation with our number, in a history that was abandoned, got this far.
@@ -188,10 +220,10 @@ impl Link {
         drop(last);
         // This incarnation is about to end, and a retry should meet the next one.
         let _ = timeout(PROGRESS_TIMEOUT, self.0.stopped.cancelled()).await;
-        Err(ErrorKind::Unavailable.because(
-            "the search cluster has heard from a later incarnation of the database; try again, \
-             unless this server is a copy and the cluster belongs to its original",
-        ))
+        Err(self.refusal().unwrap_or_else(|| {
+            ErrorKind::Unavailable
+                .because("the search cluster has heard from a later incarnation; try again")
+        }))
     }
 
     /// Whether this incarnation has handed out its last generation, so that only the next can build.
@@ -226,42 +258,41 @@ impl Link {
     }
 
     /// Takes a first look at the nodes, for at most a few seconds. A database that may have been
-    /// restored can do this before it accepts sessions, which a new incarnation would end.
-    pub async fn survey(&self) -> Option<ForeignHistory> {
-        let SharedLinkState { foreign_history, nodes, database, .. } = &*self.0;
-        foreign_history.survey(nodes, |replica| self.0.wants(replica)).await;
-        foreign_history.confirmed(nodes, database.feed()).await
+    /// restored can do this before it accepts sessions.
+    pub async fn survey(&self) -> Option<Divergence> {
+        let SharedLinkState { epoch, divergence, nodes, database, .. } = &*self.0;
+        (*epoch)?;
+        divergence.survey(nodes, |replica| self.0.wants(replica)).await;
+        divergence.confirmed(nodes, &**database).await
     }
 
-    /// Waits until the nodes know a history that the database lacks, although this incarnation is
-    /// their database. It never returns on a deposed leader.
-    pub async fn foreign_history(&self) -> ForeignHistory {
-        let SharedLinkState { foreign_history, nodes, database, .. } = &*self.0;
+    /// Waits until the nodes have read a feed that the database lacks. It never returns on a deposed
+    /// leader, or without the epoch.
+    pub async fn divergence(&self) -> Divergence {
+        let SharedLinkState { divergence, nodes, database, .. } = &*self.0;
         loop {
             sleep(HISTORY_CHECK_INTERVAL).await;
-            if let Some(found) = foreign_history.confirmed(nodes, database.feed()).await {
+            if self.refusal().is_none()
+                && let Some(found) = divergence.confirmed(nodes, &**database).await
+            {
                 return found;
             }
         }
     }
 
     fn open(&self, generation: Generation, definition: Arc<IndexDefinition>) -> Index {
-        self.claim_nodes();
         let index = Index::new(generation, definition);
         self.0.indexes.lock().insert(generation, index.clone());
         for stream in index.streams() {
-            if self.0.stopped.is_cancelled() {
+            if self.0.stopped.is_cancelled() || self.0.epoch.is_none() {
                 stream.close_fenced();
+                continue;
             }
             let shared = self.0.clone();
             let stream = stream.clone();
             self.spawn(async move { stream.run(shared.incarnation, &shared.nodes).await });
         }
         index
-    }
-
-    fn claim_nodes(&self) {
-        self.0.nodes.network.cluster().identity.claim_nodes();
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -271,6 +302,22 @@ impl Link {
 }
 
 impl SharedLinkState {
+    fn held_epoch(&self) -> Result<Epoch> {
+        self.epoch.filter(|_| self.epoch == self.claimant.standing().epoch()).ok_or_else(|| {
+            let begins = || "the database is beginning a new epoch; try again".into();
+            ErrorKind::Unavailable.because(self.claimant.advice().unwrap_or_else(begins))
+        })
+    }
+
+    /// Has the database claim an epoch above `later`, which the nodes have heard from. That is from a
+    /// history that the database lacks, unless this is a deposed leader.
+    async fn claim_above(&self, later: Incarnation) {
+        let confirming = timeout(MAINTENANCE_INTERVAL, self.database.confirm_leadership());
+        if matches!(confirming.await, Ok(Ok(()))) && self.held_epoch().is_ok() {
+            self.claimant.outranked_by(later);
+        }
+    }
+
     /// Whether the generation belongs to this incarnation or an earlier one. We must not drop a
     /// later incarnation's generations, because we may have been deposed without knowing it.
     fn may_drop(&self, generation: Generation) -> bool {
@@ -283,7 +330,7 @@ impl SharedLinkState {
 
     /// Gives up lost generations, and removes unwanted ones from the cluster map and unneeded
     /// records from the feed.
-    async fn maintain(&self) {
+    async fn maintain(&self, epoch: Epoch) {
         let mut retention = FeedRetention::default();
         let mut losses = LossDetector::default();
         let mut trimmed = FeedTrim::default();
@@ -298,16 +345,21 @@ impl SharedLinkState {
                 .await;
 
             self.change_budget.follow_nodes(reports.values().map(|it| it.change_memory_bytes));
-            self.give_up_lost_generations(&indexes, &reports, &mut losses).await;
+            // A follower's disk may be from an abandoned history, and is not in the way.
+            let replicas = reports.values().flat_map(|report| &report.replicas);
+            let leaders = replicas.filter(|replica| replica.group.leading && self.wants(replica));
+            let heard = leaders.map(|leader| leader.stream.incarnation).max();
+            if let Some(later) = heard.filter(|&heard| heard > self.incarnation) {
+                self.claim_above(later).await;
+            }
+            self.give_up_lost_generations(epoch, &indexes, &reports, &mut losses).await;
 
             // This lock ensures that no generation is being added to the map while we decide.
             let not_adding = self.last_generation.lock().await;
             let (map, is_confirmed) = self.nodes.map.get_with_confirmation();
             let (map, unwanted) = self.split_map(map);
             self.record_replication(&map, &NodePoll::new(self.incarnation, &map, &reports));
-            // A follower's disk may be from an abandoned history, and is not in the way.
-            self.foreign_history.note_streams(&reports, |it| it.group.leading && self.wants(it));
-            self.foreign_history.note_readers(&reports, |it| self.wants(it));
+            self.divergence.note_readers(&reports, |it| self.wants(it));
             retention.update(&map, reports);
             // An old copy of the map, or one of another history, may lack a generation that does
             // need the feed.
@@ -322,7 +374,8 @@ impl SharedLinkState {
                 trimmed = unneeded;
             }
             if !unwanted.is_empty() {
-                let _ = self.nodes.change_map(&ChangeMap::Drop(unwanted)).await;
+                let change = GenerationChange::Drop(unwanted);
+                let _ = self.nodes.change_map(&ChangeMap { epoch, change }).await;
             }
         }
     }
@@ -330,6 +383,7 @@ impl SharedLinkState {
     /// Has the database mark as stale those of `indexes` that can never answer again.
     async fn give_up_lost_generations(
         &self,
+        epoch: Epoch,
         indexes: &[Index],
         reports: &HashMap<MemberId, NodeReport>,
         losses: &mut LossDetector,
@@ -342,8 +396,9 @@ impl SharedLinkState {
         // the answer of an only voter that is outnumbered, and then so must we. And a deposed leader
         // may only have missed a drop, so leadership is confirmed afterwards.
         if indexes.iter().any(|index| poll.may_lack(index.generation())) {
-            let change = ChangeMap::Drop(Vec::new());
+            let change = ChangeMap { epoch, change: GenerationChange::Drop(Vec::new()) };
             if let Ok(Ok(map)) = timeout(MAINTENANCE_INTERVAL, self.nodes.change_map(&change)).await
+                && map.record.epoch == epoch
                 && !self.nodes.map.get().conflicts_with(&map)
                 && let Ok(Ok(())) =
                     timeout(MAINTENANCE_INTERVAL, self.database.confirm_leadership()).await
@@ -352,6 +407,10 @@ impl SharedLinkState {
                 let missing = generations.filter(|it| !map.routings.contains_key(it));
                 lost.extend(missing.map(|it| (it, "the cluster map does not have it".into())));
             }
+        }
+        // A server that has been deposed must go on refusing writes, and not give up its indexes.
+        if self.nodes.map.get().record.epoch != epoch {
+            return;
         }
         for (generation, reason) in lost {
             let Some(index) = self.indexes.lock().get(&generation).cloned() else { continue };

@@ -9,6 +9,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdex_mvcc::Generation;
+use snapdex_protocol::discovery::NodeDiscovery;
 use snapdex_protocol::map::{ClusterMap, IndexRouting, ReplicaGroup};
 use snapdex_protocol::to_node::{ChangeMap, NotLeader, Ping, SearchAtSnapshot};
 use snapdex_protocol::{CachedMap, Channel, LeaderLookup, Member, MemberId, Network, Request};
@@ -28,6 +29,7 @@ pub struct NodeClient {
     /// The same peers, on the channel for searches.
     searches: Network,
     pub map: CachedMap,
+    map_leader: LeaderClient,
     next_coordinator: AtomicUsize,
 }
 
@@ -38,11 +40,12 @@ pub struct LeaderClient {
 }
 
 impl NodeClient {
-    pub fn new(network: Network) -> Self {
+    pub fn new(NodeDiscovery { network, map, .. }: &NodeDiscovery) -> Self {
         NodeClient {
             searches: network.on(Channel::Search),
-            network,
-            map: CachedMap::default(),
+            network: network.clone(),
+            map: map.clone(),
+            map_leader: LeaderClient::of(ReplicaGroup::Map),
             next_coordinator: AtomicUsize::new(0),
         }
     }
@@ -58,11 +61,18 @@ impl NodeClient {
         }
     }
 
+    /// Repeats `request` until the leader of the cluster map answers it, however long that takes.
+    pub async fn call_map<R, T>(&self, request: &R) -> T
+    where
+        R: Request<Reply = Result<T, NotLeader>>,
+    {
+        self.map_leader.call(self, request).await
+    }
+
     /// Asks the leader of the cluster map to make a change. Returns a map that includes the change.
     pub async fn change_map(&self, change: &ChangeMap) -> Result<Arc<ClusterMap>> {
-        let leader = LeaderClient::of(ReplicaGroup::Map);
         let held = self.map.get().id();
-        let map = timeout(PROGRESS_TIMEOUT, leader.call(self, change)).await.map_err(|_| {
+        let map = timeout(PROGRESS_TIMEOUT, self.call_map(change)).await.map_err(|_| {
             ErrorKind::Unavailable.because(
                 "the search cluster's map has no leader; run `snapdex status` to see which nodes \
                  are down",

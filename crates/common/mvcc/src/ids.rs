@@ -75,8 +75,8 @@ macro_rules! number_with_nonce {
 }
 
 number_with_nonce! {
-    /// One run of the database, between two restarts or changes of leader: an epoch. The first has
-    /// the number 1.
+    /// One run of the database, between two restarts or changes of leader. The upper bits of its
+    /// number are the epoch in which it began, so incarnations are ordered by epoch first.
     Incarnation
 }
 
@@ -101,6 +101,19 @@ number_with_nonce! {
 }
 
 impl Incarnation {
+    /// Each epoch has room for this many bits of incarnations.
+    const COUNTER_BITS: u32 = 20;
+
+    /// What comes just before the first incarnation of the epoch with this number.
+    pub const fn before_epoch(epoch: u64) -> Incarnation {
+        Incarnation::new(epoch << Self::COUNTER_BITS, 0)
+    }
+
+    /// The number of the epoch in which it began.
+    pub const fn epoch(self) -> u64 {
+        self.number() >> Self::COUNTER_BITS
+    }
+
     /// An incarnation that comes after this one and after every other with the same number.
     pub fn next(self, nonce: u64) -> Incarnation {
         Incarnation::new(self.number().saturating_add(1), nonce)

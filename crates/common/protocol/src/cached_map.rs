@@ -226,12 +226,12 @@ async fn next_offer(network: &Network, node: MemberId, watch: &WatchMap) -> MapO
 mod tests {
     use super::*;
 
-    /// A map with one version in each of these epochs.
+    /// A map with one version in each of these terms.
     fn map(bootstrap_id: u32, nonces: impl IntoIterator<Item = u64>) -> Arc<ClusterMap> {
         let mut map = ClusterMap { bootstrap_id, ..ClusterMap::default() };
         for nonce in nonces {
             map.version += 1;
-            map.begin_epoch(nonce);
+            map.begin_term(nonce);
         }
         Arc::new(map)
     }

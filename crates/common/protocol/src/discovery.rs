@@ -5,8 +5,8 @@
 //! other, and a process with an empty folder has no copy to start from. So each member also
 //! announces its address regularly to all the members that it knows, and any process describes the
 //! cluster on request. Two nodes that have both moved know only each other's old addresses, so the
-//! stores pass on what they have heard, until the roster has it. The stores are in no roster, so every
-//! member passes on the addresses of those that have moved.
+//! stores pass on what they have heard, until the roster has it. The stores' own addresses are in the
+//! map's [record](crate::record), and are taken from nowhere else.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,57 +14,41 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::identity::moves::{ExchangeMoves, StoreMoves};
-use crate::map::{ClusterMap, MapId, NodeInfo};
-use crate::store_addresses::StoreAddresses;
-use crate::transport::move_check::look_for_predecessors;
-use crate::transport::twins::Identify;
+use crate::map::{ClusterMap, NodeInfo};
 use crate::{
-    CachedMap, Cluster, ClusterId, ClusterIdentity, Member, MemberId, Message, Network, Router,
-    essential, requests, state_file,
+    CachedMap, Cluster, ClusterId, Member, MemberId, Message, Network, Router, essential, requests,
+    state_file,
 };
 
 const FILE: &str = "known-map";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Announcements are this far apart, and further in a large cluster.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 const INTERVAL_PER_PEER: Duration = Duration::from_millis(25);
-/// A store announces itself sooner for this long after it has an id. Its peers notice that it has
-/// moved with an empty folder only if they have heard from it before.
-const EAGER_PERIOD: Duration = Duration::from_secs(2);
-const EAGER_INTERVAL_PER_PEER: Duration = Duration::from_millis(8);
 
 /// Asks any member what it knows of the cluster.
 #[derive(Serialize, Deserialize)]
 pub struct DescribeCluster;
 
-/// Asks any member which map it goes by.
-#[derive(Serialize, Deserialize)]
-pub struct GetMapId;
-
 /// Asks any member for the map that it goes by.
 #[derive(Serialize, Deserialize)]
 pub struct GetMapCopy;
 
-/// Asks any member which address this store has last announced. A node that knows of twins does not
-/// say, since the live store might then give way to a backup.
+/// Offers any member a map, and waits briefly until it has saved that or a later one.
 #[derive(Serialize, Deserialize)]
-pub struct LocateStore(pub MemberId);
+pub struct SaveMap(pub Arc<ClusterMap>);
 
 requests! {
     DescribeCluster = 30 => ClusterDescription;
-    GetMapId = 36 => MapId;
     GetMapCopy = 48 => Arc<ClusterMap>;
-    LocateStore = 49 => Option<String>;
+    SaveMap = 49 => bool;
 }
 
 /// What a member knows of the cluster.
@@ -80,40 +64,23 @@ pub struct ClusterDescription {
     pub newcomer: Option<NodeInfo>,
     /// If it has a map, the nodes that have been taken off the roster.
     pub removed: Option<Vec<MemberId>>,
-    /// The stores that it reaches and that have moved, at the addresses that they announce.
-    pub moved_stores: Vec<Member>,
-    /// Which member it is.
-    pub member: Option<MemberId>,
-    /// The addresses through which it has joined. A member that was told where the stores are has none.
-    pub seeds: Vec<String>,
 }
 
 /// Asks whatever member is at `address`, even one with another cluster id.
 pub async fn describe_at(cluster: &Cluster, address: &str) -> io::Result<ClusterDescription> {
-    let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
-    timeout(DESCRIPTION_TIMEOUT, Network::call_at(&client, address, &DescribeCluster)).await?
+    Network::call_as_client(cluster, address, None, &DescribeCluster).await
 }
 
 #[derive(Serialize, Deserialize)]
 struct AddressAnnouncement {
-    member: Member,
-    has_moved: bool,
-    /// From a store, the nodes that have announced another address than the roster has.
-    moved_nodes: Vec<Member>,
-    /// As in [`ClusterDescription`]. The addresses that the sender was configured with are left out,
-    /// since they may be tunnels that are meant for it alone.
-    moved_stores: Vec<Member>,
-    moves: Option<ExchangeMoves>,
+    /// Nodes, each with whether it is known to have moved. A node announces itself. A store passes
+    /// on those that have announced another address than the roster has.
+    nodes: Vec<(Member, bool)>,
+    is_from_store: bool,
 }
 
 impl Message for AddressAnnouncement {
     const METHOD: u16 = 31;
-}
-
-/// What a store has last announced.
-struct AnnouncedStore {
-    member: Member,
-    has_moved: bool,
 }
 
 /// This process's knowledge of the cluster's members. Clones share it.
@@ -129,12 +96,8 @@ pub struct NodeDiscovery {
     path: PathBuf,
     /// The last address that each node of the roster has announced, if that is not the roster's.
     moved_nodes: Arc<Mutex<BTreeMap<MemberId, Member>>>,
-    announced_stores: Arc<Mutex<BTreeMap<MemberId, AnnouncedStore>>>,
-    store_addresses: StoreAddresses,
     /// It runs from the start, because nothing reaches a peer until the cluster's id is known.
     _identity_task: Arc<AbortOnDropHandle<()>>,
-    /// It runs from the start too, because nothing reaches a store until its twin is seen to be gone.
-    _twins_task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl NodeDiscovery {
@@ -143,27 +106,17 @@ impl NodeDiscovery {
         let (map, saved): (CachedMap, CachedMap) = Default::default();
         let known = Arc::new(NodeDiscovery::known_map(dir));
         update_peers(&network, &ClusterMap::default(), &known);
-        let store_addresses = StoreAddresses::open(dir, &network.cluster().stores);
-        let twins = network.twins.clone();
-        store_addresses.moves().iter().for_each(|store| twins.note(store));
-        let cluster = network.cluster().clone();
-        let looking =
-            async move { tokio::join!(twins.keep_looking(), look_for_predecessors(&cluster)) };
-        let _twins_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(looking))));
         map.offer_hint(known.clone());
         saved.offer_hint(known);
-        let keeping = network.cluster().identity.clone().keep(network.clone(), map.clone());
+        let keeping = network.cluster().identity.clone().keep(network.clone());
         let _identity_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(essential(keeping))));
         NodeDiscovery {
-            store_addresses,
             network,
             map,
             saved,
             path: dir.join(FILE),
             moved_nodes: Arc::default(),
-            announced_stores: Arc::default(),
             _identity_task,
-            _twins_task,
         }
     }
 
@@ -183,17 +136,9 @@ impl NodeDiscovery {
             .request(move |DescribeCluster| {
                 std::future::ready(discovery.describe_cluster(node.as_ref()))
             })
-            .request_with(&self.map, async |map, GetMapId| map.get().id())
             .request_with(&self.map, async |map, GetMapCopy| map.get())
-            .allow_by_address::<Identify>()
-            .request_with(&self.network, async |network, Identify| {
-                network.cluster().identity.whereabouts()
-            })
-            .request_with(self, async |discovery, LocateStore(store)| {
-                let stores = discovery.announced_stores.lock();
-                let store =
-                    stores.get(&store).filter(|_| discovery.network.twin_stores().is_none());
-                store.map(|store| store.member.address.clone())
+            .request_with(self, async |discovery, SaveMap(map)| {
+                timeout(SAVE_TIMEOUT, discovery.save(map)).await.is_ok()
             })
             .message(move |announcement| listener.hear(announcement))
     }
@@ -205,127 +150,50 @@ impl NodeDiscovery {
             self.map.follow(&self.network),
             self.keep_peers_updated(),
             self.keep_saving(),
-            self.store_addresses.keep_saving(),
-            self.find_moved_stores(),
-            self.find_witnesses(),
             self.announce(&me)
         );
     }
 
-    /// A node hears no announcement until it has an id, for which it must reach most of the stores.
-    /// Meanwhile it asks those that it does reach where the others are.
-    async fn find_moved_stores(&self) {
-        let cluster = self.network.cluster();
-        while cluster.identity.id().is_none() {
-            sleep(RETRY_PAUSE).await;
-            let Some(id) = cluster.identity.likely_id(&self.network, &self.map) else { continue };
-            let calls = cluster.stores.iter().map(|store| describe_at(cluster, &store.address));
-            for description in join_all(calls).await.into_iter().flatten() {
-                if description.id == Some(id) {
-                    self.learn_stores(&description.moved_stores);
-                }
-            }
-        }
-    }
-
-    /// Nor does a store at an address that it has left, until it has met most of the others. It looks for
-    /// them where the record of moves has them.
-    async fn find_witnesses(&self) {
-        let Some(moves) = self.network.cluster().identity.moves() else { return };
-        let mut next_warning = Instant::now() + WARNING_INTERVAL;
-        while moves.is_at_left_address() {
-            self.present_stores().iter().for_each(|store| self.network.learn(store));
-            if Instant::now() >= next_warning {
-                tracing::warn!(
-                    "this store has once left this address, so it waits for a majority of the other \
-                     stores. To go on without them, start it at the address that it last had"
-                );
-                next_warning += WARNING_INTERVAL;
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
-    fn learn_stores(&self, stores: &[Member]) {
-        for configured in &self.network.cluster().stores {
-            for store in stores.iter().filter(|store| store.name == configured.name) {
-                self.store_addresses.note_move(configured, &store.address);
-                self.network.learn(store);
-            }
-        }
-    }
-
-    /// Whether most of the stores have announced themselves since this process started.
-    pub fn has_heard_most_stores(&self) -> bool {
-        2 * self.announced_stores.lock().len() > self.network.cluster().stores.len()
-    }
-
-    fn moved_stores(&self) -> Vec<Member> {
-        let stores = self.announced_stores.lock();
-        let moved = stores.values().filter(|store| store.has_moved).map(|store| &store.member);
-        moved.filter(|store| !self.network.is_down(store.id())).cloned().collect()
+    /// Takes `map` as a hint, and waits until it or a later one is on this member's disk.
+    pub async fn save(&self, map: Arc<ClusterMap>) {
+        let id = map.id();
+        self.map.offer_hint(map);
+        self.saved.wait_for(|saved, _| saved.descends_from(id)).await;
     }
 
     async fn announce(&self, member: &Member) {
-        let mut has_id_since = None;
+        let is_from_store = self.network.cluster().identity.is_store();
         loop {
+            // The cluster's id, or what answers at a store's address, may have changed.
+            self.network.learn_stores();
             let map = self.map.get();
             let cluster = self.cluster();
+            self.moved_nodes.lock().retain(|_, node| is_listed_elsewhere(&map, node));
             let has_moved = cluster.identity.has_changed_address()
                 || map.moved.contains(&member.id())
                 || is_listed_elsewhere(&map, member);
-            self.moved_nodes.lock().retain(|_, node| is_listed_elsewhere(&map, node));
-            let is_store = cluster.stores.contains(member);
-            let moved_nodes =
-                self.moved_nodes.lock().values().filter(|_| is_store).cloned().collect();
-            let moved_stores = self.moved_stores();
-            let announcement = AddressAnnouncement {
-                member: member.clone(),
-                has_moved,
-                moved_nodes,
-                moved_stores,
-                moves: cluster.identity.moves().map(StoreMoves::offer),
+            let nodes = match is_from_store {
+                true => self.moved_nodes.lock().values().map(|it| (it.clone(), true)).collect(),
+                false => vec![(member.clone(), has_moved)],
             };
+            let announcement = AddressAnnouncement { nodes, is_from_store };
             for peer in cluster.members().filter_map(|peer| self.network.peer(peer.id())) {
                 peer.send(&announcement);
             }
-            has_id_since = has_id_since.or(cluster.identity.id().map(|_| Instant::now()));
-            let is_eager = is_store && has_id_since.is_none_or(|at| at.elapsed() < EAGER_PERIOD);
-            let pause = match is_eager {
-                true => EAGER_INTERVAL_PER_PEER * cluster.members().count() as u32,
-                false => ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32,
-            };
-            sleep(pause).await;
+            sleep(ANNOUNCEMENT_INTERVAL + INTERVAL_PER_PEER * cluster.nodes.len() as u32).await;
         }
     }
 
-    fn hear(&self, announcement: AddressAnnouncement) {
-        let AddressAnnouncement { member, has_moved, moved_nodes, moved_stores, moves } =
-            announcement;
-        if let Some((ours, theirs)) = self.network.cluster().identity.moves().zip(moves) {
-            ours.hear(&theirs);
-        }
-        // A member with an empty folder cannot know that it has moved.
-        let store = self.network.cluster().stores.iter().find(|store| store.name == member.name);
-        let is_moved_store =
-            store.is_some_and(|store| self.store_addresses.has_moved(store, &member.address));
-        let is_elsewhere = is_listed_elsewhere(&self.map.get(), &member);
-        learn(&self.network, &member, has_moved || is_elsewhere || is_moved_store);
-        moved_nodes.iter().for_each(|node| self.network.learn(node));
-        self.learn_stores(&moved_stores);
-        if let Some(configured) = store {
-            let has_moved = has_moved || is_moved_store;
-            if has_moved {
-                self.store_addresses.note_move(configured, &member.address);
+    fn hear(&self, AddressAnnouncement { nodes, is_from_store }: AddressAnnouncement) {
+        for (node, has_moved) in nodes {
+            // A node with an empty folder cannot know that it has moved.
+            let is_elsewhere = is_listed_elsewhere(&self.map.get(), &node);
+            learn(&self.network, &node, has_moved || is_elsewhere);
+            match (is_from_store, is_elsewhere) {
+                (true, _) => {}
+                (false, true) => _ = self.moved_nodes.lock().insert(node.id(), node),
+                (false, false) => _ = self.moved_nodes.lock().remove(&node.id()),
             }
-            let store = AnnouncedStore { member: member.clone(), has_moved };
-            self.announced_stores.lock().insert(member.id(), store);
-        }
-        let mut moved = self.moved_nodes.lock();
-        if is_elsewhere {
-            moved.insert(member.id(), member);
-        } else {
-            moved.remove(&member.id());
         }
     }
 
@@ -334,20 +202,7 @@ impl NodeDiscovery {
     pub fn cluster(&self) -> Cluster {
         let roster = self.map.get().nodes();
         let nodes = if roster.is_empty() { self.network.nodes() } else { roster };
-        Cluster { nodes, ..self.network.cluster().clone() }
-    }
-
-    /// The stores, at the addresses where they are now, as far as this member knows.
-    pub fn present_stores(&self) -> Vec<Member> {
-        let Cluster { identity, stores, .. } = self.network.cluster();
-        let mut stores = stores.clone();
-        for store in &mut stores {
-            self.network.update_address(store);
-            if let Some(later) = identity.moves().and_then(|moves| moves.later_address(store)) {
-                store.address = later;
-            }
-        }
-        stores
+        Cluster { nodes, stores: self.network.stores(), ..self.network.cluster().clone() }
     }
 
     fn describe_cluster(&self, node: Option<&NodeInfo>) -> ClusterDescription {
@@ -356,21 +211,8 @@ impl NodeDiscovery {
         let removed = map.moved.iter().copied().filter(|node| !map.roster.contains_key(node));
         let removed = (!map.is_placeholder()).then(|| removed.collect());
         let Cluster { identity, nodes, mut stores, .. } = self.cluster();
-        // A node that joins cannot hear from a store that has moved, until it has reached most stores.
         stores.iter_mut().for_each(|store| self.network.update_address(store));
-        let moved_stores = self.moved_stores();
-        let member = identity.whereabouts().map(|(member, _)| member);
-        let seeds = identity.seeds().to_vec();
-        ClusterDescription {
-            id: identity.id(),
-            nodes,
-            stores,
-            newcomer,
-            removed,
-            moved_stores,
-            member,
-            seeds,
-        }
+        ClusterDescription { id: identity.id(), nodes, stores, newcomer, removed }
     }
 
     async fn keep_peers_updated(&self) {
@@ -415,6 +257,8 @@ fn update_peers(network: &Network, last: &ClusterMap, map: &ClusterMap) {
     for (node, entry) in &map.roster {
         learn(network, &entry.info.member, map.moved.contains(node));
     }
+    network.cluster().identity.follow(&map.record);
+    network.learn_stores();
 }
 
 fn is_listed_elsewhere(map: &ClusterMap, member: &Member) -> bool {

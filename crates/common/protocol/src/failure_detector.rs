@@ -166,12 +166,12 @@ impl FailureDetector {
     /// Probes the other members and tells `process` the results. It never returns.
     pub async fn run(self, process: impl MonitoredProcess) {
         let SharedDetectorState { me, discovery, state } = &*self.0;
-        let stores: Vec<_> = discovery.network.cluster().stores.iter().map(|s| s.id()).collect();
-        let is_store = stores.contains(me);
+        let is_store = discovery.network.cluster().identity.is_store();
         let mut probes = JoinSet::new();
         loop {
             while probes.try_join_next().is_some() {}
             let map = discovery.map.get();
+            let stores: Vec<_> = discovery.network.stores().iter().map(|it| it.id()).collect();
             let others =
                 discovery.cluster().members().map(|member| member.id()).collect::<Vec<_>>();
             let others = others.into_iter().filter(|id| id != me);

@@ -18,6 +18,8 @@ pub struct ClusterStatus {
     pub problems: Vec<ClusterProblem>,
     /// The feed's position, if the database has a leader.
     pub position: Option<Position>,
+    /// Which database the cluster follows.
+    pub database: DatabaseStatus,
     /// The database's replicas.
     pub stores: Vec<MemberStatus>,
     /// The search nodes. Those with a `group` replicate the map.
@@ -71,6 +73,19 @@ pub enum ProblemKind {
     History,
     /// PostgreSQL's relay cannot check which indexes are exact, so it allows no search.
     Catalogue,
+    /// No server holds the epoch, the map waits for a witness, or a standby could not take over.
+    Epoch,
+}
+
+/// Which database the cluster follows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    /// The current epoch's number, or 0 before the first is granted.
+    pub epoch: u64,
+    /// The addresses of the server that it was granted to.
+    pub holder: Vec<String>,
+    /// The addresses of the standbys that get the next epoch if they are promoted.
+    pub standbys: Vec<String>,
 }
 
 /// The health of the cluster or of a shard.
@@ -239,6 +254,8 @@ pub struct NodeReport {
     pub unusable_shards: Vec<ShardId>,
     /// The nonce of the group that `map` is about.
     pub map_group_nonce: Option<u32>,
+    /// The addresses of the servers that it must hear from before its map can go on.
+    pub awaited_witnesses: Vec<String>,
 }
 
 /// A store's report about itself.
@@ -260,6 +277,8 @@ pub struct StoreReport {
     pub lock_waits: u64,
     /// Whether searches must wait until it can read its catalogue.
     pub awaits_catalogue: bool,
+    /// What else an operator should know, such as a standby that could not take over.
+    pub warnings: Vec<String>,
 }
 
 /// The automatic rebuild of a stale index.

@@ -12,6 +12,7 @@ use snapdex_mvcc::{
 };
 use snapdex_schema::{Error, ErrorKind, Result};
 
+use crate::record::Epoch;
 pub use crate::search_snapshot::{IndexCatalogueEntry, NO_GENERATION, SearchSnapshot};
 use crate::status::{CleanupStatus, PinStatus, StoreReport};
 use crate::{ClusterId, MemberId, requests};
@@ -20,9 +21,9 @@ use crate::{ClusterId, MemberId, requests};
 pub const LEASE: Duration = Duration::from_secs(5);
 
 requests! {
-    GetFreshSnapshot = 1 => Result<SearchSnapshot, DatabaseError>;
+    GetFreshSnapshot = 1 => Result<(Epoch, SearchSnapshot), DatabaseError>;
     ResolveToken = 2 => Result<SearchSnapshot, DatabaseError>;
-    PinSnapshot = 3 => Result<String, DatabaseError>;
+    PinSnapshot = 3 => Result<(Epoch, String), DatabaseError>;
     UnpinSnapshots = 4 => Result<(), DatabaseError>;
     ReadFeed = 5 => Result<FeedReply, DatabaseError>;
     GetStoreReport = 6 => StoreReport;
@@ -35,7 +36,8 @@ requests! {
     ReleasePin = 14 => Result<(), DatabaseError>;
 }
 
-/// Asks for a snapshot that includes every commit that any client could have seen before now.
+/// Asks for a snapshot that includes every commit that any client could have seen before now. The
+/// reply is that only if its epoch is still the current one, which the caller must ask the map.
 #[derive(Serialize, Deserialize)]
 pub struct GetFreshSnapshot;
 
@@ -61,7 +63,7 @@ pub struct ResolveToken {
     pub keep_alive: Option<Duration>,
 }
 
-/// Pins a fresh snapshot. The reply is its token.
+/// Pins a fresh snapshot. The reply is its token, with the epoch that the caller must confirm.
 #[derive(Serialize, Deserialize)]
 pub struct PinSnapshot {
     /// The index that the token names.
@@ -179,7 +181,7 @@ pub struct ReleasePin {
 /// Why the database did not carry out a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DatabaseError {
-    /// This store is not the leader. Try another.
+    /// This store is not the leader, or does not hold the epoch. Try another.
     NotLeading,
     /// A final error, to be passed on to the client.
     Failed(Error),

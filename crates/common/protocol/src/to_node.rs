@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdex_mvcc::{FeedCursor, Generation, IncarnationNonce, ShardId, Snapshot};
+use snapdex_mvcc::{FeedCursor, Generation, ShardId, Snapshot};
 use snapdex_schema::{IndexDefinition, Result};
 
 use crate::map::{ClusterMap, MapId};
+use crate::record::Epoch;
 pub use crate::status::AppliedSerial;
 use crate::status::NodeReport;
 use crate::{MAX_SEARCH_SCALAR_BYTES, MemberId, Message, requests};
@@ -23,7 +24,6 @@ requests! {
     GetNodeReport = 23 => NodeReport;
     SearchAtSnapshot = 24 => Result<String>, MAX_SEARCH_SCALAR_BYTES;
     Ping = 39 => ();
-    IdentifyDatabase = 53 => Option<IncarnationNonce>;
 }
 
 /// Puts a batch in a shard's log. The reply comes once a majority has it on disk.
@@ -75,9 +75,18 @@ pub struct NotLeader {
     pub hint: Option<MemberId>,
 }
 
-/// Changes the map. The reply is a map from after the change was tried.
+/// Changes the map's generations. The reply is a map from after the change was tried.
 #[derive(Serialize, Deserialize)]
-pub enum ChangeMap {
+pub struct ChangeMap {
+    /// Nothing changes unless this is the current epoch.
+    pub epoch: Epoch,
+    /// The change.
+    pub change: GenerationChange,
+}
+
+/// What a [`ChangeMap`] does.
+#[derive(Serialize, Deserialize)]
+pub enum GenerationChange {
     /// Places a new generation on the nodes, unless a later one has been added.
     Add {
         /// The generation.
@@ -138,11 +147,6 @@ pub struct SearchAtSnapshot {
     /// The snapshot, which stays open until the reply has come.
     pub snapshot: Snapshot,
 }
-
-/// Asks a node which incarnation is its database. The node gets a fresh snapshot, and replies with
-/// its nonce. That incarnation was therefore the leader at some time after the request.
-#[derive(Serialize, Deserialize)]
-pub struct IdentifyDatabase;
 
 /// Checks that a node is alive, to distinguish a long request from a paused or partitioned node.
 #[derive(Serialize, Deserialize)]

@@ -1,21 +1,21 @@
 //! Telling whether two maps have the same past.
 //!
 //! A version is a counter, and goes back when the map's voters are emptied or restored. So each
-//! leader of the map's group begins an *epoch* with a random number, and a map lists its epochs.
+//! leader of the map's group begins a *term* with a random number, and a map lists its terms.
 //! Voters that have gone back must elect a leader before they can change the map, so two different
-//! maps never have both the same version and the same epoch.
+//! maps never have both the same version and the same term.
 
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, ReplicaGroup};
 use crate::Membership;
 
-/// A map lists this many epochs. It cannot be compared with a map from before them.
-const KEPT_EPOCHS: usize = 64;
+/// A map lists this many terms. It cannot be compared with a map from before them.
+const KEPT_TERMS: usize = 64;
 
 /// The versions of the map that one leader made in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch {
+pub struct MapTerm {
     first_version: u64,
     nonce: u64,
 }
@@ -28,6 +28,13 @@ pub struct MapId {
     nonce: Option<u64>,
 }
 
+impl MapId {
+    /// The map's version.
+    pub fn version(self) -> u64 {
+        self.version
+    }
+}
+
 impl ClusterMap {
     /// This map's id.
     pub fn id(&self) -> MapId {
@@ -35,17 +42,18 @@ impl ClusterMap {
         MapId { bootstrap_id: self.bootstrap_id, version: self.version, nonce }
     }
 
-    /// Makes this version the first of a new epoch.
-    pub fn begin_epoch(&mut self, nonce: u64) {
-        self.epochs.push(Epoch { first_version: self.version, nonce });
-        self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
+    /// Makes this version the first of a new term.
+    pub fn begin_term(&mut self, nonce: u64) {
+        self.terms.push(MapTerm { first_version: self.version, nonce });
+        self.terms.drain(..self.terms.len().saturating_sub(KEPT_TERMS));
     }
 
-    /// The next version of this map, in a new epoch, for a new Raft group. Every node that the old
+    /// The next version of this map, in a new term, for a new Raft group. Every node that the old
     /// group may have as a voter votes in the new one, even if it is being moved to or from.
-    pub fn refounded(&self, group_nonce: u32, epoch_nonce: u64) -> ClusterMap {
+    pub fn refounded(&self, group_nonce: u32, term_nonce: u64) -> ClusterMap {
         let mut map = ClusterMap { version: self.version + 1, group_nonce, ..self.clone() };
-        map.begin_epoch(epoch_nonce);
+        map.begin_term(term_nonce);
+        map.voters_since = map.version;
         let voters = Membership::initial(&self.member_nodes(ReplicaGroup::Map));
         map.memberships.insert(ReplicaGroup::Map, voters);
         map
@@ -77,6 +85,6 @@ impl ClusterMap {
     }
 
     fn nonce_at(&self, version: u64) -> Option<u64> {
-        self.epochs.iter().rfind(|epoch| epoch.first_version <= version).map(|epoch| epoch.nonce)
+        self.terms.iter().rfind(|term| term.first_version <= version).map(|term| term.nonce)
     }
 }

@@ -1,4 +1,5 @@
-//! The cluster map: which nodes and generations exist, and which nodes hold which shards.
+//! The cluster map: which nodes and generations exist, which nodes hold which shards, and which
+//! database they follow.
 //!
 //! A Raft group on a few nodes replicates it, and every other process caches a copy that may be
 //! stale. A stale copy can delay a search but never make it wrong, because the database says which
@@ -6,6 +7,7 @@
 
 mod history;
 mod moves;
+pub(crate) mod record;
 mod roster;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use snapdex_mvcc::{FeedCursor, Generation, ShardId};
 use snapdex_schema::IndexDefinition;
 
-pub use self::history::{Epoch, MapId};
+pub use self::history::{MapId, MapTerm};
 pub use self::moves::{MoveStage, ReplicaGroup, ReplicaMove};
 pub use self::roster::{DesiredNodeState, NodeInfo, PlacementSettings, RosterEntry};
+use crate::record::DatabaseRecord;
 use crate::{Member, MemberId, Membership};
 
 /// One version of the map.
@@ -29,8 +32,8 @@ pub struct ClusterMap {
     /// A random id, chosen when the first map was made. If every copy is lost, the next first map
     /// has another.
     pub bootstrap_id: u32,
-    /// The latest epochs, oldest first, which tell this history of the map from any other.
-    pub epochs: Vec<Epoch>,
+    /// The latest terms, oldest first, which tell this history of the map from any other.
+    pub terms: Vec<MapTerm>,
     /// The highest generation ever added. None at or below it can be added again.
     pub latest: Generation,
     /// The generations that exist.
@@ -49,6 +52,11 @@ pub struct ClusterMap {
     pub settings: PlacementSettings,
     /// A random id of the Raft group that replicates the map. It changes if that is refounded.
     pub group_nonce: u32,
+    /// The version in which the map's voters last changed, or began to.
+    pub voters_since: u64,
+    /// Which database the cluster follows. Its floors rise without a new version, so only the map's
+    /// voters have the latest.
+    pub record: DatabaseRecord,
 }
 
 /// The routing table of one generation of an index: its definition, and the nodes of each shard.

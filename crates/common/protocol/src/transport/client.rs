@@ -4,10 +4,10 @@
 //! tell which of two addresses is newer, so a few are kept and tried in turn, and the handshake
 //! shows which is right.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Once, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,13 +23,14 @@ use super::frame::{self, Frame, FrameKind};
 use super::handshake::Introduction;
 use super::keepalive::ClientKeepalive;
 use super::outbox::Outbox;
-use super::twins::Twins;
-use super::{Channel, Message, Request, handshake, move_check};
-use crate::identity::{Role, Sighting};
-use crate::{Cluster, Member, MemberId, essential};
+use super::{Channel, Message, Request, handshake};
+use crate::identity::Sighting;
+use crate::{Cluster, ClusterIdentity, Member, MemberId, essential};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+/// How long a call over a connection of its own may take.
+const ONE_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PEERS: usize = 4096;
 const MAX_ADDRESSES: usize = 3;
 
@@ -66,7 +67,8 @@ pub struct Network {
     search_runtime: Handle,
     epoch: Instant,
     peers: Arc<Peers>,
-    pub(crate) twins: Arc<Twins>,
+    /// Every store that has been a peer. The other peers are nodes.
+    known_stores: Arc<RwLock<HashSet<MemberId>>>,
 }
 
 /// Each peer's connections, indexed by channel.
@@ -81,16 +83,14 @@ struct Connection {
     /// The first is in use, or is the next to be tried.
     addresses: Mutex<VecDeque<String>>,
     cluster: Arc<Cluster>,
-    peers: Weak<Peers>,
-    twins: Arc<Twins>,
     channel: Channel,
     runtime: Handle,
     epoch: Instant,
     started: Once,
     down: AtomicBool,
     sighting: Mutex<Sighting>,
-    /// How many attempts in a row have had no answer.
-    unanswered: AtomicUsize,
+    /// Whether the last attempt found a store at another address than the record has for it.
+    is_unseated: AtomicBool,
     /// Whether the log says, since the peer was last reached, why it refuses this process.
     is_refusal_logged: AtomicBool,
     outbox: Arc<Outbox>,
@@ -109,7 +109,7 @@ impl Network {
         let cluster = Arc::new(cluster.clone());
         let network = Network {
             cluster: cluster.clone(),
-            twins: Arc::new(Twins::new(cluster.clone())),
+            known_stores: Arc::new(RwLock::new(cluster.stores.iter().map(Member::id).collect())),
             channel: Channel::Control,
             control_runtime: Handle::current(),
             search_runtime,
@@ -132,7 +132,6 @@ impl Network {
 
     /// Adds a peer, or another address at which to look for one.
     pub fn learn(&self, member: &Member) {
-        self.twins.note(member);
         let known = self.peers.read().get(&member.id()).cloned();
         for Peer(connection) in known.or_else(|| self.add(member)).into_iter().flatten() {
             let mut addresses = connection.addresses.lock();
@@ -152,11 +151,26 @@ impl Network {
         }
     }
 
-    /// Looks for the member `id` only at `addresses` from its next connection on, if there are any.
-    pub fn redirect(&self, id: MemberId, addresses: BTreeSet<String>) {
-        let both = self.peers.read().get(&id).cloned().filter(|_| !addresses.is_empty());
-        for Peer(connection) in both.into_iter().flatten() {
-            *connection.addresses.lock() = addresses.iter().take(MAX_ADDRESSES).cloned().collect();
+    /// The stores that this process works with: for a node the holder's, and for a store those of its
+    /// own server. Until the map names them, they are those that it was told of.
+    pub fn stores(&self) -> Vec<Member> {
+        match self.cluster.identity.recorded_stores() {
+            Some(seats) => seats.into_iter().map(|seat| seat.member).collect(),
+            None => self.cluster.stores.clone(),
+        }
+    }
+
+    /// Looks for each of [`Network::stores`] at its recorded address too, unless this process was
+    /// given one that may be a tunnel to it.
+    pub(crate) fn learn_stores(&self) {
+        for seat in self.cluster.identity.recorded_stores().unwrap_or_default() {
+            let id = seat.member.id();
+            self.known_stores.write().insert(id);
+            let is_unseated = self.peer(id).is_some_and(|peer| peer.0.is_unseated.load(Relaxed));
+            match seat.moved_from.is_some() || is_unseated || self.is_foreign(id) {
+                true => self.learn(&seat.member),
+                false => self.learn_unless_told(&seat.member),
+            }
         }
     }
 
@@ -170,7 +184,7 @@ impl Network {
         let member =
             |[Peer(to), _]: &[Peer; 2]| Member { name: to.name.clone(), address: to.address() };
         let mut nodes: Vec<Member> = self.peers.read().values().map(member).collect();
-        nodes.retain(|node| self.cluster.stores.iter().all(|store| store.name != node.name));
+        nodes.retain(|node| !self.known_stores.read().contains(&node.id()));
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         nodes
     }
@@ -185,20 +199,6 @@ impl Network {
         }
     }
 
-    /// If the member `id` answers under this process's cluster id, forgets all of its other addresses.
-    /// It returns whether it does.
-    pub fn forget_other_addresses(&self, id: MemberId) -> bool {
-        let Some(both) = self.peers.read().get(&id).cloned() else { return false };
-        let control = &both[Channel::Control as usize].0;
-        let address = control.address();
-        let answers = self.cluster.identity.id().map(Sighting::Member) == Some(self.sighting(id))
-            && !control.down.load(Relaxed);
-        if answers {
-            both.iter().for_each(|Peer(to)| *to.addresses.lock() = [address.clone()].into());
-        }
-        answers
-    }
-
     /// The name of the member `id`, for people to read.
     pub fn name_of(&self, id: MemberId) -> String {
         self.peer(id).map_or_else(|| id.to_string(), |peer| peer.0.name.clone())
@@ -210,15 +210,13 @@ impl Network {
                 name: member.name.clone(),
                 addresses: Mutex::new([member.address.clone()].into()),
                 cluster: self.cluster.clone(),
-                peers: Arc::downgrade(&self.peers),
-                twins: self.twins.clone(),
                 channel,
                 runtime: runtime.clone(),
                 epoch: self.epoch,
                 started: Once::new(),
                 down: AtomicBool::new(false),
                 sighting: Mutex::default(),
-                unanswered: AtomicUsize::new(0),
+                is_unseated: AtomicBool::new(false),
                 is_refusal_logged: AtomicBool::new(false),
                 outbox: Arc::default(),
                 next_call: AtomicU64::new(0),
@@ -254,8 +252,7 @@ impl Network {
         address: &str,
         callee: Option<MemberId>,
     ) -> io::Result<(TcpStream, FrameKeys)> {
-        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        let introduction = handshake::call(&mut stream, cluster, callee, Channel::Control).await?;
+        let (stream, introduction) = greet(cluster, address, callee, Channel::Control).await?;
         introduction.check()?;
         Ok((stream, introduction.keys))
     }
@@ -267,7 +264,38 @@ impl Network {
         address: &str,
         request: &R,
     ) -> io::Result<R::Reply> {
-        let (stream, keys) = Network::connect_at(cluster, address, None).await?;
+        Network::call_once(cluster, address, None, request).await
+    }
+
+    /// Calls `callee`, or else whichever member is at `address`, whatever cluster id it has. It uses a
+    /// connection of its own, and gives up after a second.
+    pub async fn call_as_client<R: Request>(
+        cluster: &Cluster,
+        address: &str,
+        callee: Option<MemberId>,
+        request: &R,
+    ) -> io::Result<R::Reply> {
+        let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
+        timeout(ONE_CALL_TIMEOUT, Network::call_once(&client, address, callee, request)).await?
+    }
+
+    /// The cluster id of whatever answers as `member` at its address.
+    pub(crate) async fn sight(cluster: &Cluster, member: &Member) -> Sighting {
+        let client = Cluster { identity: ClusterIdentity::default(), ..cluster.clone() };
+        let greeting = greet(&client, &member.address, Some(member.id()), Channel::Control);
+        match timeout(ONE_CALL_TIMEOUT, greeting).await {
+            Ok(Ok((_, introduction))) => sighting_of(&introduction),
+            _ => Sighting::Unreachable,
+        }
+    }
+
+    async fn call_once<R: Request>(
+        cluster: &Cluster,
+        address: &str,
+        callee: Option<MemberId>,
+        request: &R,
+    ) -> io::Result<R::Reply> {
+        let (stream, keys) = Network::connect_at(cluster, address, callee).await?;
         let outbox = Outbox::default();
         let mut reply = None;
         outbox.push(&frame::encode(FrameKind::Request, R::METHOD, 0, request).unwrap_or_default());
@@ -295,7 +323,7 @@ impl Network {
     }
 
     /// What the last attempt to reach `id` showed of its cluster. Attempts go on from now on.
-    pub(crate) fn sighting(&self, id: MemberId) -> Sighting {
+    fn sighting(&self, id: MemberId) -> Sighting {
         let peer = self.peers.read().get(&id).map(|both| both[Channel::Control as usize].clone());
         peer.map_or(Sighting::Unreachable, |peer| {
             peer.outbox();
@@ -309,9 +337,9 @@ impl Network {
         matches!(ids, (Sighting::Member(theirs), Some(ours)) if theirs != ours)
     }
 
-    /// What to tell an operator, while this node uses no store because one runs at two addresses.
-    pub fn twin_stores(&self) -> Option<String> {
-        self.twins.problem()
+    /// Whether the member `id` has answered with this process's cluster id, when it was last tried.
+    pub fn has_answered(&self, id: MemberId) -> bool {
+        self.cluster.identity.id().map(Sighting::Member) == Some(self.sighting(id))
     }
 
     /// Whether the last attempt to reach `id` failed, on this channel or on the control channel,
@@ -381,19 +409,11 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     let outbox = peer.0.outbox.clone();
     let epoch = peer.0.epoch;
     let identity = peer.0.cluster.identity.clone();
-    let (name, twins) = (peer.0.name.clone(), peer.0.twins.clone());
     async move {
         loop {
             let connected = weak.upgrade()?.connect().await;
             let error = match connected {
-                Ok((stream, introduction, callee)) => {
-                    let departure = async {
-                        match identity.moves().zip(callee.as_ref()) {
-                            Some((moves, callee)) => moves.departure_of(callee).await,
-                            None => std::future::pending().await,
-                        }
-                    };
-                    let is_store = introduction.theirs.role >= Role::Store;
+                Ok((stream, Introduction { ours, theirs, keys, .. })) => {
                     let receive = |frame| match weak.upgrade() {
                         Some(connection) => connection.receive(frame),
                         None => Err(io::ErrorKind::NotConnected.into()),
@@ -401,13 +421,10 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
                     let has_calls = || weak.upgrade().is_some_and(|it| !it.calls.lock().is_empty());
                     let keepalive = ClientKeepalive::new(epoch, &outbox, has_calls);
                     tokio::select! {
-                        error = frame::run_connection(stream, introduction.keys, &outbox, keepalive, receive) => error,
-                        () = identity.clone().changed_from(introduction.ours.id) => {
-                            io::Error::other("this member has taken another cluster id")
+                        error = frame::run_connection(stream, keys, &outbox, keepalive, receive) => error,
+                        () = identity.revoked(ours, theirs, true) => {
+                            io::Error::other("the cluster's id or its database has changed")
                         }
-                        error = twins.found(&name) => error,
-                        error = identity.seeds_object(introduction.ours.id), if is_store => error,
-                        () = departure => move_check::superseded(),
                     }
                 }
                 Err(error) => error,
@@ -418,76 +435,47 @@ fn keep_connected(peer: &Peer) -> impl Future<Output = Option<()>> + use<> {
     }
 }
 
+async fn greet(
+    cluster: &Cluster,
+    address: &str,
+    callee: Option<MemberId>,
+    channel: Channel,
+) -> io::Result<(TcpStream, Introduction)> {
+    let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    // Connecting to a free local port can pick that same port as the source (a TCP
+    // self-connection), which would keep its owner from binding it.
+    if stream.local_addr()? == stream.peer_addr()? {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    let introduction = handshake::call(&mut stream, cluster, callee, channel).await?;
+    Ok((stream, introduction))
+}
+
+fn sighting_of(introduction: &Introduction) -> Sighting {
+    introduction.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member)
+}
+
 impl Connection {
     fn address(&self) -> String {
         self.addresses.lock()[0].clone()
     }
 
-    async fn connect(&self) -> io::Result<(TcpStream, Introduction, Option<Member>)> {
-        let address = self.address();
-        let greeted = self.greet(&address).await;
-        if let Ok((_, them)) = &greeted {
-            self.unanswered.store(0, Relaxed);
-            *self.sighting.lock() = them.theirs.id.map_or(Sighting::Unaffiliated, Sighting::Member);
-        } else if self.unanswered.fetch_add(1, Relaxed) + 1 >= self.addresses.lock().len() {
-            // A dead address must not hide what another has shown, or several peers that have moved
-            // might never be seen at the same time.
-            *self.sighting.lock() = Sighting::Unreachable;
-        }
+    async fn connect(&self) -> io::Result<(TcpStream, Introduction)> {
+        let callee = Some(MemberId::of(&self.name));
+        let greeted = greet(&self.cluster, &self.address(), callee, self.channel).await;
+        *self.sighting.lock() =
+            greeted.as_ref().map_or(Sighting::Unreachable, |it| sighting_of(&it.1));
         let (stream, introduction) = greeted?;
         introduction.check()?;
-        if introduction.theirs.role >= Role::Store {
-            self.cluster.identity.check_seeds(introduction.ours.id).await?;
+        let is_seated = self.cluster.identity.is_seated(introduction.theirs, true);
+        self.is_unseated.store(!is_seated, Relaxed);
+        if !is_seated {
+            return Err(handshake::unseated());
         }
-        let (callee, twins) =
-            tokio::join!(self.check_moves(&introduction, &address), self.twins.check(&self.name));
-        let callee = callee?;
-        twins?;
         self.is_refusal_logged.store(false, Relaxed);
         if self.down.swap(false, Relaxed) {
             tracing::info!(channel = ?self.channel, "reached {}", self.name);
         }
-        Ok((stream, introduction, callee))
-    }
-
-    /// Fails if either side is a superseded store. If either is one of several stores, it returns the
-    /// callee, at the address that it takes for its own.
-    async fn check_moves(
-        &self,
-        Introduction { ours, theirs, .. }: &Introduction,
-        address: &str,
-    ) -> io::Result<Option<Member>> {
-        let Cluster { identity, stores, .. } = &*self.cluster;
-        let has_store = ours.role.max(theirs.role) >= Role::Store;
-        let is_needed = stores.len() > 1 && has_store && theirs.role != Role::Client;
-        let Some(moves) = identity.moves().filter(|_| is_needed) else { return Ok(None) };
-        if ours.role == Role::Node {
-            move_check::ask_nodes(moves, &self.other_nodes()).await;
-        }
-        move_check::exchange(&self.cluster, moves, &self.name, address).await.map(Some)
-    }
-
-    fn other_nodes(&self) -> Vec<Peer> {
-        let Some(peers) = self.peers.upgrade() else { return Vec::new() };
-        let me = self.cluster.identity.whereabouts().map(|(id, _)| id);
-        let is_other_node =
-            |id| Some(id) != me && self.cluster.stores.iter().all(|store| store.id() != id);
-        let peers = peers.read();
-        let nodes = peers.iter().filter(|(id, _)| is_other_node(**id));
-        nodes.map(|(_, both)| both[Channel::Control as usize].clone()).collect()
-    }
-
-    async fn greet(&self, address: &str) -> io::Result<(TcpStream, Introduction)> {
-        let connecting = TcpStream::connect(address);
-        let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
-        // Connecting to a free local port can pick that same port as the source (a TCP
-        // self-connection), which would keep its owner from binding it.
-        if stream.local_addr()? == stream.peer_addr()? {
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        let callee = Some(MemberId::of(&self.name));
-        let introduction =
-            handshake::call(&mut stream, &self.cluster, callee, self.channel).await?;
         Ok((stream, introduction))
     }
 

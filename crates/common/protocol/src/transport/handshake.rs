@@ -3,7 +3,7 @@
 //! ```text
 //! both     greeting   "SNAPDEX\n" | version u16 | hash of the cluster's name u64
 //!                     | the callee's id u64 | channel u8 | role u8
-//!                     | the cluster's id, 16 bytes, or zeros | nonce, 32 bytes
+//!                     | the cluster's id, 16 bytes, or zeros | seat u64 | nonce, 32 bytes
 //! caller   proof      HMAC(secret, "caller" | the caller's greeting | the callee's greeting)
 //! callee   proof      HMAC(secret, "callee" | the same), or zeros if the caller's was wrong
 //! ```
@@ -35,7 +35,7 @@ use crate::secret::random_bytes;
 use crate::{Cluster, ClusterId, MemberId, stable_hash};
 
 const MAGIC: &[u8; 8] = b"SNAPDEX\n";
-const VERSION: u16 = 12;
+const VERSION: u16 = 13;
 /// The magic and the version, which begin the greeting of every release.
 const PREAMBLE_BYTES: usize = 10;
 const NONCE_BYTES: usize = 32;
@@ -81,6 +81,11 @@ impl Introduction {
             Err(io::Error::other("one of the two does not know its cluster's id yet"))
         }
     }
+}
+
+/// Why a connection is refused, or ended, although both sides have the cluster's id.
+pub fn unseated() -> io::Error {
+    mismatch("one of the two is a store at another address than the cluster's map has for it")
 }
 
 /// The caller's side. It fails unless the other side is `callee`, or any member if that is `None`.
@@ -143,6 +148,7 @@ impl Greeting {
         bytes.put_u8(self.channel as u8);
         bytes.put_u8(self.affiliation.role as u8);
         bytes.put_slice(&self.affiliation.id.map_or([0; 16], |id| id.0));
+        bytes.put_u64_le(self.affiliation.seat);
         bytes.put_slice(&self.nonce);
         bytes
     }
@@ -154,12 +160,13 @@ impl Greeting {
         let channel = *[Channel::Control, Channel::Search]
             .get(usize::from(bytes.get_u8()))
             .ok_or_else(|| mismatch("it names no known channel"))?;
-        let role = *[Role::Client, Role::Node, Role::Store, Role::ClaimingStore]
+        let role = *[Role::Client, Role::Node, Role::Store]
             .get(usize::from(bytes.get_u8()))
             .ok_or_else(|| mismatch("it names no known role"))?;
         let mut id = [0; 16];
         bytes.copy_to_slice(&mut id);
-        let affiliation = Affiliation { role, id: (id != [0; 16]).then_some(ClusterId(id)) };
+        let id = (id != [0; 16]).then_some(ClusterId(id));
+        let affiliation = Affiliation { role, id, seat: bytes.get_u64_le() };
         let mut nonce = [0; NONCE_BYTES];
         bytes.copy_to_slice(&mut nonce);
         Ok(Greeting { cluster, callee, channel, affiliation, nonce })

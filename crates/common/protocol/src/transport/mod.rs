@@ -11,11 +11,9 @@ mod encryption;
 mod frame;
 mod handshake;
 mod keepalive;
-pub(crate) mod move_check;
 mod outbox;
 mod replies;
 mod server;
-pub(crate) mod twins;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,7 +39,7 @@ pub enum Channel {
 /// A request with one reply.
 ///
 /// Methods 1 to 19 are [`crate::to_database`], 20 to 39 [`crate::to_node`], 40 to 59 between nodes,
-/// 60 to 99 [`crate::maintenance`] and 100 to 199 consensus.
+/// 60 to 79 [`crate::maintenance`], 80 to 99 [`crate::record`] and 100 to 199 consensus.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Tells this type from every other on the wire.
     const METHOD: u16;

@@ -26,8 +26,7 @@ use super::frame::{self, Frame, FrameKind};
 use super::keepalive::ServerKeepalive;
 use super::replies::Replies;
 use super::{Channel, Message, Request, handshake};
-use crate::identity::moves::ExchangeMoves;
-use crate::{Cluster, ClusterIdentity, MemberId};
+use crate::{Cluster, MemberId};
 
 /// The listen backlog. After a failover, whole pools of clients connect at once, and a client that
 /// finds the backlog full retries only a second later.
@@ -190,24 +189,13 @@ impl Router {
         self
     }
 
-    /// Every member answers this, even with a failed disk, since its callers use no connection before.
-    fn exchange_moves(self, identity: &ClusterIdentity) -> Self {
-        let identity = identity.clone();
-        self.allow_by_address::<ExchangeMoves>().request(move |theirs: ExchangeMoves| {
-            std::future::ready(identity.moves().map(|moves| {
-                moves.hear(&theirs);
-                moves.offer()
-            }))
-        })
-    }
-
     /// Serves the members of `cluster`. It never ends, and dropping it closes its connections.
     pub fn serve(
         self,
         listener: TcpListener,
         cluster: &Cluster,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let router = Arc::new(self.exchange_moves(&cluster.identity));
+        let router = Arc::new(self);
         let cluster = Arc::new(cluster.clone());
         let refusals = Arc::new(RefusalLog::default());
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
@@ -270,11 +258,14 @@ impl Router {
             io::Error::new(io::ErrorKind::QuotaExceeded, reason)
         })?;
         drop(ungreeted);
-        introduction.check().inspect_err(|_| cluster.identity.note_refused(introduction.theirs))?;
+        introduction.check()?;
+        if !cluster.identity.is_seated(introduction.theirs, false) {
+            return Err(handshake::unseated());
+        }
         let is_named = self.member.is_none() || introduction.callee == self.member;
         tokio::select! {
             ended = self.serve_channel(stream, introduction.keys, introduction.channel, is_named) => ended,
-            () = cluster.identity.clone().changed_from(introduction.ours.id) => Ok(()),
+            () = cluster.identity.revoked(introduction.ours, introduction.theirs, false) => Ok(()),
         }
     }
 

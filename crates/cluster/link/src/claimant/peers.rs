@@ -1,0 +1,96 @@
+//! What the processes that do not lead a database do: a follower keeps the grant, a standby applies to
+//! be enrolled, and a store that has moved has the map record its address.
+
+use std::time::Duration;
+
+use snapdex_protocol::record::{
+    ApplyForEnrolment, ChangeEnrolment, ShareGrant, Standing, testimony_at,
+};
+use snapdex_protocol::{Member, Network};
+use tokio::time::{sleep, timeout};
+
+use super::{Claimant, Server, Tenure};
+
+const GRANT_INTERVAL: Duration = Duration::from_millis(100);
+const APPLICATION_INTERVAL: Duration = Duration::from_millis(500);
+const MOVE_INTERVAL: Duration = Duration::from_millis(500);
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Claimant {
+    /// Gets the grant for the map's epoch from whichever peer has it. It never returns.
+    pub(super) async fn keep_grant(&self) {
+        loop {
+            let epoch = self.0.discovery.map.get().record.epoch;
+            if *self.0.grant.lock() != Some(epoch) {
+                let peers = self.peers();
+                let grants = self.0.discovery.network.call_all(&peers, &ShareGrant, GRANT_INTERVAL);
+                if grants.await.into_values().any(|grant| grant == Some(epoch)) {
+                    *self.0.grant.lock() = Some(epoch);
+                }
+            }
+            sleep(GRANT_INTERVAL).await;
+        }
+    }
+
+    /// Keeps telling the holder how far this standby's log goes. It never returns.
+    pub(super) async fn apply(&self, tenure: Tenure, server: &dyn Server) {
+        let process = &self.0.process;
+        *self.0.grant.lock() = None;
+        loop {
+            let map = self.0.discovery.map.get();
+            let holder = map.record.holder_in(self.cluster().identity.id());
+            let folder = server.folder().await;
+            let mut enrolled = map.record.standbys.iter().filter(|it| it.floor.is_some());
+            let is_enrolled =
+                enrolled.any(|it| it.has(&process.member) && Some(it.folder) == folder);
+            self.stand(tenure, Standing::Standby { is_enrolled });
+            if let Some(seat) = holder.and_then(|holder| holder.seats.first())
+                && let Some((folder, floor)) = folder.zip(server.floor().await)
+            {
+                let application = ApplyForEnrolment { process: process.clone(), folder, floor };
+                let Member { address, .. } = &seat.member;
+                let callee = Some(seat.member.id());
+                let _ =
+                    Network::call_as_client(self.cluster(), address, callee, &application).await;
+            }
+            sleep(APPLICATION_INTERVAL).await;
+        }
+    }
+
+    /// Asks the map to record this store's address, whenever the holder has it at another one. Its
+    /// peers refuse it until then. It never returns.
+    pub(super) async fn keep_seat(&self) {
+        let me = &self.0.process.member;
+        let mut last_refusal = None;
+        loop {
+            let map = self.0.discovery.map.get();
+            let id = self.cluster().identity.id();
+            let is_seated = map.record.servers_in(id).flatten().any(|seat| seat.member == *me);
+            let is_one_of_several = map.record.holder_in(id).is_some_and(|it| it.seats.len() > 1);
+            if !is_seated && is_one_of_several && self.cluster().stores.len() > 1 {
+                let change = ChangeEnrolment::Move(self.0.process.clone(), self.told_peers().await);
+                match timeout(MOVE_TIMEOUT, self.0.nodes.call_map(&change)).await {
+                    Ok(Ok(map)) => _ = self.0.discovery.map.offer_hint(map),
+                    Ok(Err(error)) if last_refusal.as_ref() != Some(&error) => {
+                        tracing::error!("{error}");
+                        last_refusal = Some(error);
+                    }
+                    Ok(Err(_)) | Err(_) => {}
+                }
+            }
+            sleep(MOVE_INTERVAL).await;
+        }
+    }
+
+    /// The other stores that this one was configured with. An address may be a tunnel, so one that
+    /// answers is given at the address that it takes for its own.
+    async fn told_peers(&self) -> Vec<Member> {
+        let cluster = self.cluster();
+        let peers = cluster.stores.iter().filter(|it| it.name != self.0.process.member.name);
+        let locate = async |peer: &Member| match testimony_at(cluster, &peer.address).await {
+            Ok(testimony) => testimony.process.member,
+            Err(_) => peer.clone(),
+        };
+        futures::future::join_all(peers.map(locate)).await
+    }
+}
